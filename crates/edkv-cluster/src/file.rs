@@ -1,0 +1,163 @@
+//! The cluster file: the TOML that every node of a cluster is started with.
+
+use std::collections::BTreeSet;
+use std::hash::Hasher;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+use crate::size;
+
+/// Why a cluster file was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The file could not be read at all.
+    #[error("cannot read the cluster file {}: {reason}", path.display())]
+    Unreadable {
+        /// Where it was looked for.
+        path: PathBuf,
+        /// What the operating system said.
+        reason: io::Error,
+    },
+    /// It is not TOML, or a field is unknown, missing or of the wrong type. The message quotes the line.
+    #[error("bad cluster file: {0}")]
+    Malformed(toml::de::Error),
+    /// A field has a value that no cluster could run with.
+    #[error("bad cluster file: `{field}` {problem}")]
+    Invalid {
+        /// The field, such as `window.age` or `node[2].peer`.
+        field: String,
+        /// What is wrong with it.
+        problem: String,
+    },
+}
+
+/// A cluster as its operator describes it. One that was parsed has passed [`ClusterFile::validate`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// Tells this cluster's nodes and disks from another's.
+    pub name: String,
+    /// How many shards the keys are split into.
+    pub shards: u16,
+    /// How many replicas each shard has, each in a zone of its own.
+    pub replicas: usize,
+    /// Shard `s` is at home in `leader_zones[s % length]`. Empty means every zone, in order of name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leader_zones: Vec<String>,
+    /// The bytes of data at which a node refuses writes that would add more.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "size::optional")]
+    pub max_memory: Option<u64>,
+    /// How much a shard may acknowledge ahead of replication.
+    #[serde(default)]
+    pub window: Window,
+    /// How fast failures are noticed.
+    #[serde(default)]
+    pub timing: Timing,
+    /// The founding nodes, in any order.
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeEntry>,
+}
+
+/// The bounds on a shard's speculative tail. At any one of them, its leader takes no more writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Window {
+    /// The age of the oldest entry, and so the longest span of acknowledgements that one failure can erase.
+    #[serde(with = "humantime_serde")]
+    pub age: Duration,
+    /// The number of entries.
+    pub entries: u64,
+    /// Their total size.
+    #[serde(with = "size")]
+    pub bytes: u64,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { age: Duration::from_millis(250), entries: 50_000, bytes: 16 * bytesize::MIB }
+    }
+}
+
+/// The protocol's two clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timing {
+    /// How long a leader may serve on one answer from a quorum, and so how long a failover has to wait.
+    #[serde(with = "humantime_serde")]
+    pub lease: Duration,
+    /// How often a leader with nothing else to send renews its lease.
+    #[serde(with = "humantime_serde")]
+    pub heartbeat: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self { lease: Duration::from_millis(200), heartbeat: Duration::from_millis(25) }
+    }
+}
+
+/// One `[[node]]` of the file. Addresses are `host:port`, where the host may be a DNS name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEntry {
+    /// The node's name, unique in the cluster.
+    pub id: String,
+    /// The group of nodes that may fail together with it.
+    pub zone: String,
+    /// Where clients reach it.
+    pub client: String,
+    /// Where other nodes reach it.
+    pub peer: String,
+    /// Where it serves `/health`, `/ready` and `/metrics`, if anywhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http: Option<String>,
+}
+
+impl ClusterFile {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = path.as_ref();
+        fs::read_to_string(path).map_err(|reason| Error::Unreadable { path: path.to_owned(), reason })?.parse()
+    }
+
+    /// The text that parses back to this file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+
+    /// The node called `id`.
+    pub fn node(&self, id: &str) -> Option<&NodeEntry> {
+        self.nodes.iter().find(|node| node.id == id)
+    }
+
+    /// Every zone that has a node, in order of name.
+    pub fn zones(&self) -> Vec<&str> {
+        let zones: BTreeSet<&str> = self.nodes.iter().map(|node| node.zone.as_str()).collect();
+        zones.into_iter().collect()
+    }
+
+    /// A digest of what two nodes must agree on before they may work together, the same on every build and machine.
+    ///
+    /// The lease is in it because a follower that promised less than its leader assumes would let two epochs serve at
+    /// once. Addresses and the list of nodes are not: they change during a cluster's life.
+    pub fn fingerprint(&self) -> u64 {
+        let agreed = format!("{} {} {} {}", self.name, self.shards, self.replicas, self.timing.lease.as_nanos());
+        let mut hasher = fnv::FnvHasher::default();
+        hasher.write(agreed.as_bytes());
+        hasher.finish()
+    }
+}
+
+impl FromStr for ClusterFile {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let file: Self = toml::from_str(text).map_err(Error::Malformed)?;
+        file.validate()?;
+        Ok(file)
+    }
+}

@@ -1,0 +1,113 @@
+//! What makes a well-formed cluster file a usable one. Every refusal names its field.
+
+use std::collections::{HashMap, HashSet};
+use std::net::Ipv6Addr;
+
+use crate::{ClusterFile, Error};
+
+/// A shard owns at least one of Redis Cluster's slots.
+pub const MAX_SHARDS: u16 = 16_384;
+
+/// Names go into greetings, file names and metric labels, all of which are bounded.
+const MAX_NAME_BYTES: usize = 64;
+
+/// A lease must outlast one lost heartbeat and still leave time for the next one's answer.
+const MIN_HEARTBEATS_PER_LEASE: u32 = 3;
+
+impl ClusterFile {
+    /// Checks that a cluster could run with this file.
+    pub fn validate(&self) -> Result<(), Error> {
+        check_name("name", &self.name)?;
+        require((1..=MAX_SHARDS).contains(&self.shards), "shards", format!("must be from 1 to {MAX_SHARDS}"))?;
+        require(matches!(self.replicas, 1 | 3 | 5), "replicas", "must be 3 or 5, or 1 for trying edkv out")?;
+        self.check_bounds()?;
+        self.check_nodes()?;
+        self.check_zones()
+    }
+
+    fn check_bounds(&self) -> Result<(), Error> {
+        let zero = [
+            ("max_memory", self.max_memory == Some(0)),
+            ("window.age", self.window.age.is_zero()),
+            ("window.entries", self.window.entries == 0),
+            ("window.bytes", self.window.bytes == 0),
+            ("timing.lease", self.timing.lease.is_zero()),
+            ("timing.heartbeat", self.timing.heartbeat.is_zero()),
+        ];
+        for (field, is_zero) in zero {
+            require(!is_zero, field, "must be more than zero")?;
+        }
+        require(
+            self.timing.heartbeat <= self.timing.lease / MIN_HEARTBEATS_PER_LEASE,
+            "timing.heartbeat",
+            format!("must fit at least {MIN_HEARTBEATS_PER_LEASE} times into timing.lease"),
+        )
+    }
+
+    fn check_nodes(&self) -> Result<(), Error> {
+        require(!self.nodes.is_empty(), "node", "must be given at least once")?;
+        let mut ids = HashSet::new();
+        let mut address_users = HashMap::new();
+        for (position, node) in self.nodes.iter().enumerate() {
+            let field = |name| format!("node[{position}].{name}");
+            check_name(&field("id"), &node.id)?;
+            require(ids.insert(&node.id), &field("id"), format!("is {:?}, like an earlier node's", node.id))?;
+            check_name(&field("zone"), &node.zone)?;
+
+            let addresses = [("client", Some(&node.client)), ("peer", Some(&node.peer)), ("http", node.http.as_ref())];
+            for (name, address) in addresses {
+                let Some(address) = address else { continue };
+                require(is_address(address), &field(name), format!("is {address:?}, but must be host:port"))?;
+                if let Some(earlier) = address_users.insert(address, field(name)) {
+                    return Err(invalid(&field(name), format!("is {address:?}, the same as {earlier}")));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_zones(&self) -> Result<(), Error> {
+        let zones = self.zones();
+        require(
+            zones.len() >= self.replicas,
+            "replicas",
+            format!("is {}, and each needs a zone of its own, but the nodes' zones are {zones:?}", self.replicas),
+        )?;
+        match self.leader_zones.iter().find(|zone| !zones.contains(&zone.as_str())) {
+            Some(zone) => Err(invalid("leader_zones", format!("names {zone:?}, but the nodes' zones are {zones:?}"))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn check_name(field: &str, name: &str) -> Result<(), Error> {
+    let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
+    let starts_well = name.starts_with(|c: char| c.is_ascii_alphanumeric());
+    require(
+        fits && starts_well && name.chars().all(is_name_char),
+        field,
+        format!("is {name:?}, but must be a letter or digit, then more of those or - _ . ({MAX_NAME_BYTES} at most)"),
+    )
+}
+
+fn is_name_char(c: char) -> bool {
+    c.is_ascii_alphanumeric() || matches!(c, '-' | '_' | '.')
+}
+
+/// Looks only at the form: a name may not resolve until its machine has started.
+fn is_address(address: &str) -> bool {
+    let Some((host, port)) = address.rsplit_once(':') else { return false };
+    let host_is_valid = match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+        Some(bracketed) => bracketed.parse::<Ipv6Addr>().is_ok(),
+        None => !host.is_empty() && host.chars().all(is_name_char),
+    };
+    host_is_valid && port.parse::<u16>().is_ok_and(|port| port != 0)
+}
+
+fn require(holds: bool, field: &str, problem: impl Into<String>) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(invalid(field, problem.into())) }
+}
+
+fn invalid(field: &str, problem: String) -> Error {
+    Error::Invalid { field: field.to_owned(), problem }
+}
