@@ -1,0 +1,98 @@
+//! Error replies. The first word of each tells a client what it may assume, and what it may do next.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Receipt;
+
+/// An error as a node sends it. `Display` gives the text on the wire, without the leading `-`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ErrorReply {
+    /// Not applied: another node leads the shard.
+    #[error("MOVED {slot} {address}")]
+    Moved {
+        /// The slot of the command's key.
+        slot: u16,
+        /// The client address of the node to ask instead.
+        address: String,
+    },
+    /// Not applied: the window is full, or the leader is settling or handing over.
+    #[error("TRYAGAIN {0}")]
+    TryAgain(Cow<'static, str>),
+    /// Not applied: the node knows of no leader.
+    #[error("CLUSTERDOWN {0}")]
+    ClusterDown(Cow<'static, str>),
+    /// A failure erased, or may have erased, something that the command asked about.
+    #[error("LOST {} {} {} {}", .0.epoch, .0.last_index, .0.resume, .0)]
+    Lost(Loss),
+    /// A sync or fate has no verdict yet. Ask again, from the same receipt.
+    #[error("TIMEOUT {0}")]
+    Timeout(Cow<'static, str>),
+    /// A `DURABLE` write may or may not have survived.
+    #[error("UNKNOWN {0}")]
+    Unknown(Cow<'static, str>),
+    /// Bad input. Nothing changed.
+    #[error("ERR {0}")]
+    Err(Cow<'static, str>),
+    /// Any other error, such as `WRONGTYPE` or `OOM`, with its first word.
+    #[error("{0}")]
+    Other(Cow<'static, str>),
+}
+
+/// The first cut that a sync or fate ran into.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The epoch that ended cut.
+    pub epoch: u64,
+    /// The last index of that epoch to survive.
+    pub last_index: u64,
+    /// A receipt of the current epoch, to sync from once the loss has been dealt with.
+    pub resume: Receipt,
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { epoch, last_index, resume } = self;
+        write!(
+            f,
+            "a failover cut epoch {epoch} of shard {} short: everything up to index {last_index} is safe, \
+             and whatever that epoch acknowledged after it is gone for good",
+            resume.shard
+        )
+    }
+}
+
+impl ErrorReply {
+    /// Reads an error's text. What is not understood becomes [`ErrorReply::Other`].
+    pub fn parse(text: &[u8]) -> Self {
+        let text = String::from_utf8_lossy(text);
+        Self::parse_known(&text).unwrap_or_else(|| Self::Other(text.into_owned().into()))
+    }
+
+    fn parse_known(text: &str) -> Option<Self> {
+        let (kind, rest) = text.split_once(' ').unwrap_or((text, ""));
+        let words = || Cow::Owned(rest.to_owned());
+        let mut fields = rest.split(' ');
+        Some(match kind {
+            "MOVED" => Self::Moved { slot: fields.next()?.parse().ok()?, address: fields.next()?.to_owned() },
+            "TRYAGAIN" => Self::TryAgain(words()),
+            "CLUSTERDOWN" => Self::ClusterDown(words()),
+            "LOST" => Self::Lost(Loss {
+                epoch: fields.next()?.parse().ok()?,
+                last_index: fields.next()?.parse().ok()?,
+                resume: fields.next()?.parse().ok()?,
+            }),
+            "TIMEOUT" => Self::Timeout(words()),
+            "UNKNOWN" => Self::Unknown(words()),
+            "ERR" => Self::Err(words()),
+            _ => return None,
+        })
+    }
+
+    /// Whether this is a refusal: the command was certainly not applied, and sending it again may succeed.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Moved { .. } | Self::TryAgain(_) | Self::ClusterDown(_))
+    }
+}

@@ -1,0 +1,24 @@
+//! What clients and nodes share, free of I/O.
+//!
+//! edkv speaks the Redis Cluster protocol ([`resp`]), and finds a key's shard the way Redis finds its [`slot`]. On top
+//! of that come the few things that eventual durability needs: a [`Receipt`] for every answer, an [`ErrorReply`] that
+//! says whether a command was applied, and a node's view of the cluster ([`ShardInfo`]) and of itself ([`status`]).
+
+mod error;
+mod receipt;
+pub mod resp;
+mod shard_info;
+mod slots;
+pub mod status;
+
+pub use error::{ErrorReply, Loss};
+pub use receipt::{BadReceipt, Receipt, ReceiptText};
+pub use shard_info::ShardInfo;
+pub use slots::{SLOTS, key_for_shard, shard_of, slot, slots_of};
+
+/// The longest key that a node accepts.
+pub const MAX_KEY_BYTES: usize = 64 << 10;
+/// The longest value that a node accepts.
+pub const MAX_VALUE_BYTES: usize = 4 << 20;
+/// The longest request that a node accepts, framing included.
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;

@@ -1,0 +1,115 @@
+//! Receipts, and their text form.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// Names the point in a shard's log that an answer rests on, so that anyone can ask later whether it survived.
+///
+/// As text it is `<history in hex>-<shard>-<epoch>-<index>`, which is also how serde sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Receipt {
+    /// Chosen at random at the shard's birth, so that a receipt means nothing to a cluster founded anew.
+    pub history: u64,
+    /// The shard that answered.
+    pub shard: u32,
+    /// The epoch that answered.
+    pub epoch: u64,
+    /// The last log entry that the answer depends on.
+    pub index: u64,
+}
+
+/// Some text was not a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed receipt: expected <history in hex>-<shard>-<epoch>-<index>")]
+pub struct BadReceipt;
+
+const HISTORY_DIGITS: usize = 16;
+/// The history, then a dash before each of a `u32` and two `u64`s.
+const MAX_TEXT_BYTES: usize = HISTORY_DIGITS + 11 + 21 + 21;
+
+/// A receipt's text, on the stack.
+#[derive(Clone, Copy)]
+pub struct ReceiptText {
+    bytes: [u8; MAX_TEXT_BYTES],
+    len: usize,
+}
+
+impl ReceiptText {
+    /// The text, which is ASCII.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
+
+    #[inline]
+    fn push_field(&mut self, number: u64) {
+        let mut buffer = itoa::Buffer::new();
+        let digits = buffer.format(number).as_bytes();
+        self.bytes[self.len] = b'-';
+        self.bytes[self.len + 1..][..digits.len()].copy_from_slice(digits);
+        self.len += 1 + digits.len();
+    }
+}
+
+impl Receipt {
+    /// The text form, without allocating.
+    #[inline]
+    pub fn text(&self) -> ReceiptText {
+        let mut text = ReceiptText { bytes: [0; MAX_TEXT_BYTES], len: HISTORY_DIGITS };
+        for (place, digit) in text.bytes[..HISTORY_DIGITS].iter_mut().rev().enumerate() {
+            *digit = b"0123456789abcdef"[(self.history >> (4 * place)) as usize & 0xf];
+        }
+        text.push_field(self.shard.into());
+        text.push_field(self.epoch);
+        text.push_field(self.index);
+        text
+    }
+
+    /// Reads the text form.
+    #[inline]
+    pub fn parse(text: &[u8]) -> Result<Self, BadReceipt> {
+        let mut fields = text.split(|&byte| byte == b'-');
+        let mut next = |radix| fields.next().and_then(|field| number(field, radix)).ok_or(BadReceipt);
+        let history = next(16)?;
+        let shard = next(10)?.try_into().map_err(|_| BadReceipt)?;
+        let receipt = Self { history, shard, epoch: next(10)?, index: next(10)? };
+        fields.next().map_or(Ok(receipt), |_| Err(BadReceipt))
+    }
+}
+
+/// Digits and nothing else: `from_str_radix` would let a sign through.
+#[inline]
+fn number(digits: &[u8], radix: u32) -> Option<u64> {
+    let append = |number: u64, &digit: &u8| {
+        number.checked_mul(radix.into())?.checked_add(char::from(digit).to_digit(radix)?.into())
+    };
+    digits.iter().try_fold(0, append).filter(|_| !digits.is_empty())
+}
+
+impl fmt::Display for Receipt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&String::from_utf8_lossy(self.text().as_bytes()))
+    }
+}
+
+impl FromStr for Receipt {
+    type Err = BadReceipt;
+
+    fn from_str(text: &str) -> Result<Self, BadReceipt> {
+        Self::parse(text.as_bytes())
+    }
+}
+
+impl Serialize for Receipt {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Receipt {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}

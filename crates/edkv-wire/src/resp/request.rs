@@ -1,0 +1,183 @@
+//! The node's side: cutting a stream of bytes into requests.
+
+use std::ops::{Index, Range};
+
+use memchr::memchr;
+
+use super::{ProtocolError, Stop, inline, line_end, number_line};
+use crate::MAX_REQUEST_BYTES;
+
+/// The parser keeps room for this many arguments, and gives back what a rare longer request took.
+const ARGS_KEPT: usize = 1024;
+
+/// What one request may cost. The sizes of keys and values are the store's to check, since it can refuse one command
+/// and carry on.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most bytes, framing included.
+    pub request_bytes: u32,
+    /// The most arguments in an array, counting the command's name.
+    pub args: u32,
+    /// The most bytes in an inline request: a line of words, as typed into `telnet`.
+    pub inline_bytes: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { request_bytes: MAX_REQUEST_BYTES as u32, args: 1 << 20, inline_bytes: 64 << 10 }
+    }
+}
+
+/// One request, borrowed from the read buffer.
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    /// The command's name and then its arguments. A blank line or an empty array has none, and gets no reply.
+    pub args: Args<'a>,
+    /// The request as it arrived: drop this many bytes from the buffer before parsing again.
+    pub wire: &'a [u8],
+}
+
+/// A view of a request's arguments, cheap to copy.
+#[derive(Clone, Copy, Debug)]
+pub struct Args<'a> {
+    bytes: &'a [u8],
+    spans: &'a [Range<u32>],
+}
+
+impl<'a> Args<'a> {
+    /// How many there are.
+    #[inline]
+    pub fn len(self) -> usize {
+        self.spans.len()
+    }
+
+    /// Whether there are none.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.spans.is_empty()
+    }
+
+    /// The argument at `position`.
+    #[inline]
+    pub fn get(self, position: usize) -> Option<&'a [u8]> {
+        self.spans.get(position).map(|span| self.cut(span))
+    }
+
+    /// All but the first `count`.
+    #[inline]
+    pub fn skip(self, count: usize) -> Self {
+        Self { spans: self.spans.get(count..).unwrap_or_default(), ..self }
+    }
+
+    /// Each in turn.
+    #[inline]
+    pub fn iter(self) -> impl ExactSizeIterator<Item = &'a [u8]> + DoubleEndedIterator + Clone {
+        self.spans.iter().map(move |span| self.cut(span))
+    }
+
+    #[inline]
+    fn cut(self, span: &Range<u32>) -> &'a [u8] {
+        &self.bytes[span.start as usize..span.end as usize]
+    }
+}
+
+impl Index<usize> for Args<'_> {
+    type Output = [u8];
+
+    #[inline]
+    fn index(&self, position: usize) -> &[u8] {
+        self.cut(&self.spans[position])
+    }
+}
+
+/// Parses one connection's requests, without copying or allocating.
+///
+/// It remembers how far it got in a request that is still arriving, so a large one is scanned only once.
+#[derive(Debug, Default)]
+pub struct RequestParser {
+    limits: Limits,
+    /// How many bytes of the current request are parsed; 0 between requests.
+    parsed: usize,
+    /// How many arguments the current array announced.
+    announced: usize,
+    /// Where the arguments are: in the input, or in `unquoted` for an inline request.
+    spans: Vec<Range<u32>>,
+    unquoted: Vec<u8>,
+}
+
+impl RequestParser {
+    /// A parser that refuses whatever exceeds `limits`.
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
+    /// Parses the request that `input` starts with.
+    ///
+    /// After `None`, call again with the same bytes and more; they may have moved in memory. After a request, the
+    /// parser has forgotten it: pass what follows it, or pass it again to put it off until later.
+    #[inline]
+    pub fn parse<'a>(&'a mut self, input: &'a [u8]) -> Result<Option<Request<'a>>, ProtocolError> {
+        let Some(&first) = input.first() else { return Ok(None) };
+        let is_array = first == b'*';
+        let outcome = if is_array { self.parse_array(input) } else { self.parse_inline(input) };
+        if Stop::wait_if_incomplete(outcome)?.is_none() {
+            return Ok(None);
+        }
+        let wire = &input[..std::mem::take(&mut self.parsed)];
+        let bytes = if is_array { wire } else { &self.unquoted };
+        Ok(Some(Request { args: Args { bytes, spans: &self.spans }, wire }))
+    }
+
+    #[inline]
+    fn parse_array(&mut self, input: &[u8]) -> Result<(), Stop> {
+        if self.parsed == 0 {
+            let (count, next) = number_line(input, 1, ProtocolError::ArrayLength)?;
+            if count > self.limits.args.into() {
+                return Err(ProtocolError::ArrayLength.into());
+            }
+            self.forget_args();
+            (self.announced, self.parsed) = (count.max(0) as usize, next);
+        }
+        while self.spans.len() < self.announced {
+            self.parse_bulk(input)?;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn parse_bulk(&mut self, input: &[u8]) -> Result<(), Stop> {
+        match *input.get(self.parsed).ok_or(Stop::Incomplete)? {
+            b'$' => {}
+            other => return Err(ProtocolError::ExpectedBulk(other).into()),
+        }
+        let (len, start) = number_line(input, self.parsed + 1, ProtocolError::BulkLength)?;
+        let end = start as u64 + u64::try_from(len).map_err(|_| ProtocolError::BulkLength)?;
+        // Refused on its announced length, before any of it has to be buffered.
+        if end + 2 > self.limits.request_bytes.into() {
+            return Err(ProtocolError::RequestTooBig(self.limits.request_bytes).into());
+        }
+        self.parsed = line_end(input, end as usize, ProtocolError::BulkLength)?;
+        self.spans.push(start as u32..end as u32);
+        Ok(())
+    }
+
+    #[cold]
+    fn parse_inline(&mut self, input: &[u8]) -> Result<(), Stop> {
+        let limit = self.limits.inline_bytes.min(self.limits.request_bytes) as usize;
+        let allowed = &input[..input.len().min(limit)];
+        let Some(newline) = memchr(b'\n', &allowed[self.parsed..]) else {
+            self.parsed = allowed.len();
+            return Err(if allowed.len() == limit { ProtocolError::InlineTooBig.into() } else { Stop::Incomplete });
+        };
+        self.parsed += newline + 1;
+        self.forget_args();
+        self.unquoted.clear();
+        Ok(inline::split(&input[..self.parsed], &mut self.unquoted, &mut self.spans)?)
+    }
+
+    #[inline]
+    fn forget_args(&mut self) {
+        self.spans.clear();
+        self.spans.shrink_to(ARGS_KEPT);
+    }
+}

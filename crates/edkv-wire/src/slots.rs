@@ -1,0 +1,48 @@
+//! From a key to its slot, and from a slot to its shard.
+
+use std::ops::RangeInclusive;
+
+use crc::{CRC_16_XMODEM, Crc, Table};
+use memchr::memchr;
+
+/// How many slots there are. Redis Cluster fixes the number.
+pub const SLOTS: u16 = 16_384;
+
+static CRC16: Crc<u16, Table<1>> = Crc::<u16, Table<1>>::new(&CRC_16_XMODEM);
+
+/// The slot of a key. Keys with the same `{hash tag}` share a slot, and so a shard.
+#[inline]
+pub fn slot(key: &[u8]) -> u16 {
+    CRC16.checksum(hash_tag(key).unwrap_or(key)) % SLOTS
+}
+
+/// What stands between the first `{` and the next `}`, if anything does.
+#[inline]
+fn hash_tag(key: &[u8]) -> Option<&[u8]> {
+    let rest = &key[memchr(b'{', key)? + 1..];
+    Some(&rest[..memchr(b'}', rest)?]).filter(|tag| !tag.is_empty())
+}
+
+/// The shard that owns `slot`, in a cluster of `shards` (1 to [`SLOTS`]).
+#[inline]
+pub fn shard_of(slot: u16, shards: u32) -> u32 {
+    u32::from(slot) * shards / u32::from(SLOTS)
+}
+
+/// The slots that `shard` owns: the inverse of [`shard_of`].
+pub fn slots_of(shard: u32, shards: u32) -> RangeInclusive<u16> {
+    let first_of = |shard: u32| (shard * u32::from(SLOTS)).div_ceil(shards) as u16;
+    first_of(shard)..=first_of(shard + 1) - 1
+}
+
+/// Some key of `shard`. Commands about a whole shard, such as `ED.SYNC`, are routed by a key too.
+///
+/// # Panics
+///
+/// If there is no such shard.
+pub fn key_for_shard(shard: u32, shards: u32) -> String {
+    assert!(shard < shards && shards <= u32::from(SLOTS), "there is no shard {shard} among {shards}");
+    let mut digits = itoa::Buffer::new();
+    let in_shard = |number: &u32| shard_of(slot(digits.format(*number).as_bytes()), shards) == shard;
+    (0..).find(in_shard).expect("small numbers reach every slot").to_string()
+}

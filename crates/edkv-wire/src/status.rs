@@ -1,0 +1,82 @@
+//! The reply to `ED.STATUS`, which travels as one bulk string of JSON.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// What a node says about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The node's id.
+    pub node: String,
+    /// The node's zone.
+    pub zone: String,
+    /// Whether each of its replicas is proved and caught up, so that it is safe to restart another node.
+    pub ready: bool,
+    /// The memory that its data takes.
+    pub memory_bytes: u64,
+    /// The replicas that it holds.
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// One replica of one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicaStatus {
+    /// The shard's number.
+    pub shard: u32,
+    /// Its part in the shard's group.
+    pub role: Role,
+    /// Its current term.
+    pub term: u64,
+    /// The latest epoch that it knows of, or 0.
+    pub epoch: u64,
+    /// The id of the node that it takes for the leader.
+    pub leader: Option<String>,
+    /// Whether it answers clients at this moment.
+    pub serving: bool,
+    /// Whether its disk is known to be current, so that it counts towards a majority.
+    pub proved: bool,
+    /// The index of the last entry in its log.
+    pub last_index: u64,
+    /// The index of the last entry that it knows to be durable.
+    pub commit_index: u64,
+    /// How many keys it holds.
+    pub keys: u64,
+    /// How many entries are speculative.
+    pub window_entries: u64,
+    /// The size of those entries.
+    pub window_bytes: u64,
+    /// The age of the oldest of them.
+    pub window_age_ms: u64,
+    /// How many of the shard's epochs have ended cut.
+    pub cuts: u64,
+    /// If something is wrong: what it is, and what an operator can do about it.
+    pub problem: Option<String>,
+}
+
+/// A replica's part in its group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It takes entries from a leader, or waits for one.
+    #[default]
+    Follower,
+    /// It is asking for votes or pre-votes.
+    Candidate,
+    /// It won its term.
+    Leader,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Follower => "follower",
+            Self::Candidate => "candidate",
+            Self::Leader => "leader",
+        })
+    }
+}
