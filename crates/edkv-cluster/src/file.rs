@@ -42,7 +42,7 @@ pub struct ClusterFile {
     /// Tells this cluster's nodes and disks from another's.
     pub name: String,
     /// How many shards the keys are split into.
-    pub shards: u16,
+    pub shards: u32,
     /// How many replicas each shard has, each in a zone of its own.
     pub replicas: usize,
     /// Shard `s` is at home in `leader_zones[s % length]`. Empty means every zone, in order of name.

@@ -54,7 +54,7 @@ impl Placement {
         let mut zones: Vec<Zone> = file.zones().into_iter().map(|name| Zone::new(name, &nodes)).collect();
         choose_zones(file, &mut zones);
 
-        let mut shards = vec![ShardPlacement { home_zone: String::new(), replicas: Vec::new() }; file.shards.into()];
+        let mut shards = vec![ShardPlacement { home_zone: String::new(), replicas: Vec::new() }; file.shards as usize];
         for zone in &zones {
             for &shard in &zone.at_home {
                 shards[shard].home_zone = zone.name.to_owned();
@@ -78,24 +78,24 @@ impl Placement {
     }
 
     /// The nodes that hold `shard`.
-    pub fn replicas(&self, shard: u16) -> impl Iterator<Item = &Node> {
-        self.shards[usize::from(shard)].replicas.iter().filter_map(|&number| self.node(number))
+    pub fn replicas(&self, shard: u32) -> impl Iterator<Item = &Node> {
+        self.shards[shard as usize].replicas.iter().filter_map(|&number| self.node(number))
     }
 
     /// The node that leads `shard` when all is well.
-    pub fn home_node(&self, shard: u16) -> &Node {
-        let home_zone = &self.shards[usize::from(shard)].home_zone;
+    pub fn home_node(&self, shard: u32) -> &Node {
+        let home_zone = &self.shards[shard as usize].home_zone;
         self.replicas(shard).find(|node| node.zone == *home_zone).expect("a shard has a replica in its home zone")
     }
 
     /// The shards of which `node` holds a replica, in order.
-    pub fn shards_on(&self, node: u32) -> impl Iterator<Item = u16> {
+    pub fn shards_on(&self, node: u32) -> impl Iterator<Item = u32> {
         (0..).zip(&self.shards).filter(move |(_, placed)| placed.replicas.contains(&node)).map(|(shard, _)| shard)
     }
 
     /// The numbers of the other nodes that share a shard with `node`, in order.
     pub fn peers_of(&self, node: u32) -> Vec<u32> {
-        let members = self.shards_on(node).flat_map(|shard| &self.shards[usize::from(shard)].replicas);
+        let members = self.shards_on(node).flat_map(|shard| &self.shards[shard as usize].replicas);
         let mut peers: Vec<u32> = members.copied().filter(|&member| member != node).collect();
         peers.sort_unstable();
         peers.dedup();
@@ -139,7 +139,7 @@ fn choose_zones(file: &ClusterFile, zones: &mut [Zone]) {
         [] => (0..zones.len()).collect(),
         named => named.iter().map(position).collect(),
     };
-    let homes = || leader_zones.iter().copied().cycle().take(file.shards.into()).enumerate();
+    let homes = || leader_zones.iter().copied().cycle().take(file.shards as usize).enumerate();
 
     // Homes leave no choice, so all of them are counted before any follower is placed.
     for (shard, home) in homes() {

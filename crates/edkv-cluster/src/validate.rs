@@ -6,7 +6,7 @@ use std::net::Ipv6Addr;
 use crate::{ClusterFile, Error};
 
 /// A shard owns at least one of Redis Cluster's slots.
-pub const MAX_SHARDS: u16 = 16_384;
+pub const MAX_SHARDS: u32 = 16_384;
 
 /// Names go into greetings, file names and metric labels, all of which are bounded.
 const MAX_NAME_BYTES: usize = 64;

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use edkv_cluster::{ClusterFile, NodeEntry, Placement};
 
 /// A cluster with `zone_sizes[0]` nodes in zone `a`, and so on.
-fn cluster(shards: u16, replicas: usize, zone_sizes: &[usize], leader_zones: &[&str]) -> ClusterFile {
+fn cluster(shards: u32, replicas: usize, zone_sizes: &[usize], leader_zones: &[&str]) -> ClusterFile {
     let node = |zone: char, n| NodeEntry {
         id: format!("{zone}{n}"),
         zone: zone.to_string(),
@@ -52,7 +52,7 @@ fn each_shard_has_its_replicas_in_different_zones_and_one_at_home() {
         for shard in 0..file.shards {
             let zones: HashSet<_> = placement.replicas(shard).map(|node| &node.zone).collect();
             assert_eq!((zones.len(), placement.replicas(shard).count()), (file.replicas, file.replicas));
-            assert_eq!(placement.home_node(shard).zone, homes[usize::from(shard) % homes.len()]);
+            assert_eq!(placement.home_node(shard).zone, homes[shard as usize % homes.len()]);
         }
     }
 }
