@@ -1,0 +1,85 @@
+//! Holds the store to its own word: receipts, fates and `LOST` errors must agree with each other and with the reads.
+
+use hashbrown::HashMap;
+
+use super::evidence::Evidence;
+use super::{Claim, Verdicts};
+use crate::record::{Call, Op, Outcome, Place};
+
+/// No two epochs serve at once, and the log's order is the order in time.
+pub(super) fn check_order(ops: &[Op], verdicts: &mut Verdicts) {
+    let answered = || ops.iter().filter_map(|op| Some((op, op.place()?)));
+    let epochs = answered().map(|(op, place)| (op, place.epoch));
+    if let Some((earlier, later)) = find_regress(epochs.collect(), |earlier, later| later < earlier) {
+        let steps = [("One epoch answered", earlier), ("And afterwards an older epoch did", later)];
+        verdicts.refute(Claim::OneHistory, &steps);
+    }
+    let writes = answered().filter(|(op, _)| op.written_key().is_some());
+    if let Some((earlier, later)) = find_regress(writes.collect(), |earlier, later| later <= earlier) {
+        let steps = [("A write", earlier), ("A later write, which its receipt does not place later", later)];
+        verdicts.refute(Claim::OneHistory, &steps);
+    }
+}
+
+/// Finds an operation whose rank `regresses` from that of one which ended before it began.
+fn find_regress<R: Ord + Copy>(mut ranked: Vec<(&Op, R)>, regresses: fn(R, R) -> bool) -> Option<(&Op, &Op)> {
+    let mut by_reply = ranked.clone();
+    by_reply.sort_unstable_by_key(|(op, _)| op.replied);
+    let mut by_reply = by_reply.into_iter().peekable();
+    ranked.sort_unstable_by_key(|(op, _)| op.sent);
+
+    let mut highest: Option<(&Op, R)> = None;
+    ranked.into_iter().find_map(|(op, rank)| {
+        while let Some(ended) = by_reply.next_if(|(ended, _)| ended.replied < op.sent) {
+            highest = highest.filter(|highest| highest.1 >= ended.1).or(Some(ended));
+        }
+        highest.filter(|highest| regresses(highest.1, rank)).map(|highest| (highest.0, op))
+    })
+}
+
+pub(super) fn check_fates(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdicts) {
+    let cuts = announced_cuts(ops, verdicts);
+    let cut_of = |place: Place| cuts.get(&place.epoch).map(|&(cut, last)| (cut, place.index <= last));
+
+    for op in ops {
+        let Call::Fate(put) = op.call else { continue };
+        let Some(write) = evidence.write(put) else { continue };
+        let cut = write.op.place().and_then(cut_of);
+        let objection = match op.outcome {
+            Outcome::Done(..) => write.missed_by.or(cut.filter(|&(_, survived)| !survived).map(|(cut, _)| cut)),
+            Outcome::Lost(_) if write.last_sighting.sent > op.replied => Some(write.last_sighting),
+            Outcome::Lost(_) => cut.map_or(Some(op), |(cut, survived)| survived.then_some(cut)),
+            _ => continue,
+        };
+        verdicts.count(Claim::FatesAreTrue, 1);
+        if let Some(objection) = objection {
+            let steps = [("A put", write.op), ("The verdict on it", op), ("This says otherwise", objection)];
+            verdicts.refute(Claim::FatesAreTrue, &steps);
+        }
+    }
+
+    // A cut is a verdict on every write of its epoch at once.
+    for write in &evidence.writes {
+        let Some((cut, survived)) = write.op.place().and_then(cut_of) else { continue };
+        let seen_since = Some(write.last_sighting).filter(|sighting| sighting.sent > cut.replied);
+        if let Some(read) = if survived { write.missed_by } else { seen_since } {
+            let steps = [("A write", write.op), ("Where its epoch was cut", cut), ("This read says otherwise", read)];
+            verdicts.refute(Claim::FatesAreTrue, &steps);
+        }
+    }
+}
+
+/// For each epoch that some `LOST` named: the first such answer, and the last index that it said survived.
+fn announced_cuts<'a>(ops: &'a [Op], verdicts: &mut Verdicts) -> HashMap<u64, (&'a Op, u64)> {
+    let mut cuts = HashMap::new();
+    for op in ops {
+        let Outcome::Lost(Place { epoch, index }) = op.outcome else { continue };
+        let (first, last) = cuts.entry(epoch).or_insert((op, index));
+        if *last != index {
+            verdicts.refute(Claim::FatesAreTrue, &[("An epoch's cut", first), ("The same cut, elsewhere", op)]);
+        } else if op.replied < first.replied {
+            *first = op;
+        }
+    }
+    cuts
+}

@@ -1,0 +1,290 @@
+//! What every client sent and got back, and when.
+//!
+//! All times come from one monotonic clock. An operation's `sent` is read before its request can have left, and its
+//! `replied` after the answer has arrived, so the store acted at some instant between the two. Nothing else about
+//! time is assumed.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+/// Nanoseconds since the load began, or a span of them.
+pub type Nanos = u64;
+
+/// Names one operation. A put writes its own id as its value, so a read names the very put that it saw.
+pub type OpId = u32;
+
+/// The first bytes of a saved record. The number changes whenever the types below do.
+const MAGIC: &[u8] = b"edkv torture record 1\n";
+
+/// One run, complete enough to be judged on another day and another machine.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// What the run was, for people.
+    pub title: String,
+    /// The cluster's bound on the age of what it has acknowledged but not committed.
+    pub window_age: Nanos,
+    /// The cluster's bound on the number of such entries in a shard.
+    pub window_entries: u64,
+    /// When the load ended, and the reading back of every key began.
+    pub load_ended: Nanos,
+    /// What was done to the cluster.
+    pub faults: Vec<Fault>,
+    /// The operations on each shard, in no particular order.
+    pub shards: Vec<Vec<Op>>,
+}
+
+/// Something done to the cluster. It was in full force from `from` to `until`, and may have been a little longer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// What it was, for people.
+    pub what: String,
+    /// A time after it had been applied.
+    pub from: Nanos,
+    /// A time before its repair began.
+    pub until: Nanos,
+    /// The clients that it left with no way to a majority of any shard.
+    pub stranded: Vec<Caller>,
+}
+
+/// Which client made a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caller {
+    /// The service that writes and reads at full rate, following each shard's leader.
+    Tracker,
+    /// The service that reads what the tracker wrote, syncs, and then charges. All charges share one client.
+    Billing,
+    /// Marks shards, syncs from the marks, and asks for the fate of puts.
+    Auditor,
+    /// Talks to the node with this number and no other, as a client does that is cut off along with it.
+    Pinned(u16),
+    /// Reads every key once the load has ended.
+    ReadBack,
+}
+
+/// One request and its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Op {
+    /// Unique within the record.
+    pub id: OpId,
+    /// Who asked.
+    pub caller: Caller,
+    /// A time before the request left.
+    pub sent: Nanos,
+    /// A time after the answer came, or after the client gave up.
+    pub replied: Nanos,
+    /// What was asked.
+    pub call: Call,
+    /// What came back.
+    pub outcome: Outcome,
+}
+
+/// A key of some shard. Every key is absent when the run begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Key {
+    /// Put once only, by the operation with this id: if it is absent later, that put was lost.
+    Trip(OpId),
+    /// Overwritten now and then.
+    Driver(u32),
+    /// Overwritten and deleted all the time, by several clients at once.
+    Hot(u32),
+}
+
+/// A request.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Call {
+    /// `ED.SET`.
+    Put(Key),
+    /// `ED.SET ... DURABLE`.
+    DurablePut(Key),
+    /// `ED.DEL`.
+    Delete(Key),
+    /// `ED.GET`.
+    Get(Key),
+    /// `ED.MARK`.
+    Mark,
+    /// `ED.SYNC`, which must cover all since this operation was answered; or with none, the shard's whole history.
+    Sync(Option<OpId>),
+    /// `ED.FATE` of this put's receipt.
+    Fate(OpId),
+}
+
+/// An answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Success, with the receipt if the client was shown one.
+    Done(Found, Option<Place>),
+    /// `LOST`, with the last place that survived the cut.
+    Lost(Place),
+    /// Certainly not applied, because the shard's window was full.
+    Backpressure,
+    /// Certainly not applied, for another reason.
+    Refused,
+    /// No verdict: the request may take effect at any later time, or never.
+    Unknown,
+}
+
+/// What a successful call learnt of its key.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Found {
+    /// Nothing to tell: the call was not a get, nor a delete of an absent key.
+    Unasked,
+    /// The key was absent.
+    Absent,
+    /// The value of this put, correct in every byte.
+    Value(OpId),
+    /// Bytes that no put of this run could have written.
+    Garbage,
+}
+
+/// The part of a receipt that says where in a shard's log it points. It is the store's word, so never trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// The epoch that answered.
+    pub epoch: u64,
+    /// The index in the log.
+    pub index: u64,
+}
+
+impl Op {
+    /// Whether the answer was a success.
+    pub fn succeeded(&self) -> bool {
+        matches!(self.outcome, Outcome::Done(..))
+    }
+
+    /// The receipt that came with a success.
+    pub fn place(&self) -> Option<Place> {
+        match self.outcome {
+            Outcome::Done(_, place) => place,
+            _ => None,
+        }
+    }
+
+    /// The key that this operation wrote, or may have written. A delete that found nothing wrote nothing.
+    pub fn written_key(&self) -> Option<Key> {
+        let unapplied =
+            matches!(self.outcome, Outcome::Refused | Outcome::Backpressure | Outcome::Done(Found::Absent, _));
+        match self.call {
+            Call::Put(key) | Call::DurablePut(key) | Call::Delete(key) if !unapplied => Some(key),
+            _ => None,
+        }
+    }
+
+    /// The key that this operation read, and what it found there.
+    pub fn reading(&self) -> Option<(Key, Found)> {
+        match (self.call, self.outcome) {
+            (Call::Get(key) | Call::Delete(key), Outcome::Done(found, _)) if found != Found::Unasked => {
+                Some((key, found))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Record {
+    /// Every operation of every shard.
+    pub fn ops(&self) -> impl Iterator<Item = &Op> {
+        self.shards.iter().flatten()
+    }
+
+    /// Writes the record to a file, at about 30 bytes an operation.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let write = || {
+            let mut file = BufWriter::new(File::create(path)?);
+            file.write_all(MAGIC)?;
+            postcard::to_io(self, &mut file)?;
+            anyhow::Ok(file.flush()?)
+        };
+        write().with_context(|| format!("cannot write the record to {}", path.display()))
+    }
+
+    /// Reads what [`Record::save`] wrote.
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let read = || {
+            let mut bytes = Vec::new();
+            BufReader::new(File::open(path)?).read_to_end(&mut bytes)?;
+            ensure!(bytes.starts_with(MAGIC), "it is not a record, or another version of edkv wrote it");
+            postcard::from_bytes(&bytes[MAGIC.len()..]).context("it is damaged or incomplete")
+        };
+        read().with_context(|| format!("cannot read the record in {}", path.display()))
+    }
+}
+
+/// A time or a span, in seconds.
+pub fn seconds(nanos: Nanos) -> f64 {
+    nanos as f64 / 1e9
+}
+
+impl fmt::Display for Op {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, caller, sent, replied, call, outcome } = self;
+        write!(f, "{:.6}-{:.6} s  #{id} {caller:?}: {call} -> {outcome}", seconds(*sent), seconds(*replied))
+    }
+}
+
+impl fmt::Display for Call {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Put(key) => write!(f, "put {key}"),
+            Self::DurablePut(key) => write!(f, "durable put {key}"),
+            Self::Delete(key) => write!(f, "delete {key}"),
+            Self::Get(key) => write!(f, "get {key}"),
+            Self::Mark => write!(f, "mark"),
+            Self::Sync(Some(from)) => write!(f, "sync from #{from}"),
+            Self::Sync(None) => write!(f, "sync from the shard's birth"),
+            Self::Fate(put) => write!(f, "fate of #{put}"),
+        }
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Trip(number) => write!(f, "trip:{number}"),
+            Self::Driver(number) => write!(f, "driver:{number}"),
+            Self::Hot(number) => write!(f, "hot:{number}"),
+        }
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Done(found, place) => {
+                match found {
+                    Found::Unasked => write!(f, "ok"),
+                    Found::Absent => write!(f, "nil"),
+                    Found::Value(put) => write!(f, "the value of #{put}"),
+                    Found::Garbage => write!(f, "garbage"),
+                }?;
+                place.map_or(Ok(()), |Place { epoch, index }| write!(f, " (epoch {epoch}, index {index})"))
+            }
+            Self::Lost(Place { epoch, index }) => write!(f, "LOST (epoch {epoch} was cut after index {index})"),
+            Self::Backpressure => write!(f, "refused: the window is full"),
+            Self::Refused => write!(f, "refused"),
+            Self::Unknown => write!(f, "unknown"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_comes_back_from_its_file_unless_the_file_was_cut_short() {
+        let outcome = Outcome::Done(Found::Value(3), Some(Place { epoch: 2, index: 9 }));
+        let op = Op { id: 7, caller: Caller::Pinned(1), sent: 5, replied: 8, call: Call::Get(Key::Trip(3)), outcome };
+        let record = Record { title: "a run".into(), shards: vec![vec![], vec![op]], ..Record::default() };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        record.save(file.path()).unwrap();
+        assert_eq!(Record::open(file.path()).unwrap(), record);
+
+        file.as_file().set_len(file.as_file().metadata().unwrap().len() - 1).unwrap();
+        assert!(format!("{:#}", Record::open(file.path()).unwrap_err()).contains("incomplete"));
+    }
+}
