@@ -1,0 +1,156 @@
+//! Entries, the things that the log is made of, and the buffer in which they wait for a flush.
+//!
+//! An entry is a kind (1 byte), a group (4), a length (4) and that many bytes. A batch holds entries exactly as they
+//! will lie on disk, so the thread that fills it does the encoding.
+
+use crate::envelope::{take_u32, take_u64};
+use crate::{Group, Position};
+
+const RECORD: u8 = 1;
+const BEGIN_CHECKPOINT: u8 = 2;
+const FINISH_CHECKPOINT: u8 = 3;
+const FORGET: u8 = 4;
+const CATALOG: u8 = 5;
+
+/// Entries on their way to [`Log::write`](crate::Log::write). Clear it and use it again.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    bytes: Vec<u8>,
+}
+
+impl Batch {
+    /// An empty batch.
+    pub fn new() -> Batch {
+        Batch::default()
+    }
+
+    /// Adds a record to `group`. `encode` appends it to the buffer, and must leave what is already there alone.
+    pub fn record(&mut self, group: Group, encode: impl FnOnce(&mut Vec<u8>)) {
+        self.push(RECORD, group, encode);
+    }
+
+    /// Marks the point at which checkpoint `id` takes `group`'s state. It must come to hold all that the group's
+    /// earlier records do. A group must not use an id twice between one [`open`](crate::open) and the next.
+    pub fn begin_checkpoint(&mut self, group: Group, id: u64) {
+        self.push(BEGIN_CHECKPOINT, group, |bytes| bytes.extend(id.to_le_bytes()));
+    }
+
+    /// Puts checkpoint `id`, for which [`finish`](crate::CheckpointWriter::finish) returned `size`, in place of all
+    /// that `group` had before its mark. If the group has since been forgotten, or has finished a checkpoint with a
+    /// later mark, this only deletes the file.
+    pub fn finish_checkpoint(&mut self, group: Group, id: u64, size: u64) {
+        self.push(FINISH_CHECKPOINT, group, |bytes| {
+            bytes.extend([id.to_le_bytes(), size.to_le_bytes()].as_flattened())
+        });
+    }
+
+    /// Drops all that `group` has so far.
+    pub fn forget(&mut self, group: Group) {
+        self.push(FORGET, group, |_| {});
+    }
+
+    /// Moves all of `other`'s entries to the end of this batch.
+    pub fn append(&mut self, other: &mut Batch) {
+        self.bytes.append(&mut other.bytes);
+    }
+
+    /// How many bytes the entries will take in the log.
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Whether there are no entries.
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Drops the entries and keeps the memory.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+    }
+
+    pub(crate) fn catalog(encoded: &[u8]) -> Batch {
+        let mut batch = Batch::new();
+        batch.push(CATALOG, 0, |bytes| bytes.extend(encoded));
+        batch
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn push(&mut self, kind: u8, group: Group, encode: impl FnOnce(&mut Vec<u8>)) {
+        self.bytes.push(kind);
+        self.bytes.extend(group.to_le_bytes());
+        self.bytes.extend([0; 4]);
+        let start = self.bytes.len();
+        encode(&mut self.bytes);
+        let length = u32::try_from(self.bytes.len() - start).expect("a record is shorter than 4 GiB");
+        self.bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    }
+}
+
+/// A decoded entry.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Entry<'a> {
+    Record {
+        group: Group,
+        bytes: &'a [u8],
+    },
+    BeginCheckpoint {
+        group: Group,
+        id: u64,
+    },
+    FinishCheckpoint {
+        group: Group,
+        id: u64,
+        size: u64,
+    },
+    Forget {
+        group: Group,
+    },
+    /// What all earlier entries add up to. Every segment starts with one.
+    Catalog(&'a [u8]),
+}
+
+/// Decodes entries, each with its position, until the bytes end or stop making sense.
+pub(crate) struct Entries<'a> {
+    rest: &'a [u8],
+    position: Position,
+}
+
+impl<'a> Entries<'a> {
+    pub(crate) fn new(bytes: &'a [u8], position: Position) -> Entries<'a> {
+        Entries { rest: bytes, position }
+    }
+
+    pub(crate) fn are_well_formed(mut self) -> bool {
+        self.by_ref().for_each(drop);
+        self.rest.is_empty()
+    }
+}
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = (Position, Entry<'a>);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (&kind, mut rest) = self.rest.split_first()?;
+        let group = take_u32(&mut rest)?;
+        let length = take_u32(&mut rest)?;
+        let mut bytes = rest.split_off(..length as usize)?;
+        let entry = match kind {
+            RECORD => Entry::Record { group, bytes },
+            BEGIN_CHECKPOINT => Entry::BeginCheckpoint { group, id: take_u64(&mut bytes)? },
+            FINISH_CHECKPOINT => {
+                Entry::FinishCheckpoint { group, id: take_u64(&mut bytes)?, size: take_u64(&mut bytes)? }
+            }
+            FORGET => Entry::Forget { group },
+            CATALOG => Entry::Catalog(bytes),
+            _ => return None,
+        };
+        let position = self.position;
+        self.position += (self.rest.len() - rest.len()) as u64;
+        self.rest = rest;
+        Some((position, entry))
+    }
+}

@@ -1,0 +1,181 @@
+//! Checkpoint files: an envelope that holds the file's own name, and then chunks.
+//!
+//! A chunk is a length (4 bytes), a checksum (4) and that many bytes. Each checksum continues the one before, so a
+//! chunk verifies only in its own place in its own file. The log records the file's size, which shows a truncation.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Disk, File};
+use crate::envelope::{self, Magic};
+use crate::name::Name;
+use crate::{Error, Group, Result};
+
+const MAGIC: &Magic = b"edkv-chk";
+
+/// A writer syncs whenever it has this much, so that a flush of the log never queues behind more.
+const MAX_UNSYNCED_BYTES: usize = 1 << 20;
+
+/// A checkpoint that is in effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub(crate) run: u64,
+    pub(crate) id: u64,
+    pub(crate) size: u64,
+}
+
+impl Checkpoint {
+    pub(crate) fn name(self, group: Group) -> Name {
+        Name::Checkpoint { group, run: self.run, id: self.id }
+    }
+}
+
+/// Makes checkpoint files for one [`Log`](crate::Log), on any thread.
+#[derive(Clone)]
+pub struct Checkpoints {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) run: u64,
+}
+
+impl Checkpoints {
+    /// Starts the file of the checkpoint that [`Batch::begin_checkpoint`](crate::Batch::begin_checkpoint) marks. It
+    /// need not wait for the mark to be flushed.
+    pub fn create(&self, group: Group, id: u64) -> Result<CheckpointWriter> {
+        let name = Name::Checkpoint { group, run: self.run, id }.to_string();
+        let (buffer, checksum) = header(&name);
+        Ok(CheckpointWriter {
+            file: self.disk.create(&name)?,
+            disk: self.disk.clone(),
+            name,
+            buffer,
+            size: 0,
+            checksum,
+        })
+    }
+}
+
+/// A checkpoint being written. If it is dropped, its file stays until the next [`open`](crate::open).
+pub struct CheckpointWriter {
+    disk: Arc<dyn Disk>,
+    file: Box<dyn File>,
+    name: String,
+    /// What follows the first `size` bytes. It is kept until it is synced, so an error leaves no hole behind.
+    buffer: Vec<u8>,
+    size: u64,
+    checksum: u32,
+}
+
+impl CheckpointWriter {
+    /// Adds a chunk. Replay holds one chunk in memory at a time, and reads fastest if they are 64 KiB or more.
+    pub fn write(&mut self, chunk: &[u8]) -> Result<()> {
+        let length = u32::try_from(chunk.len()).expect("a chunk is shorter than 4 GiB");
+        self.checksum = checksum(self.checksum, chunk);
+        self.buffer.extend([length.to_le_bytes(), self.checksum.to_le_bytes()].as_flattened());
+        self.buffer.extend(chunk);
+        if self.buffer.len() >= MAX_UNSYNCED_BYTES {
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the file durable, and returns the size to give to
+    /// [`Batch::finish_checkpoint`](crate::Batch::finish_checkpoint).
+    pub fn finish(mut self) -> Result<u64> {
+        self.flush()?;
+        self.disk.sync()?;
+        Ok(self.size)
+    }
+
+    /// Gives the checkpoint up and deletes its file.
+    pub fn abandon(self) -> Result<()> {
+        Ok(self.disk.remove(&self.name)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        for (index, piece) in self.buffer.chunks(2 * MAX_UNSYNCED_BYTES).enumerate() {
+            self.file.write_at(self.size + (index * 2 * MAX_UNSYNCED_BYTES) as u64, piece)?;
+            self.file.sync()?;
+        }
+        self.size += self.buffer.len() as u64;
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+/// Reads a checkpoint's chunks, verifying each.
+pub(crate) struct Reader {
+    file: Box<dyn File>,
+    name: String,
+    offset: u64,
+    size: u64,
+    checksum: u32,
+}
+
+impl Reader {
+    pub(crate) fn open(disk: &dyn Disk, group: Group, checkpoint: Checkpoint) -> Result<Reader> {
+        let name = checkpoint.name(group).to_string();
+        let (expected, checksum) = header(&name);
+        let mut reader = Reader { file: disk.open(&name)?, name, offset: 0, size: checkpoint.size, checksum };
+        let mut found = Vec::new();
+        reader.require(reader.file.size()? == reader.size)?;
+        reader.read(expected.len(), &mut found)?;
+        reader.require(found == expected)?;
+        Ok(reader)
+    }
+
+    /// Puts the next chunk in `chunk`, or returns false at the end.
+    pub(crate) fn next_chunk(&mut self, chunk: &mut Vec<u8>) -> Result<bool> {
+        if self.offset == self.size {
+            return Ok(false);
+        }
+        self.read(8, chunk)?;
+        let fields = chunk.as_chunks().0;
+        let [length, expected] = [fields[0], fields[1]].map(u32::from_le_bytes);
+        self.read(length as usize, chunk)?;
+        self.checksum = checksum(self.checksum, chunk);
+        self.require(self.checksum == expected)?;
+        Ok(true)
+    }
+
+    fn read(&mut self, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
+        self.require(length as u64 <= self.size - self.offset)?;
+        buffer.resize(length, 0);
+        self.file.read_at(self.offset, buffer)?;
+        self.offset += length as u64;
+        Ok(())
+    }
+
+    fn require(&self, sound: bool) -> Result<()> {
+        if sound { Ok(()) } else { Err(Error::Damaged(self.name.clone())) }
+    }
+}
+
+/// Reads a checkpoint through, and says what is wrong with it, if anything.
+pub(crate) fn find_damage(disk: &dyn Disk, group: Group, checkpoint: Checkpoint) -> Result<Option<String>> {
+    let read = Reader::open(disk, group, checkpoint).and_then(|mut reader| {
+        let mut chunk = Vec::new();
+        while reader.next_chunk(&mut chunk)? {}
+        Ok(None)
+    });
+    match read {
+        Err(damage @ Error::Damaged(_)) => Ok(Some(damage.to_string())),
+        Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound => {
+            Ok(Some(format!("{} is missing", checkpoint.name(group))))
+        }
+        other => other,
+    }
+}
+
+/// How a file starts, and the checksum that its first chunk continues.
+fn header(name: &str) -> (Vec<u8>, u32) {
+    (envelope::wrap(MAGIC, &name), crc32fast::hash(name.as_bytes()))
+}
+
+fn checksum(previous: u32, chunk: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(previous);
+    hasher.update(&(chunk.len() as u32).to_le_bytes());
+    hasher.update(chunk);
+    hasher.finalize()
+}

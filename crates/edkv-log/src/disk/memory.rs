@@ -1,0 +1,322 @@
+//! A disk in memory that is as unkind as POSIX allows, and the same on every run.
+//!
+//! It keeps two views of everything: what a process sees, and what is durable. A sync carries changes from the first
+//! to the second. A power loss carries over a random part of them, and forgets the rest.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{Disk, File, Lock};
+
+/// A power loss tears an unsynced write into at most this many pieces, each of which survives or not.
+const MAX_TORN_PIECES: usize = 4;
+
+/// A simulated directory. Clones share it; [`MemDisk::copy`] makes another.
+#[derive(Clone, Default)]
+pub struct MemDisk(Arc<Mutex<State>>);
+
+#[derive(Clone, Default)]
+struct State {
+    inodes: BTreeMap<InodeId, Inode>,
+    next_inode: InodeId,
+    names: BTreeMap<String, InodeId>,
+    durable_names: BTreeMap<String, InodeId>,
+    unsynced_names: Vec<NameChange>,
+    /// Counts crashes. Files and locks die with the process that took them.
+    process: u64,
+    locked: bool,
+    steps_left: Option<u64>,
+    capacity: Option<u64>,
+    failing_flushes: bool,
+}
+
+type InodeId = u64;
+
+#[derive(Clone, Default)]
+struct Inode {
+    bytes: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<Range<usize>>,
+}
+
+/// A creation, a deletion, or both at once: a renaming.
+#[derive(Clone)]
+struct NameChange {
+    remove: Option<String>,
+    add: Option<(String, InodeId)>,
+}
+
+impl MemDisk {
+    /// An empty, healthy disk.
+    pub fn new() -> MemDisk {
+        MemDisk::default()
+    }
+
+    /// The process dies. Its lock and open files go, but what it wrote stays, synced or not.
+    pub fn crash(&self) {
+        let mut state = self.0.lock();
+        state.process += 1;
+        state.locked = false;
+        state.steps_left = None;
+    }
+
+    /// The machine dies. `seed` picks which unsynced names, and which pieces of unsynced writes, survive.
+    pub fn power_loss(&self, seed: u64) {
+        self.crash();
+        let mut rng = Rng::with_seed(seed);
+        let state = &mut *self.0.lock();
+        for change in state.unsynced_names.iter().filter(|_| rng.bool()) {
+            change.apply(&mut state.durable_names);
+        }
+        state.names = state.durable_names.clone();
+        state.sync_names();
+        state.inodes.values_mut().for_each(|inode| inode.lose_power(&mut rng));
+    }
+
+    /// A separate, healthy disk with what a process would now read from this one, all of it durable: a backup.
+    pub fn copy(&self) -> MemDisk {
+        let copy = MemDisk::new();
+        self.files().iter().for_each(|(name, bytes)| copy.put_file(name, bytes.clone()));
+        copy
+    }
+
+    /// Lets `steps` more calls that change the disk succeed, and fails all later ones until the next crash or power
+    /// loss. This stops a process at a chosen point inside a call to the log.
+    pub fn fail_after(&self, steps: u64) {
+        self.0.lock().steps_left = Some(steps);
+    }
+
+    /// Cuts short any write that would take the files' total past `bytes`. `None` lifts the limit.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity = bytes;
+    }
+
+    /// Makes files fail to sync, as they do on Linux: the bytes stay readable, but no later sync will save them.
+    pub fn set_failing_flushes(&self, failing: bool) {
+        self.0.lock().failing_flushes = failing;
+    }
+
+    /// Flips one bit, picked by `seed`, in one file. Returns the file's name, or `None` if all are empty.
+    pub fn flip_bit(&self, seed: u64) -> Option<String> {
+        let mut rng = Rng::with_seed(seed);
+        let state = &mut *self.0.lock();
+        let files: Vec<_> = state.names.iter().filter(|(_, id)| !state.inodes[id].bytes.is_empty()).collect();
+        let (name, id) = rng.choice(files)?;
+        let inode = state.inodes.get_mut(id)?;
+        let (at, bit) = (rng.usize(..inode.bytes.len()), 1 << rng.u8(..8));
+        [&mut inode.bytes, &mut inode.durable].into_iter().filter_map(|view| view.get_mut(at)).for_each(|b| *b ^= bit);
+        Some(name.clone())
+    }
+
+    /// Every file, as a process would read it.
+    pub fn files(&self) -> BTreeMap<String, Vec<u8>> {
+        let state = self.0.lock();
+        state.names.iter().map(|(name, id)| (name.clone(), state.inodes[id].bytes.clone())).collect()
+    }
+
+    /// Makes or replaces a file from outside, and syncs the directory: for damage of any shape.
+    pub fn put_file(&self, name: &str, bytes: Vec<u8>) {
+        let mut state = self.0.lock();
+        state.add(name, Inode { durable: bytes.clone(), bytes, unsynced: Vec::new() });
+        state.sync_names();
+    }
+
+    /// The total size of the files.
+    pub fn used(&self) -> u64 {
+        self.0.lock().used()
+    }
+
+    /// Begins a call that changes the disk.
+    fn step(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.0.lock();
+        if let Some(steps) = &mut state.steps_left {
+            *steps = steps.checked_sub(1).ok_or_else(|| io::Error::other("the simulated disk has stopped"))?;
+        }
+        Ok(state)
+    }
+
+    fn file(&self, state: &State, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(MemFile { disk: self.clone(), process: state.process, inode: state.find(name)? }))
+    }
+}
+
+impl State {
+    fn find(&self, name: &str) -> io::Result<InodeId> {
+        self.names.get(name).copied().ok_or_else(|| io::Error::new(ErrorKind::NotFound, format!("{name} is missing")))
+    }
+
+    fn add(&mut self, name: &str, inode: Inode) {
+        self.next_inode += 1;
+        self.inodes.insert(self.next_inode, inode);
+        self.change(NameChange { remove: None, add: Some((name.to_owned(), self.next_inode)) });
+    }
+
+    fn change(&mut self, change: NameChange) {
+        change.apply(&mut self.names);
+        self.unsynced_names.push(change);
+    }
+
+    fn sync_names(&mut self) {
+        self.unsynced_names.clear();
+        self.durable_names.clone_from(&self.names);
+        self.inodes.retain(|id, _| self.names.values().any(|named| named == id));
+    }
+
+    fn used(&self) -> u64 {
+        self.names.values().map(|id| self.inodes[id].bytes.len() as u64).sum()
+    }
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut BTreeMap<String, InodeId>) {
+        if let Some(name) = &self.remove {
+            names.remove(name);
+        }
+        names.extend(self.add.clone());
+    }
+}
+
+impl Inode {
+    fn save(&mut self, range: Range<usize>) {
+        overwrite(&mut self.durable, range.start, &self.bytes[range]);
+    }
+
+    fn lose_power(&mut self, rng: &mut Rng) {
+        for mut write in std::mem::take(&mut self.unsynced) {
+            for pieces_left in (0..rng.usize(1..=MAX_TORN_PIECES)).rev() {
+                let end = if pieces_left == 0 { write.end } else { rng.usize(write.start..=write.end) };
+                if rng.bool() {
+                    self.save(write.start..end);
+                }
+                write.start = end;
+            }
+        }
+        // The new length can reach the disk without the bytes.
+        if rng.bool() {
+            self.durable.resize(self.bytes.len(), 0);
+        }
+        self.bytes.clone_from(&self.durable);
+    }
+}
+
+fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    file.resize(file.len().max(offset + bytes.len()), 0);
+    file[offset..][..bytes.len()].copy_from_slice(bytes);
+}
+
+impl Disk for MemDisk {
+    fn lock(&self) -> io::Result<Option<Lock>> {
+        let mut state = self.0.lock();
+        if std::mem::replace(&mut state.locked, true) {
+            return Ok(None);
+        }
+        Ok(Some(Box::new(MemLock { disk: self.clone(), process: state.process })))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().names.keys().cloned().collect())
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let mut state = self.step()?;
+        if state.names.contains_key(name) {
+            return Err(io::Error::new(ErrorKind::AlreadyExists, format!("{name} exists")));
+        }
+        state.add(name, Inode::default());
+        self.file(&state, name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.file(&self.0.lock(), name)
+    }
+
+    fn edit(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.step()?;
+        let inode = state.find(from)?;
+        state.change(NameChange { remove: Some(from.to_owned()), add: Some((to.to_owned(), inode)) });
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.step()?;
+        state.find(name)?;
+        state.change(NameChange { remove: Some(name.to_owned()), add: None });
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.step()?.sync_names();
+        Ok(())
+    }
+}
+
+struct MemLock {
+    disk: MemDisk,
+    process: u64,
+}
+
+impl Drop for MemLock {
+    fn drop(&mut self) {
+        let mut state = self.disk.0.lock();
+        if state.process == self.process {
+            state.locked = false;
+        }
+    }
+}
+
+struct MemFile {
+    disk: MemDisk,
+    process: u64,
+    inode: InodeId,
+}
+
+impl MemFile {
+    fn inode<'a>(&self, state: &'a mut State) -> io::Result<&'a mut Inode> {
+        let inode = state.inodes.get_mut(&self.inode).filter(|_| state.process == self.process);
+        inode.ok_or_else(|| io::Error::other("the file was deleted, or its process has crashed"))
+    }
+}
+
+impl File for MemFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.inode(&mut self.disk.0.lock())?.bytes.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (mut state, offset) = (self.disk.0.lock(), offset as usize);
+        let bytes = self.inode(&mut state)?.bytes.get(offset..offset + buffer.len());
+        buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (mut state, offset) = (self.disk.step()?, offset as usize);
+        let free = state.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(state.used()) as usize);
+        let inode = self.inode(&mut state)?;
+        let fits = bytes.len().min(inode.bytes.len().saturating_add(free).saturating_sub(offset));
+        overwrite(&mut inode.bytes, offset, &bytes[..fits]);
+        inode.unsynced.push(offset..offset + fits);
+        if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.disk.step()?;
+        let failing = state.failing_flushes;
+        let inode = self.inode(&mut state)?;
+        let writes = std::mem::take(&mut inode.unsynced);
+        if failing {
+            return Err(io::Error::other("the simulated disk failed to flush"));
+        }
+        writes.into_iter().for_each(|write| inode.save(write));
+        Ok(())
+    }
+}

@@ -1,0 +1,78 @@
+//! All that the log asks of a file system: one flat directory of files.
+//!
+//! The traits promise only what POSIX does. A file's bytes are durable after [`File::sync`], its name after
+//! [`Disk::sync`], and until then a power loss may keep any part of them.
+
+mod memory;
+mod real;
+
+use std::any::Any;
+use std::io;
+
+pub use memory::MemDisk;
+pub use real::RealDisk;
+
+/// Keeps other processes out of a directory until it is dropped.
+pub type Lock = Box<dyn Any + Send + Sync>;
+
+/// A directory.
+pub trait Disk: Send + Sync {
+    /// Takes the directory for this process, or returns `None` if another has it.
+    fn lock(&self) -> io::Result<Option<Lock>>;
+    /// The names in the directory, in no particular order.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Makes an empty file to write to. It is an error if the name is taken.
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Opens a file to read it.
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Opens a file to read and write it.
+    fn edit(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Renames a file in one step, replacing any that has the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Deletes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes every creation, renaming and deletion so far durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// The file's length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `buffer` from `offset` on. It is an error if the file ends first.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes `bytes` at `offset`. After an error, any part of them may have been written.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the file's bytes and length durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// The whole file.
+    fn read_all(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.size()? as usize];
+        self.read_at(0, &mut bytes)?;
+        Ok(bytes)
+    }
+}
+
+/// A file that appears under its name whole, or not at all.
+pub(crate) struct Draft(String);
+
+impl Draft {
+    /// Starts the file under a name that recovery takes for garbage.
+    pub(crate) fn create(disk: &dyn Disk, name: String) -> io::Result<(Draft, Box<dyn File>)> {
+        let draft = Draft(name);
+        let file = disk.create(&draft.temporary_name())?;
+        Ok((draft, file))
+    }
+
+    /// Gives the file its real name, durably.
+    pub(crate) fn publish(self, disk: &dyn Disk, file: &dyn File) -> io::Result<()> {
+        file.sync()?;
+        disk.rename(&self.temporary_name(), &self.0)?;
+        disk.sync()
+    }
+
+    fn temporary_name(&self) -> String {
+        crate::name::Name::Draft(self.0.clone()).to_string()
+    }
+}

@@ -1,0 +1,117 @@
+//! A directory of the machine's own file system.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::{Disk, File, Lock};
+
+/// A real directory. Its errors say what was being done, and to which path.
+#[derive(Debug)]
+pub struct RealDisk {
+    path: PathBuf,
+}
+
+impl RealDisk {
+    /// Uses the directory at `path`, making it and its parents durably if they are missing.
+    pub fn create(path: impl AsRef<Path>) -> io::Result<RealDisk> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|directory| !directory.exists()).count();
+        fs::create_dir_all(&path).map_err(context("create", &path))?;
+        path.ancestors().skip(1).take(missing).try_for_each(sync_directory)?;
+        RealDisk::existing(path)
+    }
+
+    /// Uses the directory at `path`, which must be there already.
+    pub fn existing(path: impl AsRef<Path>) -> io::Result<RealDisk> {
+        let path = path.as_ref();
+        Ok(RealDisk { path: path.canonicalize().map_err(context("find", path))? })
+    }
+
+    /// The directory's canonical path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn open_with(&self, name: &str, options: &OpenOptions) -> io::Result<Box<dyn File>> {
+        let path = self.path.join(name);
+        let file = options.open(&path).map_err(context("open", &path))?;
+        Ok(Box::new(RealFile { file, path }))
+    }
+}
+
+impl Disk for RealDisk {
+    /// Locks the directory itself, since a lock file could be deleted from under its holder.
+    fn lock(&self) -> io::Result<Option<Lock>> {
+        let directory = fs::File::open(&self.path).map_err(context("open", &self.path))?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Some(Box::new(directory))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(context("lock", &self.path)(error)),
+        }
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect())
+            .map_err(context("list", &self.path))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, OpenOptions::new().read(true).write(true).create_new(true))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, OpenOptions::new().read(true))
+    }
+
+    fn edit(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, OpenOptions::new().read(true).write(true))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let from = self.path.join(from);
+        fs::rename(&from, self.path.join(to)).map_err(context("rename", &from))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        fs::remove_file(&path).map_err(context("delete", &path))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        sync_directory(&self.path)
+    }
+}
+
+struct RealFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl File for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(context("measure", &self.path))?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset).map_err(context("read", &self.path))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset).map_err(context("write", &self.path))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(context("flush", &self.path))
+    }
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    fs::File::open(path).and_then(|directory| directory.sync_all()).map_err(context("flush", path))
+}
+
+fn context(action: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("cannot {action} {}: {error}", path.display()))
+}

@@ -1,0 +1,49 @@
+//! The wrapping of the value at the start of every file: magic, format, length, the value in postcard, a checksum.
+//!
+//! The wrapping will never change, so every release can tell a newer format from a damaged file.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Error, Result};
+
+/// The version of everything that this crate writes.
+pub(crate) const FORMAT: u32 = 1;
+
+/// Says what kind of file this is.
+pub(crate) type Magic = [u8; 8];
+
+pub(crate) fn wrap(magic: &Magic, value: &impl Serialize) -> Vec<u8> {
+    let value = postcard::to_stdvec(value).expect("plain data always encodes");
+    let mut bytes = [magic.as_slice(), &FORMAT.to_le_bytes(), &(value.len() as u32).to_le_bytes(), &value].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+/// The value at the start of `file` and the length of its envelope, or `None` if it is damaged.
+pub(crate) fn unwrap<T: DeserializeOwned>(magic: &Magic, file: &[u8]) -> Result<Option<(T, usize)>> {
+    match verify(magic, file) {
+        Some((FORMAT, value, length)) => Ok(postcard::from_bytes(value).ok().map(|value| (value, length))),
+        Some((format, ..)) if format > FORMAT => Err(Error::NewerFormat(format)),
+        _ => Ok(None),
+    }
+}
+
+fn verify<'a>(magic: &Magic, file: &'a [u8]) -> Option<(u32, &'a [u8], usize)> {
+    let mut rest = file.strip_prefix(magic)?;
+    let format = take_u32(&mut rest)?;
+    let length = take_u32(&mut rest)?;
+    let value = rest.split_off(..length as usize)?;
+    let covered = &file[..file.len() - rest.len()];
+    (take_u32(&mut rest)? == crc32fast::hash(covered)).then_some((format, value, file.len() - rest.len()))
+}
+
+/// Takes a little-endian number off the front of `bytes`.
+pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
+    Some(u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?))
+}
+
+/// Takes a little-endian number off the front of `bytes`.
+pub(crate) fn take_u64(bytes: &mut &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(*bytes.split_off(..8)?.first_chunk()?))
+}

@@ -1,0 +1,78 @@
+//! A look at a data directory that takes no lock and changes nothing.
+
+use serde::Serialize;
+
+use crate::disk::Disk;
+use crate::name::Name;
+use crate::survey::Survey;
+use crate::{Group, Owner, Result};
+
+/// What a data directory holds, as a start would find it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Whose it is, unless the owner file is missing or damaged.
+    pub owner: Option<Owner>,
+    /// The incarnation of its last run.
+    pub incarnation: Option<u64>,
+    /// The id of its latest known loss.
+    pub loss: Option<u64>,
+    /// The segments, in order.
+    pub segments: Vec<SegmentReport>,
+    /// What each group would keep.
+    pub groups: Vec<GroupReport>,
+    /// What is wrong, in words.
+    pub damage: Vec<String>,
+    /// The files that earlier repairs set aside.
+    pub aside: Vec<String>,
+}
+
+/// One file of the log.
+#[derive(Clone, Debug, Serialize)]
+pub struct SegmentReport {
+    /// Its name.
+    pub name: String,
+    /// Its size.
+    pub bytes: u64,
+    /// How many of its flushes verify.
+    pub frames: usize,
+}
+
+/// What one group has.
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupReport {
+    /// Which group.
+    pub group: Group,
+    /// The size of its checkpoint, if it has one.
+    pub checkpoint_bytes: Option<u64>,
+    /// How many records follow the checkpoint.
+    pub records: usize,
+    /// Their total size.
+    pub record_bytes: u64,
+}
+
+/// Reads and verifies a whole directory. Under a running node, files come and go as they are read, which can look like
+/// damage or cause an error.
+pub fn inspect(disk: &dyn Disk) -> Result<Report> {
+    let survey = Survey::take(disk, None)?;
+    let segments = survey.segments.iter().map(|segment| SegmentReport {
+        name: Name::Segment(segment.number).to_string(),
+        bytes: segment.bytes.len() as u64,
+        frames: segment.frames.len(),
+    });
+    let groups = survey.groups().map(|group| GroupReport {
+        group,
+        checkpoint_bytes: survey.catalog.groups[&group].checkpoint.map(|checkpoint| checkpoint.size),
+        records: survey.records(group).count(),
+        record_bytes: survey.records(group).map(|record| record.len() as u64).sum(),
+    });
+    let file = survey.owner_file.as_ref();
+    Ok(Report {
+        owner: file.map(|file| file.owner.clone()),
+        incarnation: file.map(|file| file.incarnation),
+        loss: file.and_then(|file| file.loss),
+        segments: segments.collect(),
+        groups: groups.collect(),
+        damage: survey.damage.clone(),
+        aside: survey.names.iter().filter(|name| matches!(name, Name::Aside { .. })).map(Name::to_string).collect(),
+    })
+}

@@ -1,0 +1,79 @@
+//! A node's data directory: one write-ahead log shared by many groups, their checkpoints, and the witness.
+//!
+//! A group's state is its latest *checkpoint*, if it has one, followed by its *records* since. Both are opaque bytes:
+//! this crate knows no Raft and no keys. It starts no thread and reads no clock, and reaches files only through
+//! [`Disk`], so a simulator can run all of it on a [`MemDisk`]. Every call blocks.
+//!
+//! ```
+//! # use std::sync::Arc;
+//! use edkv_log::{Batch, MemDisk, Options, Owner, Witness, open};
+//!
+//! let (disk, tmpfs) = (MemDisk::new(), MemDisk::new());
+//! let owner = Owner { cluster: "kestrel".into(), node: 1 };
+//! let start = |entropy| open(Arc::new(disk.clone()), Witness::on(&tmpfs), &owner, Options::default(), entropy);
+//! let (mut log, first) = start(1)?;
+//!
+//! // Any thread fills a batch. The log's thread flushes many at once.
+//! let mut batch = Batch::new();
+//! batch.record(7, |bytes| bytes.extend(b"early"));
+//! batch.begin_checkpoint(7, 1);
+//! batch.record(7, |bytes| bytes.extend(b"late"));
+//! log.write([&batch])?;
+//!
+//! // Another thread writes the group's state as of the mark, and afterwards does the log's chores.
+//! let mut checkpoint = log.checkpoints().create(7, 1)?;
+//! checkpoint.write(b"all that came before the mark")?;
+//! batch.clear();
+//! batch.finish_checkpoint(7, 1, checkpoint.finish()?);
+//! log.write([&batch])?;
+//! if let Some(chores) = log.chores() {
+//!     chores.run()?;
+//! }
+//!
+//! disk.crash();
+//! let (_log, second) = start(2)?;
+//! assert_eq!(second.incarnation, first.incarnation);
+//! assert_eq!(second.chunks(7).collect::<Result<Vec<_>, _>>()?, [b"all that came before the mark"]);
+//! assert_eq!(second.records(7).collect::<Vec<_>>(), [b"late"]);
+//! # Ok::<(), edkv_log::Error>(())
+//! ```
+//!
+//! To follow a record to the disk, read `batch`, `log` and `segment`. To follow it back, read `open` and `survey`.
+//! `docs/storage.md` gives the formats and the reasoning.
+
+mod batch;
+mod catalog;
+mod checkpoint;
+mod chores;
+mod disk;
+mod envelope;
+mod error;
+mod inspect;
+mod log;
+mod name;
+mod open;
+mod owner;
+mod pace;
+mod recovered;
+mod segment;
+mod survey;
+mod witness;
+
+pub use batch::Batch;
+pub use checkpoint::{CheckpointWriter, Checkpoints};
+pub use chores::Chores;
+pub use disk::{Disk, File, Lock, MemDisk, RealDisk};
+pub use error::{Error, Result};
+pub use inspect::{GroupReport, Report, SegmentReport, inspect};
+pub use log::{Log, Options};
+pub use open::open;
+pub use owner::Owner;
+pub use recovered::Recovered;
+pub use witness::Witness;
+
+/// Names one of the groups that share a log. Ids need not be dense.
+pub type Group = u32;
+
+/// A place in the log: how many bytes of entries came before it. Every flush moves the log's end forward, so the end
+/// is also the counter that the witness keeps.
+type Position = u64;

@@ -1,0 +1,69 @@
+//! The names of the files in a data directory. Any other file there is none of our business.
+
+use std::{fmt, io};
+
+use crate::Group;
+use crate::disk::Disk;
+
+/// What a file is, going by its name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Name {
+    Owner,
+    /// Segments are numbered in the order of the log.
+    Segment(u64),
+    /// With the run in the name, an id needs to be unique only until the next restart.
+    Checkpoint {
+        group: Group,
+        run: u64,
+        id: u64,
+    },
+    /// A file that is not yet complete.
+    Draft(String),
+    /// A file that was set aside. Those of one recovery make up one numbered set.
+    Aside {
+        set: u32,
+        name: String,
+    },
+}
+
+impl Name {
+    /// Our files on `disk`, in order.
+    pub(crate) fn list(disk: &dyn Disk) -> io::Result<Vec<Name>> {
+        let exact = |text: &String| Name::parse(text).filter(|name| name.to_string() == *text);
+        let mut names: Vec<_> = disk.list()?.iter().filter_map(exact).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn parse(text: &str) -> Option<Name> {
+        let (kind, rest) = text.split_once('-').unwrap_or((text, ""));
+        match kind {
+            "owner" => Some(Name::Owner),
+            "segment" => Some(Name::Segment(rest.parse().ok()?)),
+            "checkpoint" => {
+                let (group, rest) = rest.split_once('-')?;
+                let (run, id) = rest.split_once('-')?;
+                let run = u64::from_str_radix(run, 16).ok()?;
+                Some(Name::Checkpoint { group: group.parse().ok()?, run, id: id.parse().ok()? })
+            }
+            "draft" => Some(Name::Draft(rest.to_owned())),
+            "aside" => {
+                let (set, name) = rest.split_once('-')?;
+                Some(Name::Aside { set: set.parse().ok()?, name: name.to_owned() })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Name::Owner => write!(f, "owner"),
+            Name::Segment(number) => write!(f, "segment-{number:010}"),
+            Name::Checkpoint { group, run, id } => write!(f, "checkpoint-{group}-{run:016x}-{id}"),
+            Name::Draft(name) => write!(f, "draft-{name}"),
+            Name::Aside { set, name } => write!(f, "aside-{set}-{name}"),
+        }
+    }
+}

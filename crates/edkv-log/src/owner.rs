@@ -1,0 +1,59 @@
+//! The owner file: whose directory this is, and what the last start decided about it.
+
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Disk, Draft};
+use crate::envelope::{self, Magic};
+use crate::name::Name;
+use crate::witness::Testimony;
+use crate::{Position, Result};
+
+const MAGIC: &Magic = b"edkv-own";
+
+/// The one node that may use a data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// The name of its cluster.
+    pub cluster: String,
+    /// Its id in that cluster.
+    pub node: u32,
+}
+
+impl fmt::Display for Owner {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "node {} of cluster {:?}", self.node, self.cluster)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OwnerFile {
+    pub(crate) owner: Owner,
+    pub(crate) incarnation: u64,
+    pub(crate) loss: Option<u64>,
+    /// The last run, if it had a witness. Every start is a new run, so two copies of a directory that went separate
+    /// ways can never be taken for each other, even if their logs are of one length.
+    pub(crate) witnessed_run: Option<u64>,
+    /// What the witness said when that run started. If it says so still, the run died before `open` returned.
+    pub(crate) previous_testimony: Option<Testimony>,
+    /// The log was durable at least up to here.
+    pub(crate) end: Position,
+    /// While a loss is being repaired, the set that files are moved aside into.
+    pub(crate) repairing: Option<u32>,
+}
+
+impl OwnerFile {
+    /// Returns `None` if the file is damaged.
+    pub(crate) fn read(disk: &dyn Disk) -> Result<Option<OwnerFile>> {
+        let bytes = disk.open(&Name::Owner.to_string())?.read_all()?;
+        Ok(envelope::unwrap(MAGIC, &bytes)?.map(|(file, _)| file))
+    }
+
+    /// Replaces the file, atomically and durably.
+    pub(crate) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        let (draft, file) = Draft::create(disk, Name::Owner.to_string())?;
+        file.write_at(0, &envelope::wrap(MAGIC, self))?;
+        draft.publish(disk, &*file)
+    }
+}

@@ -1,0 +1,52 @@
+//! When each group should take a checkpoint.
+//!
+//! A group's *age* is how much log has been written since the first record that it still needs, and no age should pass
+//! the *budget*. Waiting until one does would send groups that started together to the disk together, again and again.
+//! Instead the groups queue, oldest first, and are served at an even pace: with `n` in the queue, one for every
+//! `budget / n` bytes of log. A group is due as soon as any further wait would make someone in the queue late.
+
+use crate::{Group, Position};
+
+/// The groups that are due, most urgent first. `queue` gives the position from which each holds the log back.
+pub(crate) fn due(mut queue: Vec<(Position, Group)>, end: Position, budget: u64) -> Vec<Group> {
+    queue.sort_unstable();
+    let turn = (budget / queue.len().max(1) as u64).max(1);
+    let must_go_now = |(ahead, &(pin, _)): (usize, &(Position, Group))| {
+        let turns_left = budget.saturating_sub(end.saturating_sub(pin)).div_ceil(turn);
+        (ahead + 1).saturating_sub(turns_left as usize)
+    };
+    let count = queue.iter().enumerate().map(must_go_now).max().unwrap_or(0);
+    queue[..count].iter().map(|&(_, group)| group).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::due;
+
+    #[test]
+    fn groups_that_start_together_are_served_one_at_a_time_and_none_is_late() {
+        let (budget, mut pins) = (6400, [0; 64]);
+        let mut served = 0;
+        for end in 0..=10 * budget {
+            let due = due(pins.into_iter().zip(0..).collect(), end, budget);
+            assert!(due.len() <= 1, "{due:?} are all due at {end}");
+            assert!(pins.iter().all(|pin| end - pin <= budget));
+            for group in due {
+                pins[group as usize] = end;
+                served += 1;
+            }
+        }
+        assert_eq!(served, 10 * 64, "each group is served once for each budget of log");
+    }
+
+    #[test]
+    fn a_group_alone_uses_the_whole_budget() {
+        assert_eq!(due(vec![(50, 7)], 149, 100), []);
+        assert_eq!(due(vec![(50, 7)], 150, 100), [7]);
+    }
+
+    #[test]
+    fn all_that_are_late_are_named_oldest_first() {
+        assert_eq!(due(vec![(20, 1), (10, 2), (990, 3)], 1000, 300), [2, 1]);
+    }
+}

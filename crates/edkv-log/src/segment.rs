@@ -1,0 +1,169 @@
+//! Segments, the files of the log: an envelope, and then one *frame* for each flush.
+//!
+//! ```text
+//! stamp (8) | checksum (4) | previous frame's checksum (4) | position (8) | length (8) | sealed (1) | entries
+//! ```
+//!
+//! A frame verifies whole or not at all, and names the one before it, so the log is a chain in which a missing piece
+//! shows. The stamp is a random number of the segment's own. It lets a reader find the frames beyond a bad one, and
+//! since no client can know it, no stored value can pass for a frame.
+
+use std::io;
+use std::ops::Range;
+
+use memchr::memmem;
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Entries;
+use crate::disk::{Disk, Draft, File};
+use crate::envelope::{self, Magic, take_u32, take_u64};
+use crate::name::Name;
+use crate::{Owner, Position, Result};
+
+const MAGIC: &Magic = b"edkv-log";
+const CHECKSUM: Range<usize> = 8..12;
+const FRAME_HEADER: usize = 33;
+
+/// After a larger frame, the buffer gives its memory back.
+const MAX_IDLE_BUFFER_BYTES: usize = 4 << 20;
+
+/// No log gets this far, so a position that does is damage, and adding to any other cannot overflow.
+const MAX_POSITION: Position = 1 << 62;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    owner: Owner,
+    number: u64,
+    stamp: u64,
+}
+
+/// The place where one frame ends and the next one joins it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Link {
+    pub(crate) position: Position,
+    checksum: u32,
+}
+
+/// A frame being put together.
+#[derive(Default)]
+pub(crate) struct FrameBuffer(Vec<u8>);
+
+impl FrameBuffer {
+    pub(crate) fn start(&mut self) {
+        self.0.resize(FRAME_HEADER, 0);
+        self.0.shrink_to(MAX_IDLE_BUFFER_BYTES);
+    }
+
+    pub(crate) fn add(&mut self, entries: &[u8]) {
+        self.0.extend_from_slice(entries);
+    }
+
+    pub(crate) fn entries(&self) -> &[u8] {
+        &self.0[FRAME_HEADER..]
+    }
+}
+
+/// A segment being written.
+pub(crate) struct Writer {
+    pub(crate) number: u64,
+    pub(crate) file: Box<dyn File>,
+    pub(crate) size: u64,
+    stamp: u64,
+}
+
+impl Writer {
+    /// Starts a segment as a draft. So a segment never has a torn envelope: a bad one is always damage.
+    pub(crate) fn create(disk: &dyn Disk, owner: &Owner, number: u64, stamp: u64) -> io::Result<(Draft, Writer)> {
+        let (draft, file) = Draft::create(disk, Name::Segment(number).to_string())?;
+        let header = envelope::wrap(MAGIC, &Header { owner: owner.clone(), number, stamp });
+        file.write_at(0, &header)?;
+        Ok((draft, Writer { number, file, size: header.len() as u64, stamp }))
+    }
+
+    /// Writes a frame that joins `after`, without flushing it, and returns its end. A `sealed` frame is the segment's
+    /// last, and attests that the next segment exists.
+    pub(crate) fn append(&mut self, frame: &mut FrameBuffer, after: Link, sealed: bool) -> io::Result<Link> {
+        let length = frame.entries().len() as u64;
+        let bytes = &mut frame.0;
+        bytes[..8].copy_from_slice(&self.stamp.to_le_bytes());
+        bytes[12..16].copy_from_slice(&after.checksum.to_le_bytes());
+        bytes[16..24].copy_from_slice(&after.position.to_le_bytes());
+        bytes[24..32].copy_from_slice(&length.to_le_bytes());
+        bytes[32] = sealed.into();
+        let checksum = crc32fast::hash(&bytes[CHECKSUM.end..]);
+        bytes[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+
+        self.file.write_at(self.size, bytes)?;
+        self.size += bytes.len() as u64;
+        Ok(Link { position: after.position + length, checksum })
+    }
+}
+
+/// A segment that was read back.
+pub(crate) struct Segment {
+    pub(crate) number: u64,
+    pub(crate) bytes: Vec<u8>,
+    /// Whether the envelope verifies, and names this owner and this number. If not, no frame is believed.
+    pub(crate) is_ours: bool,
+    /// The frames that verify.
+    pub(crate) frames: Vec<Frame>,
+    /// How many frames that do not verify start after the last one that does. A crash can leave one.
+    pub(crate) bad_frames_at_end: usize,
+}
+
+/// A frame that verifies.
+#[derive(Clone, Debug)]
+pub(crate) struct Frame {
+    pub(crate) start: Link,
+    pub(crate) end: Link,
+    pub(crate) sealed: bool,
+    /// Where it lies in its segment.
+    pub(crate) extent: Range<usize>,
+}
+
+impl Segment {
+    /// Reads a segment, which must be `owner`'s if that is known.
+    pub(crate) fn read(disk: &dyn Disk, number: u64, owner: Option<&Owner>) -> Result<Segment> {
+        let bytes = disk.open(&Name::Segment(number).to_string())?.read_all()?;
+        let header = envelope::unwrap::<Header>(MAGIC, &bytes)?
+            .filter(|(header, _)| header.number == number && owner.is_none_or(|owner| header.owner == *owner));
+        let mut segment = Segment { number, bytes, is_ours: header.is_some(), frames: vec![], bad_frames_at_end: 0 };
+        if let Some((header, length)) = header {
+            segment.find_frames(header.stamp, length);
+        }
+        Ok(segment)
+    }
+
+    pub(crate) fn entries(&self, frame: &Frame) -> Entries<'_> {
+        Entries::new(&self.bytes[frame.extent.clone()][FRAME_HEADER..], frame.start.position)
+    }
+
+    fn find_frames(&mut self, stamp: u64, mut offset: usize) {
+        let stamp = stamp.to_le_bytes();
+        let finder = memmem::Finder::new(&stamp);
+        while let Some(skipped) = finder.find(&self.bytes[offset..]) {
+            if let Some(frame) = self.frame_at(offset + skipped) {
+                offset = frame.extent.end;
+                self.frames.push(frame);
+                self.bad_frames_at_end = 0;
+            } else {
+                offset += skipped + stamp.len();
+                self.bad_frames_at_end += 1;
+            }
+        }
+    }
+
+    fn frame_at(&self, offset: usize) -> Option<Frame> {
+        let mut rest = &self.bytes[offset + CHECKSUM.start..];
+        let checksum = take_u32(&mut rest)?;
+        let start = Link { checksum: take_u32(&mut rest)?, position: take_u64(&mut rest)? };
+        let length = take_u64(&mut rest)?;
+        let sealed = *rest.split_off_first()? != 0;
+        let entries = rest.get(..usize::try_from(length).ok()?)?;
+        let extent = offset..offset + FRAME_HEADER + entries.len();
+        let verifies = checksum == crc32fast::hash(&self.bytes[extent.clone()][CHECKSUM.end..])
+            && start.position < MAX_POSITION
+            && Entries::new(entries, start.position).are_well_formed();
+        verifies.then(|| Frame { start, end: Link { position: start.position + length, checksum }, sealed, extent })
+    }
+}
