@@ -1,0 +1,41 @@
+//! Reading arguments as strictly as Redis does.
+
+use super::{Error, Result};
+
+/// An option's name in lower case, held on the stack. Anything that is no option's name may come out as "".
+pub(crate) struct Keyword {
+    letters: [u8; Self::LONGEST],
+    len: usize,
+}
+
+impl Keyword {
+    const LONGEST: usize = "withvalues".len();
+
+    pub(crate) fn as_str(&self) -> &str {
+        str::from_utf8(&self.letters[..self.len]).unwrap_or_default()
+    }
+}
+
+pub(crate) fn keyword(argument: &[u8]) -> Keyword {
+    let len = if argument.len() <= Keyword::LONGEST { argument.len() } else { 0 };
+    let mut letters = [0; Keyword::LONGEST];
+    letters[..len].copy_from_slice(&argument[..len]);
+    letters.make_ascii_lowercase();
+    Keyword { letters, len }
+}
+
+/// Accepts only what printing an `i64` gives: no plus sign, no leading zeros, no spaces.
+pub(crate) fn integer(text: &[u8]) -> Result<i64> {
+    const LONGEST: usize = "-9223372036854775808".len();
+    let is_canonical = text.len() <= LONGEST && matches!(text, b"0" | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..]);
+    let parsed = is_canonical.then(|| str::from_utf8(text).ok()?.parse().ok()).flatten();
+    parsed.ok_or(Error::reply("ERR value is not an integer or out of range"))
+}
+
+/// The names and values of `MSET` or `HSET`.
+pub(super) fn pairs<'a>(args: &'a [&'a [u8]], command: &str) -> Result<&'a [[&'a [u8]; 2]]> {
+    match args.as_chunks() {
+        (pairs, []) => Ok(pairs),
+        _ => Err(Error::arity(command)),
+    }
+}

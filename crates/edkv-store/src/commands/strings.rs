@@ -1,0 +1,172 @@
+//! Getting and setting whole strings.
+
+use super::arguments::{keyword, pairs};
+use super::expiry::{Clock, set_expiry};
+use super::{Call, Error, Result, bulk_or_nil};
+use crate::effect::Change;
+use crate::record::{Record, Value};
+use crate::transaction::Transaction;
+
+/// The string at `key`, and its expiry.
+pub(super) fn string<'t>(transaction: &'t mut Transaction, key: &[u8]) -> Result<(Option<&'t [u8]>, Option<u64>)> {
+    let Some(record) = transaction.get(key)? else { return Ok((None, None)) };
+    match record.value() {
+        Value::String(value) => Ok((Some(value), record.expires_at())),
+        Value::Hash(_) => Err(Error::WRONG_TYPE),
+    }
+}
+
+/// Replies with the string at the first key, and tells whether there is one.
+fn reply_with_string(call: &mut Call) -> Result<bool> {
+    let (value, _) = string(call.transaction, call.args[0])?;
+    bulk_or_nil(call.out, value);
+    Ok(value.is_some())
+}
+
+pub(super) fn get(mut call: Call) -> Result {
+    reply_with_string(&mut call).map(drop)
+}
+
+pub(super) fn getdel(mut call: Call) -> Result {
+    if reply_with_string(&mut call)? {
+        call.transaction.write(Change::delete(call.args[0]))?;
+    }
+    Ok(())
+}
+
+pub(super) fn getset(mut call: Call) -> Result {
+    reply_with_string(&mut call)?;
+    Ok(call.transaction.write(Change::string(call.args[0], call.args[1], None))?)
+}
+
+pub(super) fn getex(mut call: Call) -> Result {
+    let key = call.args[0];
+    let Options { only_if_exists: None, get: false, lifetime } = Options::parse(&call.args[1..], "persist")? else {
+        return Err(Error::SYNTAX);
+    };
+    let (Some(_), old) = string(call.transaction, key)? else { return get(call) };
+    let new = match lifetime {
+        None => old,
+        Some(Lifetime::Flag) => None,
+        Some(Lifetime::Until(clock, time)) => Some(clock.positive_deadline(time, &call)?),
+    };
+    reply_with_string(&mut call)?;
+    if matches!(lifetime, Some(Lifetime::Until(..))) || new != old {
+        set_expiry(call.transaction, key, new)?;
+    }
+    Ok(())
+}
+
+pub(super) fn mget(call: Call) -> Result {
+    call.out.array(call.args.len());
+    for key in call.args {
+        match call.transaction.get(key)?.map(Record::value) {
+            Some(Value::String(value)) => call.out.bulk(value),
+            _ => call.out.nil(),
+        }
+        call.transaction.check_reply(call.out)?;
+    }
+    Ok(())
+}
+
+pub(super) fn set(mut call: Call) -> Result {
+    let (key, value) = (call.args[0], call.args[1]);
+    let Options { only_if_exists, get, lifetime } = Options::parse(&call.args[2..], "keepttl")?;
+    let expires_at = match lifetime {
+        None => None,
+        Some(Lifetime::Flag) => call.transaction.get(key)?.and_then(Record::expires_at),
+        Some(Lifetime::Until(clock, time)) => Some(clock.positive_deadline(time, &call)?),
+    };
+    let allowed = match only_if_exists {
+        Some(wanted) => call.transaction.get(key)?.is_some() == wanted,
+        None => true,
+    };
+    match (get, allowed) {
+        (true, _) => _ = reply_with_string(&mut call)?,
+        (false, true) => call.out.ok(),
+        (false, false) => call.out.nil(),
+    }
+    if allowed {
+        call.transaction.write(Change::string(key, value, expires_at))?;
+    }
+    Ok(())
+}
+
+pub(super) fn setex(call: Call) -> Result {
+    set_expiring(call, Clock::SECONDS)
+}
+
+pub(super) fn psetex(call: Call) -> Result {
+    set_expiring(call, Clock::MILLISECONDS)
+}
+
+fn set_expiring(call: Call, clock: Clock) -> Result {
+    let expires_at = clock.positive_deadline(call.args[1], &call)?;
+    call.transaction.write(Change::string(call.args[0], call.args[2], Some(expires_at)))?;
+    call.out.ok();
+    Ok(())
+}
+
+pub(super) fn mset(call: Call) -> Result {
+    set_all(call.transaction, pairs(call.args, call.name)?)?;
+    call.out.ok();
+    Ok(())
+}
+
+/// `SETNX` is this with one pair.
+pub(super) fn msetnx(call: Call) -> Result {
+    let pairs = pairs(call.args, call.name)?;
+    let mut all_new = true;
+    for [key, _] in pairs {
+        all_new = all_new && call.transaction.get(key)?.is_none();
+    }
+    if all_new {
+        set_all(call.transaction, pairs)?;
+    }
+    call.out.int(all_new.into());
+    Ok(())
+}
+
+fn set_all(transaction: &mut Transaction, pairs: &[[&[u8]; 2]]) -> Result {
+    Ok(pairs.iter().try_for_each(|[key, value]| transaction.write(Change::string(key, value, None)))?)
+}
+
+/// The options of `SET` and `GETEX`.
+#[derive(Default)]
+struct Options<'a> {
+    /// `XX` or `NX`.
+    only_if_exists: Option<bool>,
+    get: bool,
+    lifetime: Option<Lifetime<'a>>,
+}
+
+#[derive(Clone, Copy)]
+enum Lifetime<'a> {
+    /// The command's own option that takes no time: `KEEPTTL` or `PERSIST`.
+    Flag,
+    Until(Clock, &'a [u8]),
+}
+
+impl<'a> Options<'a> {
+    /// An option may be repeated, but not contradicted.
+    fn parse(args: &[&'a [u8]], lifetime_flag: &str) -> Result<Self> {
+        let mut options = Self::default();
+        let mut args = args.iter();
+        while let Some(option) = args.next() {
+            match (keyword(option).as_str(), options.lifetime) {
+                ("nx", _) if options.only_if_exists != Some(true) => options.only_if_exists = Some(false),
+                ("xx", _) if options.only_if_exists != Some(false) => options.only_if_exists = Some(true),
+                ("get", _) => options.get = true,
+                (name, None | Some(Lifetime::Flag)) if name == lifetime_flag => options.lifetime = Some(Lifetime::Flag),
+                (name, earlier) => {
+                    let (clock, time) = Clock::of_option(name).zip(args.next()).ok_or(Error::SYNTAX)?;
+                    if earlier.is_some_and(|earlier| !matches!(earlier, Lifetime::Until(same, _) if same == clock)) {
+                        return Err(Error::SYNTAX);
+                    }
+                    options.lifetime = Some(Lifetime::Until(clock, time));
+                }
+            }
+        }
+        Ok(options)
+    }
+}

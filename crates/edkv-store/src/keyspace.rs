@@ -1,0 +1,199 @@
+//! Committed and speculative state, in one table and an undo log.
+//!
+//! The table always holds the newest state, so reads, scans and expiry never think about speculation. Each
+//! speculative change leaves behind what it displaced. Committing forgets that, oldest first; taking a change back
+//! puts it back, newest first. The committed state is the table with the whole undo log played back.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+
+use crate::effect::{Change, Kind};
+use crate::fields::Fields;
+use crate::record::{Record, Value};
+use crate::table::{Hasher, Key, Table};
+
+pub(crate) struct Keyspace {
+    pub table: Table,
+    /// In order of index. Bounded by the window, through `Context::may_write`.
+    undo_log: VecDeque<Speculation>,
+    /// The index of the last speculative change of each key, by its hash. Should two keys ever share all 64 bits,
+    /// a read of one merely waits for the other.
+    last_writes: HashTable<(u64, u64)>,
+    /// The index of the last flush if it is still speculative, or 0.
+    last_flush: u64,
+    /// The bytes that the undo log keeps alive.
+    displaced_memory: usize,
+}
+
+#[derive(Clone)]
+struct Speculation {
+    index: u64,
+    undo: Undo,
+}
+
+/// How to take back one change.
+#[derive(Clone)]
+pub(crate) enum Undo {
+    /// The change found nothing to act on.
+    Nothing,
+    /// The key did not exist. The new record is here only to name it.
+    Created { hash: u64, record: Record },
+    /// The key held this record.
+    Displaced { hash: u64, record: Record },
+    /// The shard held these keys.
+    Flushed(Box<Table>),
+}
+
+/// Memory that may take long to free, such as all the keys of a flushed shard. Drop it after letting go of the
+/// store's lock. It is nearly always empty.
+#[derive(Default)]
+pub struct Garbage(Vec<Undo>);
+
+impl Garbage {
+    /// Keeps `undo` if it is large, and frees it now if not.
+    pub(crate) fn collect(&mut self, undo: Undo) {
+        if matches!(undo, Undo::Flushed(_) | Undo::Displaced { record: Record::Large(_), .. }) {
+            self.0.push(undo);
+        }
+    }
+
+    /// Whether there is nothing to free.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl Keyspace {
+    pub(crate) fn new(hasher: Hasher) -> Self {
+        Self {
+            table: Table::new(hasher),
+            undo_log: VecDeque::new(),
+            last_writes: HashTable::new(),
+            last_flush: 0,
+            displaced_memory: 0,
+        }
+    }
+
+    pub(crate) fn memory(&self) -> usize {
+        let bookkeeping = self.undo_log.capacity() * size_of::<Speculation>() + self.last_writes.allocation_size();
+        self.table.memory() + self.displaced_memory + bookkeeping
+    }
+
+    /// The index of the last speculative change to `key`, or 0.
+    pub(crate) fn last_write(&self, key: Key) -> u64 {
+        let write = self.last_writes.find(key.hash, |&(hash, _)| hash == key.hash);
+        write.map_or(0, |&(_, index)| index).max(self.last_flush)
+    }
+
+    pub(crate) fn oldest_speculation(&self) -> Option<u64> {
+        self.undo_log.front().map(|oldest| oldest.index)
+    }
+
+    /// The index of the last speculative entry, or 0.
+    pub(crate) fn last_speculation(&self) -> u64 {
+        self.undo_log.back().map_or(0, |last| last.index)
+    }
+
+    /// Notes that a change which has been applied to the table belongs to the speculative entry `index`.
+    pub(crate) fn speculate(&mut self, index: u64, undo: Undo) {
+        match undo {
+            Undo::Created { hash, .. } | Undo::Displaced { hash, .. } => {
+                self.last_writes.entry(hash, |write| write.0 == hash, |write| write.0).insert((hash, index));
+            }
+            Undo::Flushed(_) => self.last_flush = index,
+            Undo::Nothing => {}
+        }
+        self.displaced_memory += undo.memory();
+        self.undo_log.push_back(Speculation { index, undo });
+    }
+
+    /// Makes the oldest speculative entry, `index`, permanent.
+    pub(crate) fn commit(&mut self, index: u64, garbage: &mut Garbage) {
+        while let Some(Speculation { undo, .. }) = self.undo_log.pop_front_if(|oldest| oldest.index == index) {
+            if let Undo::Created { hash, .. } | Undo::Displaced { hash, .. } = undo
+                && let Ok(write) = self.last_writes.find_entry(hash, |&write| write == (hash, index))
+            {
+                write.remove();
+            }
+            self.displaced_memory -= undo.memory();
+            garbage.collect(undo);
+        }
+        if self.last_flush == index {
+            self.last_flush = 0;
+        }
+    }
+
+    pub(crate) fn drop_speculation(&mut self) {
+        for Speculation { undo, .. } in self.undo_log.drain(..).rev() {
+            undo.play(&mut self.table);
+        }
+        self.last_writes.clear();
+        (self.last_flush, self.displaced_memory) = (0, 0);
+    }
+
+    /// The committed state as it is now. The work of getting there is left to whoever calls the result.
+    pub(crate) fn committed(&self) -> impl FnOnce() -> Table + Send + use<> {
+        let (mut table, undo_log) = (self.table.clone(), self.undo_log.clone());
+        move || {
+            undo_log.into_iter().rev().for_each(|speculation| speculation.undo.play(&mut table));
+            table
+        }
+    }
+}
+
+/// Applies `change` to `table`. `encoded` gives the change's own bytes, which are a string's record as they stand.
+pub(crate) fn apply(table: &mut Table, change: &Change, encoded: impl FnOnce() -> Arc<[u8]>) -> Undo {
+    let key = table.key(change.key);
+    let relabel = |record: &Record| record.relabel(change.key, change.expires_at);
+    let new = match change.kind {
+        Kind::String => Some(Record::Packed(encoded())),
+        Kind::Fields => match table.get(key).map(Record::value) {
+            Some(Value::Hash(fields)) => fields.edited(change, table.hasher()),
+            _ => Fields::NONE.edited(change, table.hasher()),
+        },
+        Kind::Expiry => table.get(key).map(relabel),
+        Kind::Copy => table.get(table.key(change.body)).map(relabel),
+        Kind::Delete => None,
+        Kind::Flush => return Undo::Flushed(Box::new(std::mem::replace(table, Table::new(table.hasher())))),
+    };
+    match (table.set(key, new.clone()), new) {
+        (Some(record), _) => Undo::Displaced { hash: key.hash, record },
+        (None, Some(record)) => Undo::Created { hash: key.hash, record },
+        (None, None) => Undo::Nothing,
+    }
+}
+
+impl Undo {
+    pub(crate) fn play(self, table: &mut Table) {
+        match self {
+            Self::Nothing => {}
+            Self::Created { hash, record } => _ = table.set(Key { hash, bytes: record.key() }, None),
+            Self::Displaced { hash, record } => _ = table.set(Key { hash, bytes: record.key() }, Some(record.clone())),
+            Self::Flushed(old) => *table = *old,
+        }
+    }
+
+    /// By how much the change, which was the last to `table`, made the data grow.
+    pub(crate) fn growth(&self, table: &Table) -> isize {
+        match self {
+            Self::Nothing => 0,
+            Self::Created { record, .. } => record.weight() as isize,
+            Self::Displaced { hash, record } => {
+                let new = table.get(Key { hash: *hash, bytes: record.key() });
+                new.map_or(0, Record::weight) as isize - record.weight() as isize
+            }
+            Self::Flushed(old) => -(old.memory() as isize),
+        }
+    }
+
+    /// A large hash is not counted: it usually shares all but one leaf with the version that displaced it.
+    fn memory(&self) -> usize {
+        match self {
+            Self::Displaced { record: record @ Record::Packed(_), .. } => record.memory(),
+            Self::Flushed(old) => old.memory(),
+            _ => 0,
+        }
+    }
+}

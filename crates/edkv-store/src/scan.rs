@@ -1,0 +1,83 @@
+//! `SCAN` and `HSCAN`. Keys are visited in order of hash, and a cursor is a position in that order, so a key that
+//! exists throughout is found however the table changes between steps.
+//!
+//! The order depends on the seed, and a scan may outlive a leader. So half of a cursor is a mark of the seed, and a
+//! cursor with another store's mark starts again: `SCAN` may repeat keys, but may not miss them.
+
+use crate::commands::{self, Error, keyword};
+use crate::glob;
+use crate::leaf::Slot;
+use crate::record::Record;
+use crate::table::Table;
+
+/// Every cursor of [`Store::scan`](crate::Store::scan) fits in this many bits.
+pub const CURSOR_BITS: u32 = MARK_BITS + POSITION_BITS;
+const MARK_BITS: u32 = 20;
+const POSITION_BITS: u32 = 20;
+/// Bounds the time of one step. `COUNT` is only a hint.
+const MAX_COUNT: usize = 1000;
+
+/// The options of a scan.
+#[derive(Clone, Copy, Debug)]
+pub struct Scan<'a> {
+    /// Only keys that match this glob.
+    pub pattern: Option<&'a [u8]>,
+    /// Only keys of this `TYPE`.
+    pub type_name: Option<&'a [u8]>,
+    /// About how many keys a step looks at, matching or not.
+    pub count: usize,
+}
+
+impl<'a> Scan<'a> {
+    /// Reads the arguments that follow the cursor. The error is the reply to give.
+    pub fn parse(options: &[&'a [u8]]) -> Result<Self, String> {
+        Self::from_options(options).map_err(|error| error.to_string())
+    }
+
+    pub(crate) fn from_options(options: &[&'a [u8]]) -> Result<Self, Error> {
+        let mut scan = Self { pattern: None, type_name: None, count: 10 };
+        for option in options.chunks(2) {
+            let &[name, value] = option else { return Err(Error::SYNTAX) };
+            match keyword(name).as_str() {
+                "match" => scan.pattern = Some(value),
+                "type" => scan.type_name = Some(value),
+                "count" => match commands::integer(value)? {
+                    count @ 1.. => scan.count = count as usize,
+                    _ => return Err(Error::SYNTAX),
+                },
+                _ => return Err(Error::SYNTAX),
+            }
+        }
+        Ok(scan)
+    }
+
+    pub(crate) fn matches(&self, key: &[u8]) -> bool {
+        self.pattern.is_none_or(|pattern| glob::matches(pattern, key))
+    }
+
+    pub(crate) fn step<'t>(&self, table: &'t Table, cursor: u64, mut found: impl FnMut(&'t Record)) -> u64 {
+        let position = |slot: &Slot| slot.hash >> (u64::BITS - POSITION_BITS);
+        let mark = table.hasher().hash(b"cursor") >> (u64::BITS - MARK_BITS);
+        let start = if cursor >> POSITION_BITS == mark { cursor % (1 << POSITION_BITS) } else { 0 };
+
+        let in_order = table.leaves_from(start << (u64::BITS - POSITION_BITS)).flat_map(|leaf| {
+            let mut slots: Vec<_> = leaf.slots().filter(|slot| position(slot) >= start).collect();
+            slots.sort_unstable_by_key(|slot| slot.hash);
+            slots
+        });
+        let mut previous = start;
+        for (seen, slot) in in_order.enumerate() {
+            // Keys that share a position must be in one step, since no cursor lies between them.
+            if seen >= self.count.clamp(1, MAX_COUNT) && position(slot) != previous {
+                return mark << POSITION_BITS | position(slot);
+            }
+            previous = position(slot);
+            let record = &slot.record;
+            let has_type = self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(record.type_name().as_bytes()));
+            if has_type && self.matches(record.key()) {
+                found(record);
+            }
+        }
+        0
+    }
+}

@@ -1,0 +1,63 @@
+//! The committed state, written out as chunks. A chunk is encoded like an effect that creates some of the keys.
+
+use crate::effect::{Change, Field, encode};
+use crate::fields::as_pair;
+use crate::record::Record;
+use crate::table::Table;
+
+/// A chunk ends with the first string or field that takes it to this size.
+const CHUNK_BYTES: usize = 256 << 10;
+
+type Records = Box<dyn Iterator<Item = Record> + Send>;
+
+/// A store's committed state at one moment. It shares its memory with the store, and lets go of it as it is read.
+pub struct Snapshot {
+    records: Records,
+    /// The large hash that the last chunk stopped in, and its remaining fields.
+    unfinished: Option<(Record, Records)>,
+}
+
+impl Snapshot {
+    /// `committed` is first called by [`Self::next_chunk`], away from the store's lock.
+    pub(crate) fn new(committed: impl FnOnce() -> Table + Send + 'static) -> Self {
+        Self { records: Box::new(std::iter::once_with(committed).flat_map(Table::into_records)), unfinished: None }
+    }
+
+    /// Replaces the contents of `chunk` with about 256 KiB for [`Store::load_chunk`](crate::Store::load_chunk).
+    /// Returns false, leaving it empty, when nothing is left.
+    pub fn next_chunk(&mut self, chunk: &mut Vec<u8>) -> bool {
+        chunk.clear();
+        while chunk.len() < CHUNK_BYTES {
+            if let Some((hash, mut fields)) = self.unfinished.take() {
+                if write_fields(&hash, &mut fields, chunk) {
+                    self.unfinished = Some((hash, fields));
+                }
+                continue;
+            }
+            match self.records.next() {
+                Some(Record::Packed(bytes)) => chunk.extend_from_slice(&bytes),
+                Some(Record::Large(hash)) => {
+                    let fields = Box::new(hash.fields.clone().into_records());
+                    self.unfinished = Some((Record::Large(hash), fields));
+                }
+                None => break,
+            }
+        }
+        !chunk.is_empty()
+    }
+}
+
+/// Fills `chunk` with some of the fields of `hash`. Returns false if there were none left.
+fn write_fields(hash: &Record, fields: &mut Records, chunk: &mut Vec<u8>) -> bool {
+    let mut body = Vec::new();
+    while chunk.len() + body.len() < CHUNK_BYTES
+        && let Some(field) = fields.next()
+    {
+        let (name, value) = as_pair(&field);
+        encode(&Field { name, value: Some(value) }, &mut body);
+    }
+    if !body.is_empty() {
+        encode(&Change::fields(hash.key(), &body, hash.expires_at()), chunk);
+    }
+    !body.is_empty()
+}

@@ -1,0 +1,179 @@
+//! The front door.
+
+use edkv_wire::resp::Writer;
+
+use crate::commands::Spec;
+use crate::effect::{Change, Effect, Malformed, decode, validate};
+use crate::keyspace::{Garbage, Keyspace, apply};
+use crate::scan::Scan;
+use crate::snapshot::Snapshot;
+use crate::table::Hasher;
+use crate::transaction::{Context, NeedsWindow, Outcome, Transaction, Workspace};
+use crate::watch::{Watch, Watches};
+
+/// One replica's copy of one shard's keys.
+pub struct Store {
+    keyspace: Keyspace,
+    watches: Watches,
+    workspace: Workspace,
+}
+
+/// Why a committed entry could not be applied. The store is unchanged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommitError {
+    /// The entry is not an effect.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// The caller skipped an entry, or did not drop speculation on stepping down.
+    #[error("entry {index} committed, but the oldest speculative entry is {oldest}")]
+    OutOfOrder {
+        /// The entry that committed.
+        index: u64,
+        /// The entry that had to commit next.
+        oldest: u64,
+    },
+}
+
+impl Store {
+    /// An empty store. Keep `seed` from clients: it is what stops them choosing keys that collide. Replicas need
+    /// not share it. Given the same seed and the same calls, a store always does the same.
+    pub fn new(seed: u64) -> Self {
+        let hasher = Hasher { seed };
+        // Clients see the random choices, so those must not lead back to the seed.
+        let workspace = Workspace::new(hasher.hash(b"random choices"));
+        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), workspace }
+    }
+
+    /// Runs one command, speculatively, and writes its reply to `out`. `args[0]` is the command's name, and is not
+    /// looked at. Even a read may have an effect: it deletes a key that it finds expired.
+    pub fn execute(
+        &mut self,
+        spec: &Spec,
+        args: &[&[u8]],
+        context: Context,
+        out: &mut Writer,
+    ) -> Result<Outcome, NeedsWindow> {
+        self.execute_all(context, out, |transaction, out| transaction.run(spec, args, out))
+    }
+
+    /// Runs all that `commands` asks for as one log entry: this is `EXEC`.
+    ///
+    /// `commands` writes the array's header, and may write replies of its own between those of
+    /// [`Transaction::run`]. If a limit on size or memory is met, nothing changes, and *one* error takes the place
+    /// of everything that it wrote.
+    pub fn execute_all(
+        &mut self,
+        context: Context,
+        out: &mut Writer,
+        commands: impl FnOnce(&mut Transaction, &mut Writer),
+    ) -> Result<Outcome, NeedsWindow> {
+        let mut transaction = Transaction::new(&mut self.keyspace, &mut self.workspace, context, out);
+        commands(&mut transaction, out);
+        let outcome = transaction.finish(out)?;
+        if let Some(effect) = &outcome.effect {
+            self.watches.notice(effect);
+        }
+        Ok(outcome)
+    }
+
+    /// Deletes every key, speculatively: this shard's part of `FLUSHALL`.
+    pub fn flush(&mut self, context: Context) -> Result<Outcome, NeedsWindow> {
+        self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.flush())
+    }
+
+    /// The Unix millisecond from which [`Self::expire`] may have work. It can be early, but is never late.
+    pub fn next_expiry(&self) -> Option<u64> {
+        self.keyspace.table.next_expiry()
+    }
+
+    /// Deletes up to `budget` expired keys, speculatively. A budget of 64 takes some tens of microseconds. There
+    /// is more to do, whatever this returns, for as long as [`Self::next_expiry`] is not in the future.
+    pub fn expire(&mut self, context: Context, budget: usize) -> Option<Effect> {
+        self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.expire(budget)).ok()?.effect
+    }
+
+    /// Takes the next committed effect. One that this store holds speculatively becomes permanent, and any other
+    /// is applied. Indexes may have gaps, for the log's other kinds of entry.
+    pub fn commit(&mut self, index: u64, effect: &Effect) -> Result<Garbage, CommitError> {
+        let mut garbage = Garbage::default();
+        match self.keyspace.oldest_speculation() {
+            Some(oldest) if oldest == index => self.keyspace.commit(index, &mut garbage),
+            Some(oldest) => return Err(CommitError::OutOfOrder { index, oldest }),
+            None => {
+                validate(effect)?;
+                for (change, encoded) in decode::<Change>(effect) {
+                    let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
+                    garbage.collect(apply(&mut self.keyspace.table, &change, record));
+                }
+                self.watches.notice(effect);
+            }
+        }
+        Ok(garbage)
+    }
+
+    /// Goes back to the committed state, and breaks every watch. Those entries that commit after all are then
+    /// applied by [`Self::commit`], as on any follower.
+    pub fn drop_speculation(&mut self) {
+        self.keyspace.drop_speculation();
+        self.watches = Watches::default();
+    }
+
+    /// The committed state as it is now, to be read at leisure on any thread.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot::new(self.keyspace.committed())
+    }
+
+    /// Adds one chunk of a snapshot, in any order, to a store that began empty and has done nothing else.
+    pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        validate(chunk)?;
+        for (change, encoded) in decode::<Change>(chunk) {
+            apply(&mut self.keyspace.table, &change, || encoded.into());
+        }
+        Ok(())
+    }
+
+    /// Starts to watch `key`.
+    pub fn watch(&mut self, key: &[u8], now_ms: u64) -> Watch {
+        self.watches.add(key, self.is_live(key, now_ms))
+    }
+
+    /// Whether the key has been neither written nor deleted, and has not expired, since the watch began.
+    /// A watch from another store counts as changed.
+    pub fn is_unchanged(&self, watch: &Watch, now_ms: u64) -> bool {
+        self.watches.is_unwritten(watch) && self.is_live(watch.key(), now_ms) == watch.existed
+    }
+
+    /// Ends a watch.
+    pub fn unwatch(&mut self, watch: Watch) {
+        self.watches.remove(watch);
+    }
+
+    fn is_live(&self, key: &[u8], now_ms: u64) -> bool {
+        let table = &self.keyspace.table;
+        table.get(table.key(key)).is_some_and(|record| !record.is_expired(now_ms))
+    }
+
+    /// One step of `SCAN`: gives matching keys to `found`, and returns the next cursor, or 0 at the end. `KEYS` is a
+    /// loop over this, which can let go of the lock between steps.
+    ///
+    /// Like [`Self::len`], it shows what the log says: an expired key is listed until its delete is logged.
+    pub fn scan(&self, cursor: u64, scan: &Scan, mut found: impl FnMut(&[u8])) -> u64 {
+        scan.step(&self.keyspace.table, cursor, |record| found(record.key()))
+    }
+
+    /// How many keys there are, speculation included.
+    pub fn len(&self) -> usize {
+        self.keyspace.table.len()
+    }
+
+    /// Whether there are no keys.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The bytes of heap that the keys and the speculation take, with an allowance for the allocator's rounding.
+    /// What only an unfinished [`Snapshot`] keeps alive is not counted.
+    pub fn memory(&self) -> usize {
+        self.keyspace.memory()
+    }
+}

@@ -1,0 +1,251 @@
+//! The making of one log entry. Commands read and write through a transaction, which applies their changes as they
+//! come and gathers them into one effect. If any limit is met, it takes all of them back.
+
+use std::sync::Arc;
+
+use edkv_wire::resp::Writer;
+use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use crate::commands::{Error, Spec};
+use crate::effect::{Change, Effect, Kind, MAX_EFFECT_BYTES, encode};
+use crate::keyspace::{Keyspace, Undo, apply};
+use crate::record::Record;
+use crate::table::Key;
+
+/// Bounds what a short request, such as an `MGET` that names one large key many times, can make the node hold.
+const MAX_REPLY_BYTES: usize = 256 << 20;
+/// How much of each buffer is kept from one transaction to the next.
+const KEPT_EFFECT_BYTES: usize = 128 << 10;
+const KEPT_UNDOS: usize = 256;
+
+/// What the store must be told for each command, because it knows neither the clock nor the log.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    /// Unix time in milliseconds.
+    pub now_ms: u64,
+    /// The log index that the effect will get, if there is one.
+    pub index: u64,
+    /// False while the window is full.
+    pub may_write: bool,
+    /// False at the memory limit: a write that would grow the data is answered with `OOM`.
+    pub may_grow: bool,
+}
+
+/// A command has run, and its reply is written.
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    /// What it changed. This is already applied, and must be appended to the log at [`Context::index`].
+    pub effect: Option<Effect>,
+    /// The last speculative entry that changed a key which the command read, or 0.
+    pub depends_on: u64,
+}
+
+/// The command needs a log entry, and the window is full. Nothing was changed and no reply was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the window is full")]
+pub struct NeedsWindow;
+
+/// Why a whole transaction is taken back.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error(transparent)]
+    Window(NeedsWindow),
+    #[error("OOM command not allowed when used memory > 'maxmemory'.")]
+    Memory,
+    #[error("ERR key or field name exceeds maximum allowed size ({MAX_KEY_BYTES} bytes)")]
+    Key,
+    #[error("ERR string exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
+    Value,
+    #[error("ERR the changes exceed what one log entry holds ({MAX_EFFECT_BYTES} bytes); nothing was changed")]
+    Effect,
+    #[error("ERR the reply exceeds maximum allowed size ({MAX_REPLY_BYTES} bytes); nothing was changed")]
+    Reply,
+}
+
+/// What one transaction leaves to the next, so that a put allocates nothing but its record.
+pub(crate) struct Workspace {
+    effect: Vec<u8>,
+    undos: Vec<Undo>,
+    random: fastrand::Rng,
+}
+
+impl Workspace {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { effect: Vec::new(), undos: Vec::new(), random: fastrand::Rng::with_seed(seed) }
+    }
+}
+
+/// Commands that share one log entry: see [`Store::execute_all`](crate::Store::execute_all).
+pub struct Transaction<'a> {
+    keyspace: &'a mut Keyspace,
+    workspace: &'a mut Workspace,
+    context: Context,
+    reply_start: usize,
+    depends_on: u64,
+    /// The bytes of values that were copied without being logged. They count towards the size of the effect, or a
+    /// small `MULTI` could fill the memory of every replica.
+    copied: usize,
+    /// Kept only at the memory limit.
+    growth: isize,
+    /// The record of the last string written. If that is all there is, it serves as the effect too.
+    last_string: Option<Effect>,
+    refusal: Option<Refusal>,
+}
+
+impl<'a> Transaction<'a> {
+    pub(crate) fn new(
+        keyspace: &'a mut Keyspace,
+        workspace: &'a mut Workspace,
+        context: Context,
+        out: &Writer,
+    ) -> Self {
+        let reply_start = out.len();
+        Self {
+            keyspace,
+            workspace,
+            context,
+            reply_start,
+            depends_on: 0,
+            copied: 0,
+            growth: 0,
+            last_string: None,
+            refusal: None,
+        }
+    }
+
+    /// Runs one command and writes its reply. As in Redis, one that fails does not stop those that follow.
+    pub fn run(&mut self, spec: &Spec, args: &[&[u8]], out: &mut Writer) {
+        if self.refusal.is_some() {
+            return;
+        }
+        match spec.run(self, args, out).and_then(|()| Ok(self.check_reply(out)?)) {
+            Ok(()) => {}
+            Err(Error::Reply(text)) => out.error(text),
+            Err(Error::Refused(refusal)) => self.refusal = Some(refusal),
+        }
+    }
+
+    /// Deletes every key of the shard. Writes no reply.
+    pub fn flush(&mut self) {
+        if self.keyspace.table.len() == 0 {
+            self.depends_on = self.keyspace.last_speculation();
+        } else if let Err(refusal) = self.write(Change::FLUSH) {
+            self.refusal.get_or_insert(refusal);
+        }
+    }
+
+    /// Deletes expired keys, until `budget` of them are gone or a tenth as many leaves have been searched.
+    pub(crate) fn expire(&mut self, budget: usize) {
+        // Whatever `overdue` returns must be deleted, so ask for no more than is sure to fit in the effect.
+        let mut left = budget.min(MAX_EFFECT_BYTES / (2 * MAX_KEY_BYTES));
+        for _ in 0..left.div_ceil(10) {
+            if left == 0 || !self.context.may_write || !self.may_have_expired_keys() {
+                return;
+            }
+            for record in self.keyspace.table.overdue(self.context.now_ms, left) {
+                self.append(Change::delete(record.key()));
+                left -= 1;
+            }
+        }
+    }
+
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.context.now_ms
+    }
+
+    pub(crate) fn random(&mut self) -> &mut fastrand::Rng {
+        &mut self.workspace.random
+    }
+
+    /// Reads a key. One that has expired is deleted first, since no client may see what the log does not say.
+    pub(crate) fn get(&mut self, key: &[u8]) -> Result<Option<&Record>, Refusal> {
+        let key = self.keyspace.table.key(key);
+        self.depends_on = self.depends_on.max(self.keyspace.last_write(key));
+        if self.has_expired(key) {
+            self.write(Change::delete(key.bytes))?;
+        }
+        Ok(self.keyspace.table.get(key))
+    }
+
+    fn may_have_expired_keys(&self) -> bool {
+        self.keyspace.table.next_expiry().is_some_and(|next| next <= self.context.now_ms)
+    }
+
+    fn has_expired(&self, key: Key) -> bool {
+        self.may_have_expired_keys()
+            && self.keyspace.table.get(key).is_some_and(|record| record.is_expired(self.context.now_ms))
+    }
+
+    pub(crate) fn write(&mut self, change: Change) -> Result<(), Refusal> {
+        check_sizes(change.key, if change.kind == Kind::String { change.body.len() } else { 0 })?;
+        if !self.context.may_write {
+            return Err(Refusal::Window(NeedsWindow));
+        }
+        self.append(change);
+        if matches!(change.kind, Kind::Expiry | Kind::Copy)
+            && let Some(Record::Packed(copy)) = self.keyspace.table.get(self.keyspace.table.key(change.key))
+        {
+            self.copied += copy.len();
+        }
+        if self.workspace.effect.len() + self.copied > MAX_EFFECT_BYTES { Err(Refusal::Effect) } else { Ok(()) }
+    }
+
+    fn append(&mut self, change: Change) {
+        let Workspace { effect, undos, .. } = self.workspace;
+        let start = effect.len();
+        encode(&change, effect);
+        let encoded = || self.last_string.insert(Arc::from(&effect[start..])).clone();
+        let undo = apply(&mut self.keyspace.table, &change, encoded);
+        if !self.context.may_grow {
+            self.growth += undo.growth(&self.keyspace.table);
+        }
+        undos.push(undo);
+    }
+
+    /// Commands whose reply can be much larger than the data call this as they go.
+    pub(crate) fn check_reply(&self, out: &Writer) -> Result<(), Refusal> {
+        if out.len() - self.reply_start > MAX_REPLY_BYTES { Err(Refusal::Reply) } else { Ok(()) }
+    }
+
+    pub(crate) fn finish(mut self, out: &mut Writer) -> Result<Outcome, NeedsWindow> {
+        let effect = match self.refusal.or((self.growth > 0).then_some(Refusal::Memory)) {
+            None => Ok(self.keep()),
+            Some(refusal) => self.take_back(refusal, out).map(|()| None),
+        };
+        self.workspace.effect.clear();
+        self.workspace.effect.shrink_to(KEPT_EFFECT_BYTES);
+        self.workspace.undos.shrink_to(KEPT_UNDOS);
+        Ok(Outcome { effect: effect?, depends_on: self.depends_on })
+    }
+
+    fn keep(&mut self) -> Option<Effect> {
+        let Workspace { effect, undos, .. } = self.workspace;
+        if effect.is_empty() {
+            return None;
+        }
+        undos.drain(..).for_each(|undo| self.keyspace.speculate(self.context.index, undo));
+        let whole = self.last_string.take().filter(|record| record.len() == effect.len());
+        Some(whole.unwrap_or_else(|| effect.as_slice().into()))
+    }
+
+    fn take_back(&mut self, refusal: Refusal, out: &mut Writer) -> Result<(), NeedsWindow> {
+        self.workspace.undos.drain(..).rev().for_each(|undo| undo.play(&mut self.keyspace.table));
+        out.truncate(self.reply_start);
+        match refusal {
+            Refusal::Window(needs_window) => return Err(needs_window),
+            _ => out.error(refusal),
+        }
+        Ok(())
+    }
+}
+
+/// Checks a key and the length of its string, or a field's name and the length of its value.
+pub(crate) fn check_sizes(name: &[u8], value_len: usize) -> Result<(), Refusal> {
+    if name.len() > MAX_KEY_BYTES {
+        Err(Refusal::Key)
+    } else if value_len > MAX_VALUE_BYTES {
+        Err(Refusal::Value)
+    } else {
+        Ok(())
+    }
+}
