@@ -1,0 +1,70 @@
+//! Where a lab's nodes listen.
+//!
+//! A free port stays free only while somebody holds it, and a node that is killed holds nothing. So clusters do not
+//! compete for ports at all: each claims a loopback address of its own out of 127.0.0.0/8, and uses ports below the
+//! range from which the kernel serves outgoing connections.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+
+use anyhow::{Context, Result, anyhow};
+
+/// Ports of one kind come in a block, so that `7001` and `7101` belong to the same node.
+const BLOCK: usize = 100;
+
+/// Whoever listens on this port owns the address.
+const CLAIM_PORT: u16 = 10_999;
+const FIRST_PORTS_TO_TRY: [u16; 4] = [11_000, 16_000, 21_000, 26_000];
+const CLAIM_ATTEMPTS: usize = 32;
+
+/// The addresses of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Addresses {
+    /// For clients, with no delay.
+    pub client: SocketAddr,
+    /// What other nodes dial. The relay listens here.
+    pub peer: SocketAddr,
+    /// For `/health`, `/ready` and `/metrics`.
+    pub http: SocketAddr,
+    /// Where the node itself listens for peers, behind the relay.
+    pub listen_peer: SocketAddr,
+}
+
+/// The addresses of all of a cluster's nodes, reserved for as long as this lives.
+pub(crate) struct AddressPlan {
+    pub(crate) nodes: Vec<Addresses>,
+    _claim: Option<TcpListener>,
+}
+
+impl AddressPlan {
+    /// Addresses on 127.0.0.1, from `first_port` up.
+    pub(crate) fn starting_at(first_port: u16, nodes: usize) -> Result<Self> {
+        Ok(Self { nodes: lay_out(Ipv4Addr::LOCALHOST, first_port, nodes)?, _claim: None })
+    }
+
+    /// Addresses that no other cluster has, or can get.
+    pub(crate) fn claim(nodes: usize) -> Result<Self> {
+        let attempt = |first_port| {
+            let [x, y, z, _] = getrandom::u32().map_err(|error| anyhow!(error))?.to_le_bytes();
+            let ip = Ipv4Addr::new(127, x.clamp(1, 254), y, z.clamp(1, 254));
+            let claim = TcpListener::bind((ip, CLAIM_PORT))?;
+            anyhow::Ok(Self { nodes: lay_out(ip, first_port, nodes)?, _claim: Some(claim) })
+        };
+        let first_ports = FIRST_PORTS_TO_TRY.into_iter().cycle().take(CLAIM_ATTEMPTS);
+        first_ports.map(attempt).find_map(Result::ok).context("found no free addresses on loopback")
+    }
+}
+
+fn lay_out(ip: Ipv4Addr, first_port: u16, nodes: usize) -> Result<Vec<Addresses>> {
+    let address = |kind: usize, node: usize| {
+        let port = usize::from(first_port) + kind * nodes.next_multiple_of(BLOCK) + node;
+        let port = u16::try_from(port).ok().context("the cluster's ports would run past 65535")?;
+        let address = SocketAddr::from((ip, port));
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}; choose another port"))?;
+        anyhow::Ok(address)
+    };
+    let addresses = |node| {
+        let [client, peer, http, listen_peer] = [0, 1, 2, 3].map(|kind| address(kind, node));
+        Ok(Addresses { client: client?, peer: peer?, http: http?, listen_peer: listen_peer? })
+    };
+    (0..nodes).map(addresses).collect()
+}

@@ -1,0 +1,284 @@
+//! A lab cluster as a whole: setting it up, waiting on it, and its network.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{self, Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, thread};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use edkv_cluster::{ClusterFile, NodeEntry, Placement};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+
+use crate::addresses::AddressPlan;
+use crate::options::cores;
+use crate::reaper::Reaper;
+use crate::{Network, Node, Options, Relay, Route, State, wait_for};
+
+const CORES_PER_RELAY_WORKER: usize = 8;
+
+/// Running nodes, and the network between them. Dropping it kills them, and so does the death of this process.
+pub struct Cluster {
+    nodes: Vec<Node>,
+    file: ClusterFile,
+    placement: Placement,
+    rig: Arc<Rig>,
+}
+
+/// What all the nodes of a cluster share.
+pub(crate) struct Rig {
+    pub(crate) options: Options,
+    pub(crate) dir: PathBuf,
+    pub(crate) cluster_path: PathBuf,
+    pub(crate) witness_dir: PathBuf,
+    pub(crate) relay: Relay,
+    pub(crate) reaper: Reaper,
+    addresses: AddressPlan,
+    _dir_lock: File,
+}
+
+impl Cluster {
+    /// Starts every node, and returns without waiting for them: see [`Cluster::wait_ready`].
+    pub fn start(options: Options) -> Result<Self> {
+        let cluster = Self::prepare(options)?;
+        cluster.nodes.iter().try_for_each(Node::start)?;
+        Ok(cluster)
+    }
+
+    /// Writes the cluster file and starts the network, but no node.
+    pub fn prepare(options: Options) -> Result<Self> {
+        let rig = Arc::new(Rig::set_up(options)?);
+        let file = cluster_file(&rig);
+        file.validate()?;
+        let placement = Placement::founding(&file);
+        if rig.cluster_path.exists() {
+            ensure_same_shape(&ClusterFile::load(&rig.cluster_path)?, &file, &rig.dir)?;
+        }
+        fs::write(&rig.cluster_path, file.to_toml())?;
+
+        let mut nodes = Vec::new();
+        for (entry, &addresses) in file.nodes.iter().zip(&rig.addresses.nodes) {
+            rig.relay.change(|network| network.add_host(&entry.id, &entry.zone));
+            rig.relay
+                .listen(addresses.peer, Route { from: None, to: entry.id.clone(), target: addresses.listen_peer })?;
+            nodes.push(Node::new(Arc::clone(&rig), entry, addresses));
+        }
+        Ok(Self { nodes, file, placement, rig })
+    }
+
+    /// The options that it was started with.
+    pub fn options(&self) -> &Options {
+        &self.rig.options
+    }
+
+    /// The directory that holds `cluster.toml`, and each node's data and log.
+    pub fn dir(&self) -> &Path {
+        &self.rig.dir
+    }
+
+    /// Its cluster file.
+    pub fn file(&self) -> &ClusterFile {
+        &self.file
+    }
+
+    /// Where that file is.
+    pub fn file_path(&self) -> &Path {
+        &self.rig.cluster_path
+    }
+
+    /// Its founding placement.
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    /// Its nodes, zone by zone.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// The node called `id`.
+    ///
+    /// # Panics
+    /// If there is none.
+    pub fn node(&self, id: &str) -> &Node {
+        self.nodes.iter().find(|node| node.id() == id).unwrap_or_else(|| panic!("there is no node {id}"))
+    }
+
+    /// The node that leads `shard` when all is well.
+    pub fn home_node(&self, shard: u32) -> &Node {
+        self.node(&self.placement.home_node(shard).id)
+    }
+
+    /// The nodes that hold `shard`.
+    pub fn replicas(&self, shard: u32) -> impl Iterator<Item = &Node> {
+        self.placement.replicas(shard).map(|node| self.node(&node.id))
+    }
+
+    /// The node that serves `shard` at this moment, by its own account.
+    pub fn leader(&self, shard: u32) -> Option<&Node> {
+        self.replicas(shard).find(|node| serving(node).is_ok_and(|shards| shards.contains(&shard)))
+    }
+
+    /// Waits until some node serves `shard`.
+    pub fn wait_for_leader(&self, shard: u32) -> Result<&Node> {
+        wait_for(&format!("a leader of shard {shard}"), || self.leader(shard).context("no node serves it"))
+    }
+
+    /// Waits until every node is ready, and every shard serves from its home zone. Fails at once if a node has exited.
+    pub fn wait_ready(&self) -> Result<()> {
+        wait_for("the cluster to be ready", || match self.check_none_exited() {
+            Ok(()) => self.check_ready().map(Ok),
+            hopeless => Ok(hopeless),
+        })?
+    }
+
+    /// Fails with the last words of a node that has exited, if one has.
+    pub fn check_none_exited(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(|node| match node.state() {
+            State::Exited(status) => bail!("{} has exited ({status}):\n{}", node.id(), node.log_tail()),
+            _ => Ok(()),
+        })
+    }
+
+    /// Fails with the reason why the cluster is not ready at this moment, if it is not.
+    pub fn check_ready(&self) -> Result<()> {
+        let mut leaders = HashMap::new();
+        for node in &self.nodes {
+            let (status, reason) = node.http_get("/ready")?;
+            ensure!(status == 200, "{} is not ready: {}", node.id(), reason.trim());
+            leaders.extend(serving(node)?.into_iter().map(|shard| (shard, node)));
+        }
+        for (shard, placed) in (0..).zip(&self.placement.shards) {
+            let leader = leaders.get(&shard).with_context(|| format!("no node serves shard {shard}"))?;
+            ensure!(leader.zone() == placed.home_zone, "shard {shard} is away from home, at {}", leader.id());
+        }
+        Ok(())
+    }
+
+    /// Kills every node at the same moment, as nearly as signals allow.
+    pub fn kill_all(&self) {
+        self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
+        self.nodes.iter().for_each(Node::kill);
+    }
+
+    /// Cuts or congests links, as in `cluster.change_network(|network| network.cut_one_way("a0", "b"))`.
+    pub fn change_network(&self, change: impl FnOnce(&mut Network)) {
+        self.rig.relay.change(change);
+    }
+
+    /// Ends every cut.
+    pub fn heal(&self) {
+        self.change_network(Network::heal);
+    }
+
+    /// The round trip between two nodes or zones when nothing is wrong.
+    pub fn round_trip(&self, place: &str, other: &str) -> Duration {
+        self.rig.relay.network().round_trip(place, other)
+    }
+
+    /// What a client in `zone` should dial instead of each node's client address.
+    ///
+    /// Its own zone's nodes are reached directly. The way to the others leads through the relay, where the client is
+    /// the host `clients-<zone>`. So cutting off the zone cuts off its clients too.
+    pub fn client_routes(&self, zone: &str) -> Result<HashMap<SocketAddr, SocketAddr>> {
+        let clients = format!("clients-{zone}");
+        self.change_network(|network| network.add_host(&clients, zone));
+        let way_to = |node: &Node| {
+            let target = node.addresses().client;
+            if node.zone() == zone {
+                return Ok((target, target));
+            }
+            let route = Route { from: Some(clients.clone()), to: node.id().to_owned(), target };
+            Ok((target, self.rig.relay.listen((target.ip(), 0).into(), route)?))
+        };
+        self.nodes.iter().map(way_to).collect()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for node in &self.nodes {
+                eprintln!("--- {} is {:?}, and its log ends:\n{}", node.id(), node.state(), node.log_tail());
+            }
+        }
+        self.kill_all();
+    }
+}
+
+impl Rig {
+    fn set_up(options: Options) -> Result<Self> {
+        // The relay holds two descriptors for each connection, and the usual soft limit is only 1,024.
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+
+        let unique = format!("edkv-lab-{:016x}", getrandom::u64().map_err(|error| anyhow!(error))?);
+        let (witness_dir, temporary_dir) =
+            (Path::new("/dev/shm").join(&unique), env::temp_dir().join(unique + ".data"));
+        let dir = path::absolute(options.dir.as_ref().unwrap_or(&temporary_dir))?;
+        let reaper = Reaper::start(&[witness_dir.clone(), temporary_dir])?;
+
+        fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let dir_lock = File::open(&dir)?;
+        dir_lock.try_lock().map_err(|_| anyhow!("another cluster is running in {}", dir.display()))?;
+
+        let nodes = options.zones().len() * options.nodes_per_zone;
+        let addresses = match options.port {
+            Some(port) => AddressPlan::starting_at(port, nodes)?,
+            None => AddressPlan::claim(nodes)?,
+        };
+        let mut network = Network::default();
+        for (zone, other, round_trip) in options.rtt.between(&options.zones()) {
+            network.set_round_trip(zone, other, round_trip);
+        }
+        let relay = Relay::start(network, cores() / CORES_PER_RELAY_WORKER)?;
+        let cluster_path = dir.join("cluster.toml");
+        Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, addresses, _dir_lock: dir_lock })
+    }
+}
+
+fn cluster_file(Rig { options, addresses, .. }: &Rig) -> ClusterFile {
+    let zones = options.zones();
+    let places = zones.iter().flat_map(|zone| (0..options.nodes_per_zone).map(move |position| (zone, position)));
+    let nodes = places.zip(&addresses.nodes).map(|((zone, position), addresses)| NodeEntry {
+        id: format!("{zone}{position}"),
+        zone: zone.clone(),
+        client: addresses.client.to_string(),
+        peer: addresses.peer.to_string(),
+        http: Some(addresses.http.to_string()),
+    });
+    ClusterFile {
+        name: options.name.clone(),
+        shards: options.shards,
+        replicas: options.replicas,
+        leader_zones: options.leader_zones.clone(),
+        max_memory: options.max_memory,
+        window: options.window,
+        timing: options.timing,
+        nodes: nodes.collect(),
+    }
+}
+
+/// Data is kept from one run to the next, and means something only to a cluster that places its shards alike.
+fn ensure_same_shape(old: &ClusterFile, new: &ClusterFile, dir: &Path) -> Result<()> {
+    let shape = |file: &ClusterFile| (file.name.clone(), file.nodes.len(), Placement::founding(file).shards);
+    ensure!(
+        shape(old) == shape(new),
+        "{} holds the data of a cluster of another shape ({:?}: {} shards, {} replicas, {} nodes, leader zones {:?}). \
+         Start that one again, or choose another directory",
+        dir.display(),
+        old.name,
+        old.shards,
+        old.replicas,
+        old.nodes.len(),
+        old.leader_zones,
+    );
+    Ok(())
+}
+
+/// The shards that `node` says it serves.
+fn serving(node: &Node) -> Result<Vec<u32>> {
+    Ok(node.status()?.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.shard).collect())
+}

@@ -1,0 +1,74 @@
+//! The plainest possible client: one blocking connection, with no routing and no retry to hide what a node said.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use edkv_wire::resp::{Reply, encode_request};
+
+const READ_BYTES: usize = 256 << 10;
+
+/// A RESP connection to one node.
+pub struct Connection {
+    stream: TcpStream,
+    unparsed: Vec<u8>,
+}
+
+impl Connection {
+    /// Connects to `address`. No step will wait for longer than `timeout`.
+    pub fn open(address: SocketAddr, timeout: Duration) -> Result<Self> {
+        Ok(Self { stream: dial(address, timeout)?, unparsed: Vec::new() })
+    }
+
+    /// Sends a command and waits for its reply.
+    pub fn call(&mut self, command: &[impl AsRef<[u8]>]) -> Result<Reply> {
+        self.send(command)?;
+        self.receive()
+    }
+
+    /// Sends a command without waiting.
+    pub fn send(&mut self, command: &[impl AsRef<[u8]>]) -> Result<()> {
+        let mut request = Vec::new();
+        encode_request(&mut request, command);
+        self.send_raw(&request)
+    }
+
+    /// Sends any bytes at all.
+    pub fn send_raw(&mut self, bytes: &[u8]) -> Result<()> {
+        Ok(self.stream.write_all(bytes)?)
+    }
+
+    /// Waits for the next reply.
+    pub fn receive(&mut self) -> Result<Reply> {
+        loop {
+            if let Some((reply, length)) = Reply::parse(&self.unparsed)? {
+                self.unparsed.drain(..length);
+                return Ok(reply);
+            }
+            let mut buffer = [0; READ_BYTES];
+            let length = self.stream.read(&mut buffer).context("no reply")?;
+            ensure!(length > 0, "the node closed the connection");
+            self.unparsed.extend_from_slice(&buffer[..length]);
+        }
+    }
+}
+
+/// Fetches `path`, and returns the status code and the body.
+pub(crate) fn http_get(address: SocketAddr, path: &str, timeout: Duration) -> Result<(u16, String)> {
+    let mut stream = dial(address, timeout)?;
+    stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes())?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response)?;
+    let (head, body) = response.split_once("\r\n\r\n").context("the HTTP response was cut short")?;
+    let status = head.split(' ').nth(1).context("the HTTP response has no status")?.parse()?;
+    Ok((status, body.to_owned()))
+}
+
+fn dial(address: SocketAddr, timeout: Duration) -> Result<TcpStream> {
+    let stream = TcpStream::connect_timeout(&address, timeout).with_context(|| format!("cannot reach {address}"))?;
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(timeout))?;
+    stream.set_write_timeout(Some(timeout))?;
+    Ok(stream)
+}

@@ -1,0 +1,42 @@
+//! A whole edkv cluster on one Linux machine, and the means to hurt it.
+//!
+//! Every [`Node`] of a [`Cluster`] is a real `edkv serve` process, which knows nothing of the lab. Faults reach it from
+//! outside: by signals, through its files, and through a [`Relay`] that stands at its peer address and plays the
+//! [`Network`] between zones.
+//!
+//! ```no_run
+//! use edkv_lab::{Cluster, Options};
+//!
+//! let cluster = Cluster::start(Options { shards: 8, ..Options::new("target/release/edkv") })?;
+//! cluster.wait_ready()?;
+//!
+//! let leader = cluster.wait_for_leader(0)?;
+//! cluster.change_network(|network| network.cut_off(&[leader.id()]));
+//! leader.kill();
+//! leader.wipe_disk()?;
+//! cluster.heal();
+//! leader.start()?;
+//! cluster.wait_ready()?;
+//! # anyhow::Ok(())
+//! ```
+//!
+//! Every call blocks, and takes `&self`, so one thread can inject faults while others watch.
+
+mod addresses;
+mod cluster;
+mod connection;
+mod network;
+mod node;
+mod options;
+mod reaper;
+mod relay;
+mod wait;
+
+pub use addresses::Addresses;
+pub use cluster::Cluster;
+pub use connection::Connection;
+pub use network::{Congestion, Network};
+pub use node::{DiskFile, Node, Slowness, State, Usage};
+pub use options::{Options, Rtt};
+pub use relay::{Relay, Route};
+pub use wait::{PATIENCE, wait_for};

@@ -1,0 +1,136 @@
+//! The network that a [`Relay`](crate::Relay) imitates: who is how far from whom, and who cannot be heard.
+//!
+//! A *host* is anything that dials or listens: a node, or the clients of one zone. Wherever a *place* is asked for,
+//! it is the name of a host or of a whole zone.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+/// Hosts in zones, the delays between those zones, and the faults in force.
+#[derive(Clone, Debug, Default)]
+pub struct Network {
+    zone_of_host: HashMap<String, String>,
+    /// Holds each pair of zones both ways round.
+    round_trips: HashMap<(String, String), Duration>,
+    cuts: Vec<Cut>,
+    congested: HashMap<String, Congestion>,
+}
+
+/// What a congested host's traffic suffers, in both directions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Congestion {
+    /// Added each way.
+    pub extra_delay: Duration,
+    /// The most that each of its connections carries.
+    pub bytes_per_second: Option<u64>,
+}
+
+/// What becomes of the bytes that one host sends to another.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Conditions {
+    pub(crate) is_cut: bool,
+    pub(crate) delay: Duration,
+    pub(crate) bytes_per_second: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+enum Cut {
+    OneWay { from: String, to: String },
+    Around(Vec<String>),
+}
+
+impl Network {
+    /// Puts `host` in `zone`. A host that is put nowhere is a zone of its own.
+    pub fn add_host(&mut self, host: &str, zone: &str) {
+        self.zone_of_host.insert(host.to_owned(), zone.to_owned());
+    }
+
+    /// Sets the round trip between two zones, half of it each way.
+    pub fn set_round_trip(&mut self, zone: &str, other: &str, round_trip: Duration) {
+        self.round_trips.insert((zone.to_owned(), other.to_owned()), round_trip);
+        self.round_trips.insert((other.to_owned(), zone.to_owned()), round_trip);
+    }
+
+    /// The round trip between two places when nothing is wrong.
+    pub fn round_trip(&self, place: &str, other: &str) -> Duration {
+        let zones = (self.zone_of(place).to_owned(), self.zone_of(other).to_owned());
+        self.round_trips.get(&zones).copied().unwrap_or_default()
+    }
+
+    /// Silences what `from` sends to `to`. The other direction still works.
+    pub fn cut_one_way(&mut self, from: &str, to: &str) {
+        self.cuts.push(Cut::OneWay { from: from.to_owned(), to: to.to_owned() });
+    }
+
+    /// Silences both directions between two places. Each still reaches all the others.
+    pub fn cut(&mut self, place: &str, other: &str) {
+        self.cut_one_way(place, other);
+        self.cut_one_way(other, place);
+    }
+
+    /// Parts these places from the rest. They still reach each other.
+    pub fn cut_off(&mut self, places: &[impl AsRef<str>]) {
+        self.cuts.push(Cut::Around(places.iter().map(|place| place.as_ref().to_owned()).collect()));
+    }
+
+    /// Ends every cut.
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
+    /// Replaces the congestion at `host`. The default is none.
+    pub fn congest(&mut self, host: &str, congestion: Congestion) {
+        self.congested.insert(host.to_owned(), congestion);
+    }
+
+    pub(crate) fn conditions(&self, from: &str, to: &str) -> Conditions {
+        let ends = [from, to].map(|host| self.congested.get(host).copied().unwrap_or_default());
+        Conditions {
+            is_cut: self.cuts.iter().any(|cut| self.is_across(cut, from, to)),
+            delay: self.round_trip(from, to) / 2 + ends.iter().map(|end| end.extra_delay).sum::<Duration>(),
+            bytes_per_second: ends.iter().filter_map(|end| end.bytes_per_second).min(),
+        }
+    }
+
+    fn is_across(&self, cut: &Cut, sender: &str, receiver: &str) -> bool {
+        match cut {
+            Cut::OneWay { from, to } => self.is_in(sender, from) && self.is_in(receiver, to),
+            Cut::Around(places) => {
+                let is_inside = |host| places.iter().any(|place| self.is_in(host, place));
+                is_inside(sender) != is_inside(receiver)
+            }
+        }
+    }
+
+    fn is_in(&self, host: &str, place: &str) -> bool {
+        host == place || self.zone_of(host) == place
+    }
+
+    fn zone_of<'a>(&'a self, host: &'a str) -> &'a str {
+        self.zone_of_host.get(host).map_or(host, String::as_str)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Who cannot hear whom, once `fault` has struck the hosts a0, a1, b0 and c0.
+    fn silenced(fault: impl FnOnce(&mut Network)) -> String {
+        let hosts = ["a0", "a1", "b0", "c0"];
+        let mut network = Network::default();
+        hosts.iter().for_each(|host| network.add_host(host, &host[..1]));
+        fault(&mut network);
+        let pairs = hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to)));
+        let cut = pairs.filter(|(from, to)| network.conditions(from, to).is_cut);
+        cut.map(|(from, to)| format!("{from}>{to}")).collect::<Vec<_>>().join(" ")
+    }
+
+    #[test]
+    fn a_cut_silences_exactly_what_it_names() {
+        assert_eq!(silenced(|network| network.cut_one_way("a", "b0")), "a0>b0 a1>b0");
+        assert_eq!(silenced(|network| network.cut("a0", "c")), "a0>c0 c0>a0");
+        assert_eq!(silenced(|network| network.cut_off(&["a0"])), "a0>a1 a0>b0 a0>c0 a1>a0 b0>a0 c0>a0");
+        assert_eq!(silenced(|network| network.cut_off(&["a", "b0"])), "a0>c0 a1>c0 b0>c0 c0>a0 c0>a1 c0>b0");
+    }
+}

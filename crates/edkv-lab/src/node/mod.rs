@@ -1,0 +1,219 @@
+//! One node of a lab cluster: starting it, and the faults that strike its process.
+
+mod disk;
+mod observe;
+mod slow;
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::NodeEntry;
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+
+pub use self::disk::DiskFile;
+pub use self::observe::Usage;
+pub use self::slow::Slowness;
+use self::slow::Throttle;
+use crate::cluster::Rig;
+use crate::{Addresses, wait_for};
+
+/// A write past the limit on file size must fail as on a full disk, and not kill the node with a signal.
+const LAUNCHER: &str = r#"trap "" XFSZ; exec "$@""#;
+
+/// An `edkv serve` process, its disk and its log. It can be started and stopped any number of times.
+pub struct Node {
+    rig: Arc<Rig>,
+    id: String,
+    zone: String,
+    addresses: Addresses,
+    process: Mutex<Option<Process>>,
+}
+
+/// What a node's process is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// It has not been started yet.
+    Unstarted,
+    /// It runs freely.
+    Running,
+    /// It has been slowed.
+    Slow,
+    /// It has been paused.
+    Paused,
+    /// It has ended, by its own will or not.
+    Exited(ExitStatus),
+}
+
+struct Process {
+    child: Child,
+    is_paused: bool,
+    throttle: Option<Throttle>,
+}
+
+impl Process {
+    fn state(&mut self) -> State {
+        match self.child.try_wait().expect("nobody else reaps our children") {
+            Some(status) => State::Exited(status),
+            None if self.is_paused => State::Paused,
+            None if self.throttle.is_some() => State::Slow,
+            None => State::Running,
+        }
+    }
+
+    /// `None` once it has been reaped, for the number may then be some other process's.
+    fn pid(&mut self) -> Option<Pid> {
+        (!matches!(self.state(), State::Exited(_))).then(|| Pid::from_child(&self.child))
+    }
+
+    /// A signal also ends an earlier pause or slowness.
+    fn signal(&mut self, signal: Signal) {
+        self.throttle = None;
+        self.is_paused = signal == Signal::STOP;
+        if let Some(pid) = self.pid() {
+            kill_process(pid, signal).expect("a child can be signalled until it is reaped");
+        }
+    }
+}
+
+impl Node {
+    pub(crate) fn new(rig: Arc<Rig>, entry: &NodeEntry, addresses: Addresses) -> Self {
+        Self { rig, id: entry.id.clone(), zone: entry.zone.clone(), addresses, process: Mutex::new(None) }
+    }
+
+    /// Its id, such as `a0`.
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    /// Its zone, such as `a`.
+    pub fn zone(&self) -> &str {
+        &self.zone
+    }
+
+    /// Where it listens.
+    pub fn addresses(&self) -> Addresses {
+        self.addresses
+    }
+
+    /// Its `--data`.
+    pub fn data_dir(&self) -> PathBuf {
+        self.rig.dir.join(&self.id)
+    }
+
+    /// Its `--witness`.
+    pub fn witness_dir(&self) -> PathBuf {
+        self.rig.witness_dir.join(&self.id)
+    }
+
+    /// The file that collects what all its runs have printed.
+    pub fn log_path(&self) -> PathBuf {
+        self.rig.dir.join(format!("{}.log", self.id))
+    }
+
+    /// What its process is doing.
+    pub fn state(&self) -> State {
+        self.process.lock().as_mut().map_or(State::Unstarted, Process::state)
+    }
+
+    /// Its process id, while it has a process.
+    pub fn pid(&self) -> Option<u32> {
+        Some(self.process.lock().as_mut()?.pid()?.as_raw_pid().cast_unsigned())
+    }
+
+    /// Starts it on whatever its disk holds, unless it has a process already. Does not wait for it to serve.
+    pub fn start(&self) -> Result<()> {
+        let mut process = self.process.lock();
+        if process.as_mut().and_then(Process::pid).is_none() {
+            let child = self.spawn().with_context(|| format!("cannot start {}", self.id))?;
+            *process = Some(Process { child, is_paused: false, throttle: None });
+        }
+        Ok(())
+    }
+
+    /// `kill -9`. Returns once the process is gone.
+    pub fn kill(&self) {
+        if let Some(process) = self.process.lock().as_mut() {
+            process.signal(Signal::KILL);
+            process.child.wait().expect("nobody else reaps our children");
+        }
+    }
+
+    /// SIGTERM. Returns once it has handed over and exited, and fails unless it exited well.
+    pub fn stop(&self) -> Result<()> {
+        if self.pid().is_none() {
+            return Ok(());
+        }
+        self.begin_stop();
+        let status = self.wait_for_exit()?;
+        ensure!(status.success(), "{} ended badly after SIGTERM ({status}):\n{}", self.id, self.log_tail());
+        Ok(())
+    }
+
+    /// [`Node::stop`], and then [`Node::start`].
+    pub fn restart(&self) -> Result<()> {
+        self.stop()?;
+        self.start()
+    }
+
+    /// Waits for its process to end.
+    pub fn wait_for_exit(&self) -> Result<ExitStatus> {
+        wait_for(&format!("{} to exit", self.id), || match self.state() {
+            State::Exited(status) => Ok(status),
+            state => anyhow::bail!("it is {state:?}"),
+        })
+    }
+
+    /// Freezes it with SIGSTOP. Its sockets stay open, and the clocks run on.
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    /// Makes it run and replicate slowly, until it is resumed or ends.
+    pub fn slow(&self, slowness: Slowness) -> Result<()> {
+        self.resume();
+        let mut process = self.process.lock();
+        let process = process.as_mut().context("it has not been started")?;
+        let pid = process.pid().with_context(|| format!("{} is not running", self.id))?;
+        process.throttle = Some(Throttle::start(pid, &self.id, slowness, Arc::clone(&self.rig))?);
+        Ok(())
+    }
+
+    /// Ends a pause or slowness.
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    pub(crate) fn begin_stop(&self) {
+        self.resume();
+        self.signal(Signal::TERM);
+    }
+
+    pub(crate) fn signal(&self, signal: Signal) {
+        if let Some(process) = self.process.lock().as_mut() {
+            process.signal(signal);
+        }
+    }
+
+    fn spawn(&self) -> Result<Child> {
+        let options = &self.rig.options;
+        fs::create_dir_all(self.witness_dir())?;
+        let log = File::options().create(true).append(true).open(self.log_path())?;
+        let paths: [(&str, &Path); 3] =
+            [("--cluster", &self.rig.cluster_path), ("--data", &self.data_dir()), ("--witness", &self.witness_dir())];
+
+        let mut command = Command::new("sh");
+        command.args(["-c", LAUNCHER, "edkv-lab"]).arg(&options.binary).args(["serve", "--node", &self.id]);
+        for (flag, path) in paths {
+            command.arg(flag).arg(path);
+        }
+        command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);
+        command.args(["--threads", &options.threads_per_node().to_string()]);
+        command.envs(options.env.iter().cloned()).process_group(self.rig.reaper.group());
+        Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+}

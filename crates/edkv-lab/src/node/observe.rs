@@ -1,0 +1,102 @@
+//! What can be learnt about a node: from its answers, from its log, and from the kernel.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use edkv_wire::ShardInfo;
+use edkv_wire::resp::Reply;
+use edkv_wire::status::NodeStatus;
+use rustix::param::{clock_ticks_per_second, page_size};
+
+use super::{Node, State};
+use crate::connection::http_get;
+use crate::{Connection, PATIENCE};
+
+/// How long a question may take. A waiter that gets no answer in this time asks again.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+
+const LOG_TAIL_LINES: usize = 20;
+
+/// What a process costs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The time that all its threads have spent, in user and kernel mode, since it started.
+    pub cpu: Duration,
+    /// Its resident memory.
+    pub rss_bytes: u64,
+}
+
+impl Usage {
+    /// The usage of any process of this machine.
+    pub fn of(pid: u32) -> Result<Self> {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        // The second field is the program's name in brackets, and may hold anything.
+        let (_, from_third) = stat.rsplit_once(") ").context("/proc's stat has an unknown format")?;
+        let field = |number: usize| -> Result<u64> {
+            Ok(from_third.split(' ').nth(number - 3).context("/proc's stat is too short")?.parse()?)
+        };
+        let (user_ticks, kernel_ticks, resident_pages) = (field(14)?, field(15)?, field(24)?);
+        Ok(Self {
+            cpu: Duration::from_millis((user_ticks + kernel_ticks) * 1000 / clock_ticks_per_second()),
+            rss_bytes: resident_pages * page_size() as u64,
+        })
+    }
+}
+
+impl Node {
+    /// Opens a client connection, which no delay or cut affects.
+    pub fn connect(&self) -> Result<Connection> {
+        Connection::open(self.addresses.client, PATIENCE)
+    }
+
+    /// Its answer to `ED.STATUS`.
+    pub fn status(&self) -> Result<NodeStatus> {
+        match self.ask("ED.STATUS")? {
+            Reply::Bulk(json) => Ok(serde_json::from_slice(&json)?),
+            other => bail!("{} answered ED.STATUS with {other:?}", self.id),
+        }
+    }
+
+    /// Its answer to `ED.SHARDS`.
+    pub fn shards(&self) -> Result<Vec<ShardInfo>> {
+        let reply = self.ask("ED.SHARDS")?;
+        let rows = reply.as_array().and_then(|rows| rows.iter().map(ShardInfo::parse).collect());
+        rows.with_context(|| format!("{} answered ED.SHARDS with {reply:?}", self.id))
+    }
+
+    /// The status code and body that it serves at `path`.
+    pub fn http_get(&self, path: &str) -> Result<(u16, String)> {
+        self.ensure_can_answer()?;
+        http_get(self.addresses.http, path, PROBE_TIMEOUT)
+    }
+
+    /// What its present process has cost.
+    pub fn usage(&self) -> Result<Usage> {
+        Usage::of(self.pid().with_context(|| format!("{} is not running", self.id))?)
+    }
+
+    /// All that it has printed, over all its runs.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into_owned()
+    }
+
+    /// The last few lines of that.
+    pub fn log_tail(&self) -> String {
+        let log = self.log();
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+    }
+
+    fn ask(&self, command: &str) -> Result<Reply> {
+        self.ensure_can_answer()?;
+        Connection::open(self.addresses.client, PROBE_TIMEOUT)?.call(&[command])
+    }
+
+    /// A paused node's kernel still takes connections, so asking it would only run into the timeout.
+    fn ensure_can_answer(&self) -> Result<()> {
+        let state = self.state();
+        ensure!(matches!(state, State::Running | State::Slow), "{} is {state:?}", self.id);
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! The shape of a lab cluster.
+
+use std::fmt;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use edkv_cluster::{Timing, Window};
+
+/// More threads than this gain a node little, and cost it a connection to every peer for each.
+const MAX_DEFAULT_THREADS: usize = 8;
+
+/// What to start. Zones are called `a`, `b`, ... and their nodes `a0`, `a1`, ...
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `edkv` program that the nodes run.
+    pub binary: PathBuf,
+    /// The cluster's name.
+    pub name: String,
+    /// How many shards there are.
+    pub shards: u32,
+    /// How many replicas each has, and so how many zones there are.
+    pub replicas: usize,
+    /// How many nodes each zone has.
+    pub nodes_per_zone: usize,
+    /// The round trip between zones.
+    pub rtt: Rtt,
+    /// As in the cluster file.
+    pub leader_zones: Vec<String>,
+    /// As in the cluster file.
+    pub window: Window,
+    /// As in the cluster file.
+    pub timing: Timing,
+    /// As in the cluster file.
+    pub max_memory: Option<u64>,
+    /// Each node's `--threads`. By default the nodes share half of the cores, and leave the rest to the load.
+    pub threads: Option<usize>,
+    /// The client port of `a0` on 127.0.0.1. By default the cluster finds addresses that nobody else uses.
+    pub port: Option<u16>,
+    /// Where the nodes keep their data and logs, which then outlive the cluster. By default, a temporary directory.
+    pub dir: Option<PathBuf>,
+    /// Environment variables for the nodes.
+    pub env: Vec<(String, String)>,
+}
+
+impl Options {
+    /// 64 shards on three nodes, in three zones 6 ms apart.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            name: "lab".to_owned(),
+            shards: 64,
+            replicas: 3,
+            nodes_per_zone: 1,
+            rtt: Duration::from_millis(6).into(),
+            leader_zones: Vec::new(),
+            window: Window::default(),
+            timing: Timing::default(),
+            max_memory: None,
+            threads: None,
+            port: None,
+            dir: None,
+            env: Vec::new(),
+        }
+    }
+
+    /// The names of the zones.
+    pub fn zones(&self) -> Vec<String> {
+        ('a'..='z').take(self.replicas).map(String::from).collect()
+    }
+
+    /// The `--threads` that each node gets.
+    pub fn threads_per_node(&self) -> usize {
+        let fair_share = cores() / 2 / (self.replicas * self.nodes_per_zone).max(1);
+        self.threads.unwrap_or(fair_share.clamp(1, MAX_DEFAULT_THREADS))
+    }
+}
+
+pub(crate) fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// The round trip between zones: the same for all, as in `6ms`, or a range, as in `4-8ms`.
+///
+/// A range is spread evenly over the pairs of zones in alphabetical order: a-b 4 ms, a-c 6 ms, b-c 8 ms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rtt {
+    shortest: Duration,
+    longest: Duration,
+}
+
+impl Rtt {
+    /// Each pair of `zones`, with its round trip.
+    pub fn between(self, zones: &[String]) -> Vec<(&str, &str, Duration)> {
+        let later = |position: usize| zones[position + 1..].iter().map(move |other| (&zones[position], other));
+        let pairs: Vec<_> = (0..zones.len()).flat_map(later).collect();
+        let steps = pairs.len().saturating_sub(1).max(1) as u32;
+        let round_trip = |step| self.shortest + (self.longest - self.shortest) * step / steps;
+        (0..).zip(pairs).map(|(step, (zone, other))| (zone.as_str(), other.as_str(), round_trip(step))).collect()
+    }
+}
+
+impl From<Duration> for Rtt {
+    fn from(round_trip: Duration) -> Self {
+        Self { shortest: round_trip, longest: round_trip }
+    }
+}
+
+impl FromStr for Rtt {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (first, last) = text.split_once('-').unwrap_or((text, text));
+        let is_bare_number = !first.contains(char::is_alphabetic);
+        let unit = if is_bare_number { last.trim_start_matches(|c: char| !c.is_alphabetic()) } else { "" };
+        let shortest = humantime::parse_duration(&format!("{first}{unit}"))?;
+        let longest = humantime::parse_duration(last)?;
+        ensure!(shortest <= longest, "a range goes from the shorter to the longer, as in 4-8ms");
+        Ok(Self { shortest, longest })
+    }
+}
+
+impl fmt::Display for Rtt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let millis = |duration: Duration| duration.as_nanos() as f64 / 1e6;
+        if self.shortest != self.longest {
+            write!(f, "{}-", millis(self.shortest))?;
+        }
+        write!(f, "{}ms", millis(self.longest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_trip_is_a_value_or_a_range() {
+        let shown = |text: &str| text.parse::<Rtt>().ok().map(|rtt| rtt.to_string());
+        for (text, expected) in [("6ms", "6ms"), ("4-8ms", "4-8ms"), ("500us-1.5ms", "0.5-1.5ms"), ("0", "0ms")] {
+            assert_eq!(shown(text).as_deref(), Some(expected));
+        }
+        assert_eq!([shown("6"), shown("8-4ms"), shown("near")], [None, None, None]);
+    }
+
+    #[test]
+    fn a_range_is_spread_over_the_pairs_of_zones() {
+        let (zones, ms) = (Options::new("edkv").zones(), Duration::from_millis);
+        let rtt: Rtt = "4-8ms".parse().unwrap();
+        assert_eq!(rtt.between(&zones), [("a", "b", ms(4)), ("a", "c", ms(6)), ("b", "c", ms(8))]);
+    }
+}

@@ -1,0 +1,180 @@
+//! One direction of a connection: the bytes that have left the sender and not yet reached the receiver.
+
+use std::collections::VecDeque;
+use std::io::{ErrorKind, IoSlice, Read, Write};
+use std::net::Shutdown;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use mio::net::TcpStream;
+
+use crate::network::Conditions;
+
+/// What a lane may hold while it flows: a gigabyte a second for 4 ms.
+const MAX_FLOWING_BYTES: usize = 4 << 20;
+
+/// What it may take in while it is cut, congested or not being read. Beyond this the sender's writes block.
+const MAX_STALLED_BYTES: usize = 64 << 10;
+
+/// A congested lane moves in small steps, so that it trickles and does not come in bursts.
+const CONGESTED_READ_BYTES: usize = 4 << 10;
+
+const MAX_CHUNKS_PER_WRITE: usize = 64;
+
+/// What one read returned. As there, no bytes means the end of the stream.
+struct Chunk {
+    sent: Instant,
+    bytes: Bytes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sender {
+    Quiet,
+    Readable,
+    /// It has closed, and no further event will come: it must be read to the end.
+    Closing,
+    Closed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Receiver {
+    Writable,
+    Full,
+    /// It has been given the end of the stream, or has gone away.
+    Finished,
+}
+
+pub(super) struct Lane {
+    pub(super) conditions: Conditions,
+    chunks: VecDeque<Chunk>,
+    held_bytes: usize,
+    /// A congested lane delivers nothing more until then.
+    busy_until: Instant,
+    sender: Sender,
+    receiver: Receiver,
+}
+
+impl Lane {
+    /// A lane that is cut until it is told otherwise.
+    pub(super) fn new() -> Self {
+        Self {
+            conditions: Conditions { is_cut: true, delay: Duration::ZERO, bytes_per_second: None },
+            chunks: VecDeque::new(),
+            held_bytes: 0,
+            busy_until: Instant::now(),
+            sender: Sender::Quiet,
+            receiver: Receiver::Writable,
+        }
+    }
+
+    pub(super) fn note_sender_readable(&mut self, has_closed: bool) {
+        if matches!(self.sender, Sender::Quiet | Sender::Readable) {
+            self.sender = if has_closed { Sender::Closing } else { Sender::Readable };
+        }
+    }
+
+    pub(super) fn note_receiver_writable(&mut self) {
+        if self.receiver == Receiver::Full {
+            self.receiver = Receiver::Writable;
+        }
+    }
+
+    pub(super) fn held(&self) -> impl Iterator<Item = u8> {
+        self.chunks.iter().flat_map(|chunk| chunk.bytes.iter().copied())
+    }
+
+    pub(super) fn sender_has_closed(&self) -> bool {
+        self.sender == Sender::Closed
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        self.receiver == Receiver::Finished
+    }
+
+    /// When there will be something to do, unless an event comes first.
+    pub(super) fn next_turn(&self) -> Option<Instant> {
+        if self.can_receive() { Some(Instant::now()) } else { self.first_due() }
+    }
+
+    /// Reads once, if there is something to read and room for it.
+    pub(super) fn receive(&mut self, mut sender: &TcpStream, scratch: &mut [u8]) {
+        if !self.can_receive() {
+            return;
+        }
+        let scratch = if self.is_congested() { &mut scratch[..CONGESTED_READ_BYTES] } else { scratch };
+        let length = match sender.read(scratch) {
+            Ok(length) => length,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return self.sender = Sender::Quiet,
+            Err(_) => 0,
+        };
+        if length == 0 {
+            self.sender = Sender::Closed;
+        } else if length < scratch.len() && self.sender == Sender::Readable {
+            // A short read has emptied the socket, which saves asking again.
+            self.sender = Sender::Quiet;
+        }
+        self.held_bytes += length;
+        // The clock is read after the bytes, or those that came in between would arrive early.
+        self.chunks.push_back(Chunk { sent: Instant::now(), bytes: Bytes::copy_from_slice(&scratch[..length]) });
+    }
+
+    /// Writes once, if something is due.
+    pub(super) fn deliver(&mut self, mut receiver: &TcpStream) {
+        if self.conditions.is_cut && self.sender == Sender::Closed {
+            // Nobody is left to send these again, so they die in the cut. The stream ends early, but has no gap.
+            self.chunks.retain(|chunk| chunk.bytes.is_empty());
+            self.held_bytes = 0;
+        }
+        let now = Instant::now();
+        if self.first_due().is_none_or(|due| due > now) {
+            return;
+        }
+        if self.chunks[0].bytes.is_empty() {
+            // It fails only if the receiver has gone, and then it has nothing to learn.
+            let _ = receiver.shutdown(Shutdown::Write);
+            return self.receiver = Receiver::Finished;
+        }
+        let most = if self.is_congested() { 1 } else { MAX_CHUNKS_PER_WRITE };
+        let due = self.chunks.iter().take(most).take_while(|chunk| chunk.sent + self.conditions.delay <= now);
+        let slices: Vec<IoSlice> = due.map(|chunk| IoSlice::new(&chunk.bytes)).collect();
+        match receiver.write_vectored(&slices) {
+            Ok(length) => self.note_delivered(length, now),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.receiver = Receiver::Full,
+            Err(_) => self.receiver = Receiver::Finished,
+        }
+    }
+
+    fn note_delivered(&mut self, mut length: usize, now: Instant) {
+        self.held_bytes -= length;
+        if let Some(rate) = self.conditions.bytes_per_second {
+            self.busy_until = now + Duration::from_secs_f64(length as f64 / rate.max(1) as f64);
+        }
+        while length > 0 {
+            let first = &mut self.chunks[0].bytes;
+            let taken = length.min(first.len());
+            first.advance(taken);
+            length -= taken;
+            if first.is_empty() {
+                self.chunks.pop_front();
+            }
+        }
+    }
+
+    fn first_due(&self) -> Option<Instant> {
+        let first = self.chunks.front().filter(|_| self.is_moving())?;
+        Some(self.busy_until.max(first.sent + self.conditions.delay))
+    }
+
+    fn can_receive(&self) -> bool {
+        let bound = if self.is_moving() && !self.is_congested() { MAX_FLOWING_BYTES } else { MAX_STALLED_BYTES };
+        matches!(self.sender, Sender::Readable | Sender::Closing) && self.held_bytes < bound
+    }
+
+    fn is_moving(&self) -> bool {
+        !self.conditions.is_cut && self.receiver == Receiver::Writable
+    }
+
+    fn is_congested(&self) -> bool {
+        self.conditions.bytes_per_second.is_some()
+    }
+}

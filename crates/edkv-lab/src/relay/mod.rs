@@ -1,0 +1,169 @@
+//! A TCP relay that gives loopback the delays and failures of a [`Network`], with no help from either end.
+//!
+//! One thread accepts, and deals each [`connection`] to a [`worker`]. A connection is two [`lane`]s, one each way,
+//! in which bytes wait until they are due.
+//!
+//! A cut is a black hole, as it is under real TCP: nobody is told, nothing arrives, not even a close, and the sender's
+//! writes soon block. Once it heals, the stream goes on from the very byte where it stopped.
+
+mod acceptor;
+mod connection;
+mod lane;
+mod worker;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{io, iter};
+
+use mio::{Poll, Token, Waker};
+use parking_lot::{RwLock, RwLockReadGuard};
+
+use self::acceptor::Acceptor;
+use self::worker::Worker;
+use crate::Network;
+
+/// Orders that may wait for one thread. Whoever has more to give waits for room.
+const MAILBOX_CAPACITY: usize = 1024;
+
+/// Marks, in a thread's poll, that its mailbox has something in it.
+const MAIL: Token = Token(usize::MAX);
+
+/// What a listener of the relay stands in for.
+#[derive(Clone, Debug)]
+pub struct Route {
+    /// The host that dials it. With `None`, each caller names itself in the greeting of edkv's peer protocol.
+    pub from: Option<String>,
+    /// The host that the caller means to reach.
+    pub to: String,
+    /// Where that host really listens.
+    pub target: SocketAddr,
+}
+
+/// A running relay. Dropping it closes its listeners and connections.
+pub struct Relay {
+    network: Arc<RwLock<Network>>,
+    acceptor: Mailbox<acceptor::Order>,
+    workers: Vec<Mailbox<worker::Order>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Relay {
+    /// The host that dials, on a relay made by [`Relay::with_round_trip`].
+    pub const CALLER: &str = "caller";
+    /// The host that listens there.
+    pub const TARGET: &str = "target";
+
+    /// Starts a relay for `network`, with `workers` threads to move bytes.
+    pub fn start(network: Network, workers: usize) -> io::Result<Self> {
+        let network = Arc::new(RwLock::new(network));
+        let start_worker = || {
+            let network = Arc::clone(&network);
+            spawn("relay", |poll, orders| Worker::new(poll, network)?.run(&orders))
+        };
+        let started = iter::repeat_with(start_worker).take(workers.max(1));
+        let (workers, mut threads): (Vec<_>, Vec<_>) = started.collect::<io::Result<_>>()?;
+
+        let mailboxes = workers.clone();
+        let (acceptor, thread) = spawn("relay-accept", |poll, orders| Acceptor::new(poll, mailboxes).run(&orders))?;
+        threads.push(thread);
+        Ok(Self { network, acceptor, workers, threads })
+    }
+
+    /// Starts a relay between just two hosts, for use with [`Relay::front`].
+    pub fn with_round_trip(round_trip: Duration) -> io::Result<Self> {
+        let mut network = Network::default();
+        network.set_round_trip(Self::CALLER, Self::TARGET, round_trip);
+        Self::start(network, 1)
+    }
+
+    /// Returns a new address that leads to `target`, as from [`Relay::CALLER`] to [`Relay::TARGET`].
+    pub fn front(&self, target: SocketAddr) -> io::Result<SocketAddr> {
+        let route = Route { from: Some(Self::CALLER.to_owned()), to: Self::TARGET.to_owned(), target };
+        self.listen((Ipv4Addr::LOCALHOST, 0).into(), route)
+    }
+
+    /// Listens at `address` and sends its callers along `route`. Returns the address, with a port of 0 filled in.
+    pub fn listen(&self, address: SocketAddr, route: Route) -> io::Result<SocketAddr> {
+        let listener = TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+        self.acceptor.send(acceptor::Order::Listen(mio::net::TcpListener::from_std(listener), route));
+        Ok(address)
+    }
+
+    /// The network as it is now.
+    pub fn network(&self) -> RwLockReadGuard<'_, Network> {
+        self.network.read()
+    }
+
+    /// Changes the network, as in `relay.change(|network| network.cut_off(&["a"]))`. Once this returns, every
+    /// connection obeys.
+    pub fn change(&self, change: impl FnOnce(&mut Network)) {
+        change(&mut self.network.write());
+        let (done, all_done) = mpsc::sync_channel(0);
+        for worker in &self.workers {
+            worker.send(worker::Order::Reconsider(done.clone()));
+        }
+        drop(done);
+        // Nothing is ever sent: this returns when the last worker has dropped its sender.
+        let _ = all_done.recv();
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.acceptor.send(acceptor::Order::Stop);
+        for worker in &self.workers {
+            worker.send(worker::Order::Stop);
+        }
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has already said why.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// The way to give orders to a thread that sleeps in a poll.
+struct Mailbox<T> {
+    orders: SyncSender<T>,
+    waker: Arc<Waker>,
+}
+
+impl<T> Mailbox<T> {
+    /// An order for a thread that has stopped is dropped.
+    fn send(&self, order: T) {
+        if self.orders.send(order).is_ok() {
+            self.waker.wake().expect("an eventfd can always be written");
+        }
+    }
+}
+
+impl<T> Clone for Mailbox<T> {
+    fn clone(&self) -> Self {
+        Self { orders: self.orders.clone(), waker: Arc::clone(&self.waker) }
+    }
+}
+
+fn spawn<T: Send + 'static>(
+    name: &str,
+    run: impl FnOnce(Poll, Receiver<T>) -> io::Result<()> + Send + 'static,
+) -> io::Result<(Mailbox<T>, JoinHandle<()>)> {
+    let poll = Poll::new()?;
+    let waker = Arc::new(Waker::new(poll.registry(), MAIL)?);
+    let (orders, received) = mpsc::sync_channel(MAILBOX_CAPACITY);
+    let thread = thread::Builder::new()
+        .name(name.to_owned())
+        .spawn(move || run(poll, received).expect("the relay cannot go on without its poll and its timer"))?;
+    Ok((Mailbox { orders, waker }, thread))
+}
+
+/// Polls, and takes a signal's interruption for an empty result.
+fn wait(poll: &mut Poll, events: &mut mio::Events, timeout: Option<Duration>) -> io::Result<()> {
+    match poll.poll(events, timeout) {
+        Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+        result => result,
+    }
+}
