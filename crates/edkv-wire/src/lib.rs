@@ -7,14 +7,14 @@
 mod error;
 mod receipt;
 pub mod resp;
-mod shard_info;
 mod slots;
 pub mod status;
+mod topology;
 
 pub use error::{ErrorReply, Loss};
 pub use receipt::{BadReceipt, Receipt, ReceiptText};
-pub use shard_info::ShardInfo;
 pub use slots::{SLOTS, key_for_shard, shard_of, slot, slots_of};
+pub use topology::{NodeInfo, ShardInfo};
 
 /// The longest key that a node accepts.
 pub const MAX_KEY_BYTES: usize = 64 << 10;

@@ -1,4 +1,4 @@
-//! The reply to `ED.SHARDS`.
+//! The replies to `ED.SHARDS` and `ED.NODES`: who leads what, and where to find them.
 
 use std::ops::RangeInclusive;
 
@@ -43,7 +43,6 @@ impl ShardInfo {
     /// Reads one row. Columns that a later version may add are ignored.
     pub fn parse(row: &Reply) -> Option<Self> {
         let [shard, first, last, epoch, leader, home_zone, replicas, ..] = row.as_array()? else { return None };
-        let text = |reply: &Reply| reply.as_str().map(str::to_owned);
         Some(Self {
             shard: shard.as_int()?,
             slots: first.as_int()?..=last.as_int()?,
@@ -53,4 +52,33 @@ impl ShardInfo {
             replicas: replicas.as_array()?.iter().map(text).collect::<Option<_>>()?,
         })
     }
+}
+
+/// One row of `ED.NODES`, which gives a meaning to the ids in `ED.SHARDS`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// The node's id.
+    pub id: String,
+    /// Its zone.
+    pub zone: String,
+    /// Its client address, spelt as in `MOVED`.
+    pub address: String,
+}
+
+impl NodeInfo {
+    /// Writes this row.
+    pub fn encode(&self, out: &mut Writer) {
+        out.array(3);
+        [&self.id, &self.zone, &self.address].into_iter().for_each(|column| out.bulk(column));
+    }
+
+    /// Reads one row. Columns that a later version may add are ignored.
+    pub fn parse(row: &Reply) -> Option<Self> {
+        let [id, zone, address, ..] = row.as_array()? else { return None };
+        Some(Self { id: text(id)?, zone: text(zone)?, address: text(address)? })
+    }
+}
+
+fn text(reply: &Reply) -> Option<String> {
+    reply.as_str().map(str::to_owned)
 }
