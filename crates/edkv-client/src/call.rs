@@ -1,0 +1,152 @@
+//! One request, from its encoding until its caller has the outcome.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use edkv_wire::resp::{ProtocolError, Reply, Stop, Token, Tokens, encode_request};
+use edkv_wire::{ErrorReply, Receipt};
+use tokio::sync::oneshot;
+
+use crate::scope::Ticket;
+use crate::{Error, Response};
+
+/// The most that RESP adds to an argument, or to a request as a whole.
+const FRAMING_BYTES: usize = 16;
+
+pub(crate) type Outcome = Result<Response<Decoded>, Error>;
+
+/// Which connections a call may use. Replies come in order, so a call that waits must not stand before one that won't.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Answered from the leader's memory, at once.
+    Prompt,
+    /// Answered after a majority has been heard.
+    Waiting,
+}
+
+/// What a call's reply looks like when it is not an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shape {
+    /// `[OK, receipt]`
+    Stored,
+    /// `[value or nil, receipt]`
+    Value,
+    /// `[count, receipt]`
+    Deleted,
+    /// A receipt alone.
+    Receipt,
+    /// `DURABLE`, or the error `LOST`, which is an answer here.
+    Verdict,
+    /// The reply to a command that the client knows nothing about.
+    Any,
+}
+
+/// A reply, with its receipt taken out.
+#[derive(Debug)]
+pub(crate) struct Decoded {
+    pub(crate) reply: Reply,
+    pub(crate) receipt: Option<Receipt>,
+}
+
+impl Shape {
+    /// Whether sending such a call twice could change the data twice.
+    pub(crate) fn writes(self) -> bool {
+        matches!(self, Self::Stored | Self::Deleted | Self::Any)
+    }
+
+    /// Reads one reply. Only a value or an error costs an allocation.
+    pub(crate) fn decode(self, tokens: &mut Tokens) -> Result<Result<Decoded, ErrorReply>, Stop> {
+        let start = tokens.clone();
+        let (reply, receipt) = match (self, tokens.token()?) {
+            (_, Token::Error(text)) => match ErrorReply::parse(text) {
+                lost @ ErrorReply::Lost(_) if self == Self::Verdict => (Reply::Error(lost), None),
+                error => return Ok(Err(error)),
+            },
+            (Self::Any, _) => {
+                *tokens = start;
+                // Build nothing until all of it is here, or a long array would be built again with every packet.
+                tokens.clone().skip_reply()?;
+                (tokens.reply()?, None)
+            }
+            (Self::Verdict, Token::Simple(b"DURABLE")) => (Reply::Nil, None),
+            (Self::Receipt, token) => (Reply::Nil, Some(receipt(token)?)),
+            (_, Token::Array(2)) => {
+                let (first, receipt) = (tokens.token()?, receipt(tokens.token()?)?);
+                let reply = match (self, first) {
+                    (Self::Stored, Token::Simple(b"OK")) | (Self::Value, Token::Nil) => Reply::Nil,
+                    (Self::Value, Token::Bulk(value)) => Reply::Bulk(value.to_vec()),
+                    (Self::Deleted, Token::Int(count)) => Reply::Int(count),
+                    (_, Token::Error(text)) => return Ok(Err(ErrorReply::parse(text))),
+                    _ => return Err(ProtocolError::MalformedReply.into()),
+                };
+                (reply, Some(receipt))
+            }
+            _ => return Err(ProtocolError::MalformedReply.into()),
+        };
+        Ok(Ok(Decoded { reply, receipt }))
+    }
+}
+
+fn receipt(token: Token) -> Result<Receipt, ProtocolError> {
+    let (Token::Bulk(text) | Token::Simple(text)) = token else { return Err(ProtocolError::MalformedReply) };
+    Receipt::parse(text).map_err(|_| ProtocolError::MalformedReply)
+}
+
+/// A request, kept whole in case it has to be sent again.
+pub(crate) struct Request {
+    pub(crate) bytes: Vec<u8>,
+    /// Where in `bytes` the key is.
+    key: Range<usize>,
+    pub(crate) slot: u16,
+    pub(crate) shape: Shape,
+    pub(crate) lane: Lane,
+}
+
+impl Request {
+    /// `args` is a command's name, its key, and then the rest.
+    pub(crate) fn new(args: &[&[u8]], shape: Shape, lane: Lane) -> Self {
+        let mut bytes = Vec::with_capacity(args.iter().fold(FRAMING_BYTES, |sum, arg| sum + arg.len() + FRAMING_BYTES));
+        encode_request(&mut bytes, args);
+        let header = |len: usize| "$\r\n".len() + 1 + len.checked_ilog10().unwrap_or(0) as usize;
+        let (name, key) = (args[0], args[1]);
+        let start = header(args.len()) + header(name.len()) + name.len() + "\r\n".len() + header(key.len());
+        Self { bytes, key: start..start + key.len(), slot: edkv_wire::slot(key), shape, lane }
+    }
+
+    pub(crate) fn key(&self) -> &[u8] {
+        &self.bytes[self.key.clone()]
+    }
+}
+
+/// A request and those who wait for its outcome.
+pub(crate) struct Call {
+    pub(crate) request: Request,
+    pub(crate) shard: u32,
+    /// After this it is not sent any more.
+    pub(crate) deadline: Instant,
+    pub(crate) caller: oneshot::Sender<Outcome>,
+    pub(crate) ticket: Option<Ticket>,
+}
+
+impl Call {
+    pub(crate) fn writes(&self) -> bool {
+        self.request.shape.writes()
+    }
+
+    pub(crate) fn writes_key_of(&self, other: &Self) -> bool {
+        self.request.slot == other.request.slot && self.writes() && self.request.key() == other.request.key()
+    }
+
+    /// About how much memory it holds.
+    pub(crate) fn weight(&self) -> usize {
+        self.request.bytes.capacity() + size_of::<Self>() + size_of::<Outcome>()
+    }
+
+    /// The scope hears first, and hears even if the caller has gone: dropping a future hides nothing from a sync.
+    pub(crate) fn finish(self, outcome: Outcome) {
+        if let Some(ticket) = self.ticket {
+            ticket.redeem(&self.request, self.shard, &outcome);
+        }
+        let _ = self.caller.send(outcome);
+    }
+}

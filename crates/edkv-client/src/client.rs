@@ -1,0 +1,235 @@
+//! The shared, long-lived handle, and the commands that it offers.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use edkv_wire::resp::Reply;
+use edkv_wire::{NodeInfo, Receipt, ShardInfo, key_for_shard, shard_of, slot};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use crate::call::{Call, Decoded, Lane, Request, Shape};
+use crate::router::{Map, Router};
+use crate::scope::Ticket;
+use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver};
+
+/// A client of one cluster. Clones share its connections, and may be used from any task or thread.
+///
+/// A call begins when it is made. Make many before awaiting any, and they travel together. Calls on one key take
+/// effect in the order in which they were made, except that durable calls travel apart from the others.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    router: Arc<Mutex<Router>>,
+    /// For each shard, a key that routes to it.
+    shard_keys: Box<[OnceLock<String>]>,
+    timeout: Duration,
+    /// The `TIMEOUT` of a sync or fate: short enough that a healthy node never seems silent.
+    verdict_timeout_ms: String,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.router.lock().retire();
+    }
+}
+
+/// The options of a put.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Put {
+    /// Delete the key after this long, rounded up to a millisecond.
+    pub ttl: Option<Duration>,
+    /// Answer only once the put is durable.
+    pub durable: bool,
+}
+
+impl Client {
+    /// Connects with the default [`Options`].
+    pub async fn connect(seeds: impl IntoIterator<Item = impl Into<String>>) -> Result<Self, Error> {
+        Self::connect_with(seeds, Options::default()).await
+    }
+
+    /// Learns the cluster's layout from whichever of `seeds` (`host:port`) answers first. Other nodes are dialled when
+    /// they are needed. The client's tasks run on the current runtime.
+    pub async fn connect_with(
+        seeds: impl IntoIterator<Item = impl Into<String>>,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let map = first_map(seeds.into_iter().map(Into::into).collect(), options.reply_timeout).await?;
+        let shared = Shared {
+            shard_keys: vec![OnceLock::new(); map.shard_count()].into(),
+            timeout: options.timeout,
+            verdict_timeout_ms: options.timeout.min(options.reply_timeout / 2).as_millis().max(1).to_string(),
+            router: Arc::new(Mutex::new(Router::new(map, options))),
+        };
+        driver::spawn(shared.router.clone());
+        Ok(Self(Arc::new(shared)))
+    }
+
+    /// A new scope, for one piece of work.
+    pub fn scope(&self) -> Scope {
+        Scope::new(self.clone())
+    }
+
+    /// Stores a value. It is answered before it is durable.
+    pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Answer<()>> {
+        self.put_with(key, value, Put::default())
+    }
+
+    /// Stores a value, with options.
+    pub fn put_with(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, options: Put) -> Pending<Answer<()>> {
+        self.start(put(key.as_ref(), value.as_ref(), options), None, Response::receipt_only)
+    }
+
+    /// Reads a value, which may not be durable yet.
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Answer<Option<Vec<u8>>>> {
+        self.start(get(key.as_ref(), false), None, Response::stored_value)
+    }
+
+    /// Reads a value, and answers once what it read is durable.
+    pub fn get_durable(&self, key: impl AsRef<[u8]>) -> Pending<Answer<Option<Vec<u8>>>> {
+        self.start(get(key.as_ref(), true), None, Response::stored_value)
+    }
+
+    /// Deletes a key, and tells whether it existed.
+    pub fn del(&self, key: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
+        self.start(del(key.as_ref(), false), None, Response::existed)
+    }
+
+    /// Deletes a key, and answers once that is durable.
+    pub fn del_durable(&self, key: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
+        self.start(del(key.as_ref(), true), None, Response::existed)
+    }
+
+    /// A receipt for the shard of `key` as it is now. Await it before the work that a later sync is to cover.
+    pub fn mark(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
+        self.start(mark(key.as_ref()), None, Response::receipt_only)
+    }
+
+    /// Waits until all that the receipt's shard has acknowledged, to anyone, is durable. Fails as [`Error::Lost`] if
+    /// an epoch has ended cut since that of `from` began. The answer's receipt is the one to sync from next time.
+    pub fn sync(&self, from: Receipt) -> Pending<Answer<()>> {
+        self.ask_about(from, b"ED.SYNC", Shape::Receipt, Response::receipt_only)
+    }
+
+    /// Syncs the shard of `key` from its birth, and so fails if it has ever had a cut.
+    pub fn sync_whole_history(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
+        let args = [b"ED.SYNC", key.as_ref(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
+        self.start(Request::new(&args, Shape::Receipt, Lane::Waiting), None, Response::receipt_only)
+    }
+
+    /// The exact verdict on one receipt. It waits only while the receipt is speculative.
+    pub fn fate(&self, receipt: Receipt) -> Pending<Response<Fate>> {
+        self.ask_about(receipt, b"ED.FATE", Shape::Verdict, Response::fate)
+    }
+
+    /// Any other command whose first argument is a key, such as `INCRBY`. It is taken for a write, and shares a
+    /// connection with other calls, so it must not wait or change the connection's state.
+    pub fn command(&self, name: &str, key: impl AsRef<[u8]>, rest: &[&[u8]]) -> Pending<Response<Reply>> {
+        let args = [&[name.as_bytes(), key.as_ref()], rest].concat();
+        self.start(Request::new(&args, Shape::Any, Lane::Prompt), None, Response::reply)
+    }
+
+    /// How many shards the cluster has.
+    pub fn shard_count(&self) -> u32 {
+        self.0.shard_keys.len() as u32
+    }
+
+    /// The shard that holds `key`.
+    pub fn shard_of(&self, key: impl AsRef<[u8]>) -> u32 {
+        shard_of(slot(key.as_ref()), self.shard_count())
+    }
+
+    /// Some key of `shard`, if there is such a shard.
+    pub fn key_for_shard(&self, shard: u32) -> Option<&str> {
+        Some(self.0.shard_keys.get(shard as usize)?.get_or_init(|| key_for_shard(shard, self.shard_count())))
+    }
+
+    /// Every shard, with its home zone, and with its leader as the client last heard.
+    pub fn shards(&self) -> Vec<ShardInfo> {
+        self.0.router.lock().map().shards()
+    }
+
+    /// Every node, as the client last heard.
+    pub fn nodes(&self) -> Vec<NodeInfo> {
+        self.0.router.lock().map().nodes()
+    }
+
+    fn ask_about<T>(&self, receipt: Receipt, name: &[u8], shape: Shape, convert: Convert<T>) -> Pending<T> {
+        let Some(key) = self.key_for_shard(receipt.shard) else {
+            let (caller, outcome) = oneshot::channel();
+            let _ = caller.send(Err(Error::no_such_shard(receipt.shard)));
+            return Pending { outcome, convert };
+        };
+        let text = receipt.text();
+        let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
+        self.start(Request::new(&args, shape, Lane::Waiting), None, convert)
+    }
+
+    pub(crate) fn start<T>(&self, request: Request, ticket: Option<Ticket>, convert: Convert<T>) -> Pending<T> {
+        let (caller, outcome) = oneshot::channel();
+        let (shard, now) = (shard_of(request.slot, self.shard_count()), Instant::now());
+        self.0.router.lock().submit(Call { request, shard, deadline: now + self.0.timeout, caller, ticket }, now);
+        Pending { outcome, convert }
+    }
+}
+
+pub(crate) type Convert<T> = fn(Response<Decoded>) -> T;
+
+pub(crate) fn put(key: &[u8], value: &[u8], options: Put) -> Request {
+    let Some(ttl) = options.ttl else {
+        return maybe_durable(&[b"ED.SET", key, value, b"DURABLE"], options.durable, Shape::Stored);
+    };
+    let mut digits = itoa::Buffer::new();
+    let millis = digits.format(ttl.as_nanos().div_ceil(1_000_000)).as_bytes();
+    maybe_durable(&[b"ED.SET", key, value, b"PX", millis, b"DURABLE"], options.durable, Shape::Stored)
+}
+
+pub(crate) fn get(key: &[u8], durable: bool) -> Request {
+    maybe_durable(&[b"ED.GET", key, b"DURABLE"], durable, Shape::Value)
+}
+
+pub(crate) fn del(key: &[u8], durable: bool) -> Request {
+    maybe_durable(&[b"ED.DEL", key, b"DURABLE"], durable, Shape::Deleted)
+}
+
+pub(crate) fn mark(key: &[u8]) -> Request {
+    Request::new(&[b"ED.MARK", key], Shape::Receipt, Lane::Prompt)
+}
+
+/// `args` ends in `DURABLE`, which is left off unless it is wanted.
+fn maybe_durable(args: &[&[u8]], durable: bool, shape: Shape) -> Request {
+    if durable {
+        Request::new(args, shape, Lane::Waiting)
+    } else {
+        Request::new(&args[..args.len() - 1], shape, Lane::Prompt)
+    }
+}
+
+/// Asks all seeds at once, so that a silent one costs no time.
+async fn first_map(seeds: Vec<String>, patience: Duration) -> Result<Map, Error> {
+    let mut attempts = JoinSet::new();
+    for seed in seeds {
+        attempts.spawn(async move {
+            let map = driver::within(patience, fetch_map(&seed)).await;
+            map.map_err(|error| format!("{seed}: {error}"))
+        });
+    }
+    let mut failures = Vec::new();
+    while let Some(Ok(attempt)) = attempts.join_next().await {
+        match attempt {
+            Ok(map) => return Ok(map),
+            Err(failure) => failures.push(failure),
+        }
+    }
+    Err(Error::Connect(if failures.is_empty() { "no address was given".into() } else { failures.join("; ") }))
+}
+
+async fn fetch_map(seed: &str) -> io::Result<Map> {
+    let mut connection = Connection::open(seed).await?;
+    let (nodes, shards) = (connection.nodes().await?, connection.shards().await?);
+    Map::new(nodes, shards).ok_or_else(|| io::Error::other("it described a cluster that cannot exist"))
+}

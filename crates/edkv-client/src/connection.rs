@@ -1,0 +1,90 @@
+//! A plain connection to one node.
+
+use std::io;
+
+use edkv_wire::resp::{Reply, encode_request};
+use edkv_wire::status::NodeStatus;
+use edkv_wire::{NodeInfo, ShardInfo};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+/// A longer reply is taken for a broken stream.
+const MAX_REPLY_BYTES: usize = 512 << 20;
+/// The least room that a read is given.
+const READ_BYTES: usize = 16 << 10;
+
+/// A connection to one node, for one request at a time, with no routing, retrying or timeout. It is for questions
+/// about that very node; for data, use a [`Client`](crate::Client).
+///
+/// A call that is cancelled leaves its reply unread: drop the connection with it.
+pub struct Connection {
+    pub(crate) stream: TcpStream,
+    inbox: Vec<u8>,
+}
+
+impl Connection {
+    /// Dials `address`, a `host:port`.
+    pub async fn open(address: &str) -> io::Result<Self> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        Ok(Self { stream, inbox: Vec::new() })
+    }
+
+    /// Sends a command and reads its reply, which may be an error.
+    pub async fn call(&mut self, args: &[impl AsRef<[u8]>]) -> io::Result<Reply> {
+        let mut request = Vec::new();
+        encode_request(&mut request, args);
+        self.stream.write_all(&request).await?;
+        loop {
+            if let Some((reply, len)) = Reply::parse(&self.inbox).map_err(io::Error::other)? {
+                self.inbox.drain(..len);
+                return Ok(reply);
+            }
+            read_more(&mut self.stream, &mut self.inbox).await?;
+        }
+    }
+
+    /// What the node knows of every shard.
+    pub async fn shards(&mut self) -> io::Result<Vec<ShardInfo>> {
+        self.ask(&["ED.SHARDS"], |reply| rows(reply, ShardInfo::parse)).await
+    }
+
+    /// Every node of the cluster.
+    pub async fn nodes(&mut self) -> io::Result<Vec<NodeInfo>> {
+        self.ask(&["ED.NODES"], |reply| rows(reply, NodeInfo::parse)).await
+    }
+
+    /// What the node says about itself.
+    pub async fn status(&mut self) -> io::Result<NodeStatus> {
+        self.ask(&["ED.STATUS"], |reply| serde_json::from_slice(reply.as_bytes()?).ok()).await
+    }
+
+    /// Tells the node to refuse what it cannot answer at once, so that one shard never holds up the connection.
+    pub(crate) async fn forbid_holding(&mut self) -> io::Result<()> {
+        self.ask(&["ED.HOLD", "0"], |_| Some(())).await
+    }
+
+    async fn ask<T>(&mut self, args: &[&str], parse: impl FnOnce(&Reply) -> Option<T>) -> io::Result<T> {
+        let command = args[0];
+        match self.call(args).await? {
+            Reply::Error(error) => Err(io::Error::other(format!("{command} was answered with \"{error}\""))),
+            reply => parse(&reply).ok_or_else(|| io::Error::other(format!("the reply to {command} is malformed"))),
+        }
+    }
+}
+
+pub(crate) fn rows<T>(reply: &Reply, parse: fn(&Reply) -> Option<T>) -> Option<Vec<T>> {
+    reply.as_array()?.iter().map(parse).collect()
+}
+
+/// Appends at least one byte to `inbox`. Cancelling it loses nothing.
+pub(crate) async fn read_more(stream: &mut (impl AsyncReadExt + Unpin), inbox: &mut Vec<u8>) -> io::Result<()> {
+    if inbox.len() > MAX_REPLY_BYTES {
+        return Err(io::Error::other("the reply is too long"));
+    }
+    inbox.reserve(READ_BYTES);
+    match stream.read_buf(inbox).await? {
+        0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the node closed it")),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,101 @@
+//! The client's I/O: a task for each connection, and one that starts them and keeps time.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::Connection;
+use crate::connection::read_more;
+use crate::router::{BATCH_BYTES, Dial, Router, TICK};
+
+/// The kernel retries a lost SYN only after a second, so starting afresh finds a healed network sooner.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) fn spawn(router: Arc<Mutex<Router>>) {
+    tokio::spawn(Driver(router).run());
+}
+
+/// Fails the router's calls when it is dropped, so that nobody waits for a runtime that has gone.
+struct Driver(Arc<Mutex<Router>>);
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.0.lock().shut_down();
+    }
+}
+
+impl Driver {
+    async fn run(self) {
+        let bell = self.0.lock().bell();
+        let mut links = JoinSet::new();
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while !self.0.lock().is_finished() {
+            let (dials, busy) = {
+                let mut router = self.0.lock();
+                (router.take_dials(), router.is_busy())
+            };
+            for dial in dials {
+                links.spawn(run_link(self.0.clone(), dial));
+            }
+            tokio::select! {
+                () = bell.notified() => {}
+                _ = ticks.tick(), if busy => self.0.lock().tick(Instant::now()),
+                Some(ended) = links.join_next() => if ended.is_err() { return },
+            }
+        }
+    }
+}
+
+async fn run_link(router: Arc<Mutex<Router>>, dial: Dial) {
+    if let Err(error) = exchange(&router, &dial).await {
+        router.lock().close(dial.link, &error.to_string(), Instant::now());
+    }
+}
+
+/// Moves bytes until the connection fails, or the router has no more use for it.
+async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
+    let mut connection = within(DIAL_TIMEOUT, Connection::open(&dial.address)).await?;
+    // Once a write is reported as unknown, the kernel should not go on trying to deliver it.
+    connection.stream.set_zero_linger()?;
+    // No call is sent before this reply, so a node that accepts but is paused leaves no write in doubt.
+    within(dial.patience, connection.forbid_holding()).await?;
+    router.lock().greeted(dial.link, Instant::now());
+
+    let (mut reader, mut writer) = connection.stream.split();
+    let (mut inbox, mut outbox, mut written) = (Vec::new(), Vec::new(), 0);
+    loop {
+        if written == outbox.len() {
+            written = 0;
+            outbox.clear();
+            outbox.shrink_to(2 * BATCH_BYTES);
+        }
+        let room = outbox.is_empty().then_some(&mut outbox);
+        if !router.lock().take_requests(dial.link, room, Instant::now()) {
+            return Ok(());
+        }
+        // Reading goes on while a write is blocked: the node may be waiting for room to answer.
+        tokio::select! {
+            sent = writer.write(&outbox[written..]), if !outbox.is_empty() => written += sent?,
+            read = read_more(&mut reader, &mut inbox) => {
+                read?;
+                let used = router.lock().receive(dial.link, &inbox, Instant::now()).map_err(io::Error::other)?;
+                inbox.drain(..used);
+                if inbox.is_empty() {
+                    inbox.shrink_to(BATCH_BYTES);
+                }
+            }
+            () = dial.bell.notified() => {}
+        }
+    }
+}
+
+pub(crate) async fn within<T>(patience: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let late = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {patience:?}"));
+    timeout(patience, work).await.map_err(late)?
+}

@@ -1,0 +1,39 @@
+//! An async client for edkv.
+//!
+//! A [`Client`] is shared and long-lived. A [`Scope`] belongs to one piece of work, and remembers what that work read
+//! and wrote, so that one [`sync`](Scope::sync) can make all of it permanent:
+//!
+//! ```no_run
+//! # async fn bill(charge: fn(Option<Vec<u8>>)) -> Result<(), edkv_client::Error> {
+//! let client = edkv_client::Client::connect(["127.0.0.1:7000"]).await?;
+//! let scope = client.scope();
+//! let trip = scope.get("trip:981").await?;
+//! scope.sync().await?; // `Error::Lost` if a failover may have erased the trip
+//! charge(trip.value);
+//! # Ok(()) }
+//! ```
+//!
+//! # The way of a call
+//!
+//! `client` encodes a `call` and gives it to the `router`, which puts it in its shard's line. The `driver` runs a task
+//! for each connection, which takes whatever is in line, writes it in one go, and hands the replies back to the router.
+//! The router does no I/O, and makes every decision: where to send, when to send again, and when to give up.
+
+mod answer;
+mod call;
+mod client;
+mod connection;
+mod driver;
+mod error;
+mod options;
+mod router;
+mod scope;
+
+pub use answer::{Answer, Fate, Pending, Response};
+pub use client::{Client, Put};
+pub use connection::Connection;
+pub use edkv_wire::resp::Reply;
+pub use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt, ShardInfo};
+pub use error::{Cause, Error, Lost, Operation};
+pub use options::Options;
+pub use scope::Scope;

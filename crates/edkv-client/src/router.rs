@@ -1,0 +1,263 @@
+//! Every decision about a call, free of I/O.
+//!
+//! A call waits in a [`Line`], of which each shard has one for each [`Lane`]. When a line has something to send, it
+//! becomes *due* on a [`Link`] to the shard's leader, and rings that link's task. The task takes the calls of all its
+//! due lines at once, which batches them without a timer. A line that cannot send is simply not due, so it is in
+//! nobody's way. `watch` deals with all that takes time to notice.
+
+mod line;
+mod link;
+mod map;
+mod watch;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use edkv_wire::resp::{ProtocolError, Reply, Stop, Tokens};
+use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES};
+use tokio::sync::Notify;
+
+use self::line::{Line, LineId};
+pub(crate) use self::link::Dial;
+use self::link::{Awaited, LinkId, Links};
+pub(crate) use self::map::Map;
+use self::map::NodeId;
+pub(crate) use self::watch::TICK;
+use crate::call::{Call, Decoded, Lane};
+use crate::{Cause, Error, Options, Response};
+
+/// A link takes no more calls once it has this much to write.
+pub(crate) const BATCH_BYTES: usize = 256 << 10;
+
+pub(crate) struct Router {
+    options: Options,
+    map: Map,
+    lines: Vec<Line>,
+    links: Links,
+    /// Rings the driver.
+    bell: Arc<Notify>,
+    /// Whether the driver is to tick. Set by any call, and cleared by a tick that finds none.
+    busy: bool,
+    life: Life,
+    surveyed_at: Option<Instant>,
+    nodes_asked_at: Option<Instant>,
+}
+
+#[derive(PartialEq)]
+enum Life {
+    InUse,
+    /// The last `Client` is gone, but its calls are still seen through.
+    Retired,
+    /// The driver is gone.
+    Closed,
+}
+
+impl Router {
+    pub(crate) fn new(map: Map, options: Options) -> Self {
+        let bell = Arc::new(Notify::new());
+        Self {
+            lines: LineId::all(map.shard_count()).map(|_| Line::new()).collect(),
+            links: Links::new(options.clone(), bell.clone()),
+            options,
+            map,
+            bell,
+            busy: false,
+            life: Life::InUse,
+            surveyed_at: None,
+            nodes_asked_at: None,
+        }
+    }
+
+    pub(crate) fn map(&self) -> &Map {
+        &self.map
+    }
+
+    pub(crate) fn bell(&self) -> Arc<Notify> {
+        self.bell.clone()
+    }
+
+    pub(crate) fn take_dials(&mut self) -> Vec<Dial> {
+        self.links.take_dials()
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.busy
+    }
+
+    pub(crate) fn is_finished(&self) -> bool {
+        self.life == Life::Retired && !self.busy
+    }
+
+    pub(crate) fn retire(&mut self) {
+        if self.life == Life::InUse {
+            self.life = Life::Retired;
+            self.bell.notify_one();
+        }
+    }
+
+    pub(crate) fn shut_down(&mut self) {
+        self.life = Life::Closed;
+        for link in self.links.ids() {
+            self.abandon(link, &Cause::Closed);
+        }
+        self.lines.iter_mut().for_each(|line| line.fail_queued(|_| true, Some(Cause::Closed)));
+    }
+
+    pub(crate) fn submit(&mut self, call: Call, now: Instant) {
+        let (id, shard) = (LineId::of(&call), call.shard);
+        if call.request.bytes.len() > MAX_REQUEST_BYTES {
+            // The node would close the connection, and leave the other writes on it in doubt.
+            return call.finish(Err(Error::rejected(format!("a request may take at most {MAX_REQUEST_BYTES} bytes"))));
+        }
+        if self.life == Life::Closed {
+            return call.finish(Err(Error::Unavailable { shard, cause: Cause::Closed }));
+        }
+        self.lines[id].join(call, self.options.backlog_bytes);
+        self.dispatch(id, now);
+        if !std::mem::replace(&mut self.busy, true) {
+            self.bell.notify_one();
+        }
+    }
+
+    /// Makes a line due on a link to its leader, if it has something to send and may send it.
+    fn dispatch(&mut self, id: LineId, now: Instant) {
+        let line = &mut self.lines[id];
+        let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| line.can_send()) else { return };
+        let link = match line.link() {
+            Some(link) if link.node == leader && line.due => return,
+            Some(link) if link.node == leader => link,
+            // The old leader's replies come first, or what it refuses would land behind what is sent now.
+            Some(_) if line.in_flight() > 0 => return,
+            _ => self.links.choose(leader, self.map.address(leader), id.lane(), now),
+        };
+        line.fall_due(link);
+        self.links.add_due(link, id);
+    }
+
+    fn dispatch_all(&mut self, now: Instant) {
+        LineId::all(self.map.shard_count()).for_each(|id| self.dispatch(id, now));
+    }
+
+    /// The link's node has answered its greeting.
+    pub(crate) fn greeted(&mut self, id: LinkId, now: Instant) {
+        if let Some(link) = self.links.get_mut(id) {
+            link.greeted = true;
+            link.heard(now);
+            self.trust(id.node, now);
+        }
+    }
+
+    /// Fills `outbox`, if the link's task has room, with what is due. Returns whether the link is still wanted.
+    pub(crate) fn take_requests(&mut self, id: LinkId, outbox: Option<&mut Vec<u8>>, now: Instant) -> bool {
+        let Some(link) = self.links.get_mut(id) else { return false };
+        let Some(outbox) = outbox else { return true };
+        link.send_questions(outbox, now);
+        while outbox.len() < BATCH_BYTES
+            && let Some(due) = link.due.pop_front()
+        {
+            let line = &mut self.lines[due];
+            if !line.due || line.link() != Some(id) {
+                continue;
+            }
+            // If the leader changed or fell silent since the line fell due, the next tick finds it a new link.
+            let leads = self.map.trusted_leader(due.shard()) == Some(id.node);
+            while leads
+                && outbox.len() < BATCH_BYTES
+                && let Some(call) = line.next_to_send()
+            {
+                link.send(call, outbox, now);
+            }
+            line.due = leads && line.can_send();
+            if line.due {
+                link.due.push_back(due);
+            }
+        }
+        true
+    }
+
+    /// Deals with every whole reply in `inbox`, and returns how many bytes they took.
+    pub(crate) fn receive(&mut self, id: LinkId, inbox: &[u8], now: Instant) -> Result<usize, ProtocolError> {
+        let mut tokens = Tokens::new(inbox);
+        let mut used = 0;
+        while used < inbox.len() && Stop::wait_if_incomplete(self.receive_one(id, &mut tokens, now))?.is_some() {
+            used = tokens.position();
+        }
+        if let Some(link) = self.links.get_mut(id) {
+            link.heard(now);
+            self.trust(id.node, now);
+        }
+        Ok(used)
+    }
+
+    fn receive_one(&mut self, id: LinkId, tokens: &mut Tokens, now: Instant) -> Result<(), Stop> {
+        let awaited = &mut self.links.get_mut(id).ok_or(Stop::Incomplete)?.awaited;
+        let reply = awaited.front().ok_or(ProtocolError::MalformedReply)?.shape().decode(tokens)?;
+        match (awaited.pop_front().expect("it has a front"), reply) {
+            (Awaited::Call(call), reply) => {
+                let line = LineId::of(&call);
+                self.conclude(call, id.node, reply);
+                self.dispatch(line, now);
+            }
+            (Awaited::Nodes, Ok(decoded)) => self.map.learn_nodes(&decoded.reply),
+            (Awaited::Shards, Ok(decoded)) => self.learn_shards(&decoded.reply, now),
+            (Awaited::Nodes | Awaited::Shards, Err(_)) => {}
+        }
+        Ok(())
+    }
+
+    /// The one place that decides whether a call that got a reply is sent again.
+    fn conclude(&mut self, call: Call, node: NodeId, reply: Result<Decoded, ErrorReply>) {
+        let (line, shard) = (&mut self.lines[LineId::of(&call)], call.shard);
+        match reply {
+            Ok(value) => {
+                value.receipt.inspect(|receipt| self.map.saw_epoch(shard, node, receipt.epoch));
+                line.answered(call, Ok(Response { value, node: self.map.info(node).clone() }));
+            }
+            Err(refusal) if refusal.is_refusal() => {
+                self.map.heed(shard, node, &refusal);
+                line.bounce(call, Cause::Node(refusal));
+            }
+            Err(doubt @ (ErrorReply::Timeout(_) | ErrorReply::Unknown(_))) => line.unanswered(call, Cause::Node(doubt)),
+            Err(ErrorReply::Lost(loss)) => line.answered(call, Err(loss.into())),
+            Err(error) => line.answered(call, Err(Error::Rejected(error))),
+        }
+    }
+
+    fn learn_shards(&mut self, reply: &Reply, now: Instant) {
+        let in_doubt = self.shards_in_doubt(now);
+        self.map.learn_shards(reply, &in_doubt);
+        self.dispatch_all(now);
+    }
+
+    fn trust(&mut self, node: NodeId, now: Instant) {
+        if self.map.set_suspect(node, false) {
+            self.dispatch_all(now);
+        }
+    }
+
+    /// The link has failed, or is given up.
+    pub(crate) fn close(&mut self, id: LinkId, why: &str, now: Instant) {
+        self.abandon(id, &Cause::Disconnected(why.to_owned()));
+        self.dispatch_all(now);
+    }
+
+    fn abandon(&mut self, id: LinkId, cause: &Cause) {
+        let Some(link) = self.links.remove(id) else { return };
+        // A connection that once worked is worth one new attempt. After a failed attempt, only surveys dial.
+        if !link.greeted {
+            self.map.set_suspect(id.node, true);
+        }
+        for due in link.due {
+            let line = &mut self.lines[due];
+            line.due &= line.link() != Some(id);
+        }
+        for awaited in link.awaited {
+            if let Awaited::Call(call) = awaited {
+                self.lines[LineId::of(&call)].unanswered(call, cause.clone());
+            }
+        }
+    }
+}
+
+/// The lanes, in the order of a shard's lines.
+const LANES: [Lane; 2] = [Lane::Prompt, Lane::Waiting];

@@ -1,0 +1,192 @@
+//! The calls for one shard in one lane, and how their order survives a refusal.
+//!
+//! When a call is refused, later ones may already be on their way, and the node may accept those. So the line stops
+//! sending, and collects the *bounced* calls until every reply is in. Then they go back to its head, in order. A
+//! bounced write whose key a later write has reached is failed instead, since sending it now would undo the later one.
+
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+
+use super::LANES;
+use super::link::LinkId;
+use crate::call::{Call, Lane, Outcome};
+use crate::{Cause, Error};
+
+/// The most calls that a line has on the wire.
+const MAX_IN_FLIGHT: usize = 4096;
+/// After repeated refusals one call goes ahead alone. Each answer then makes room for this many more.
+const RECOVERY_STEP: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct LineId(usize);
+
+impl LineId {
+    pub(super) fn of(call: &Call) -> Self {
+        Self(call.shard as usize * LANES.len() + call.request.lane as usize)
+    }
+
+    pub(super) fn all(shards: usize) -> impl Iterator<Item = Self> {
+        (0..shards * LANES.len()).map(Self)
+    }
+
+    pub(super) fn shard(self) -> u32 {
+        (self.0 / LANES.len()) as u32
+    }
+
+    pub(super) fn lane(self) -> Lane {
+        LANES[self.0 % LANES.len()]
+    }
+}
+
+impl Index<LineId> for Vec<Line> {
+    type Output = Line;
+
+    fn index(&self, id: LineId) -> &Line {
+        &self[id.0]
+    }
+}
+
+impl IndexMut<LineId> for Vec<Line> {
+    fn index_mut(&mut self, id: LineId) -> &mut Line {
+        &mut self[id.0]
+    }
+}
+
+pub(super) struct Line {
+    /// Not yet sent, oldest first.
+    queue: VecDeque<Call>,
+    /// Sent and to be sent again, oldest first. Empty unless other calls are still in flight.
+    bounced: Vec<Call>,
+    /// How many calls await a reply. They are all on `link`.
+    in_flight: usize,
+    max_in_flight: usize,
+    link: Option<LinkId>,
+    /// Whether `link` has been asked to take calls from this line.
+    pub(super) due: bool,
+    /// The weight of all its calls, wherever they are.
+    weight: usize,
+    /// Why calls last bounced, unless one has gone through since.
+    trouble: Option<Cause>,
+    /// How many rounds in a row have ended with bounced calls.
+    bad_rounds: u32,
+    /// Whether it sends nothing until the next tick.
+    pub(super) resting: bool,
+}
+
+impl Line {
+    pub(super) fn new() -> Self {
+        Self {
+            queue: VecDeque::new(),
+            bounced: Vec::new(),
+            in_flight: 0,
+            max_in_flight: MAX_IN_FLIGHT,
+            link: None,
+            due: false,
+            weight: 0,
+            trouble: None,
+            bad_rounds: 0,
+            resting: false,
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.weight == 0
+    }
+
+    pub(super) fn is_troubled(&self) -> bool {
+        self.trouble.is_some()
+    }
+
+    pub(super) fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    /// The link that it is using at this moment.
+    pub(super) fn link(&self) -> Option<LinkId> {
+        self.link.filter(|_| self.due || self.in_flight > 0)
+    }
+
+    pub(super) fn can_send(&self) -> bool {
+        !self.queue.is_empty() && self.bounced.is_empty() && !self.resting && self.in_flight < self.max_in_flight
+    }
+
+    pub(super) fn join(&mut self, call: Call, max_weight: usize) {
+        let full = self.weight >= max_weight;
+        self.weight += call.weight();
+        if full { self.fail(call, Cause::Backlog) } else { self.queue.push_back(call) }
+    }
+
+    pub(super) fn fall_due(&mut self, link: LinkId) {
+        (self.link, self.due) = (Some(link), true);
+    }
+
+    pub(super) fn next_to_send(&mut self) -> Option<Call> {
+        let call = self.can_send().then(|| self.queue.pop_front())??;
+        self.in_flight += 1;
+        Some(call)
+    }
+
+    /// A call in flight has its outcome.
+    pub(super) fn answered(&mut self, call: Call, outcome: Outcome) {
+        if self.bounced.is_empty() {
+            (self.trouble, self.bad_rounds) = (None, 0);
+            self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight + RECOVERY_STEP);
+        } else if call.writes() {
+            let overtaken: Vec<_> = self.bounced.extract_if(.., |earlier| earlier.writes_key_of(&call)).collect();
+            overtaken.into_iter().for_each(|earlier| self.fail(earlier, Cause::Overtaken));
+        } else if self.bounced.iter().any(|earlier| earlier.writes_key_of(&call)) {
+            // This read was made after that write, and should see it.
+            self.bounced.push(call);
+            return self.landed();
+        }
+        self.finish(call, outcome);
+        self.landed();
+    }
+
+    /// A call in flight was certainly not applied.
+    pub(super) fn bounce(&mut self, call: Call, cause: Cause) {
+        self.trouble = Some(cause);
+        self.bounced.push(call);
+        self.landed();
+    }
+
+    /// A call in flight may or may not have been applied. Only a read can be sent again.
+    pub(super) fn unanswered(&mut self, call: Call, cause: Cause) {
+        if call.writes() {
+            let unknown = Error::Unknown { shard: call.shard, cause };
+            self.answered(call, Err(unknown));
+        } else {
+            self.bounce(call, cause);
+        }
+    }
+
+    /// Fails calls from the head of the queue while they are `doomed`, for `cause` or else the line's own trouble.
+    pub(super) fn fail_queued(&mut self, doomed: impl Fn(&Call) -> bool, cause: Option<Cause>) {
+        while let Some(call) = self.queue.pop_front_if(|call| doomed(call)) {
+            self.fail(call, cause.as_ref().or(self.trouble.as_ref()).cloned().unwrap_or(Cause::NoLeader));
+        }
+    }
+
+    fn landed(&mut self) {
+        self.in_flight -= 1;
+        if self.in_flight > 0 || self.bounced.is_empty() {
+            return;
+        }
+        self.bounced.drain(..).rev().for_each(|call| self.queue.push_front(call));
+        self.bad_rounds = self.bad_rounds.saturating_add(1);
+        // One refusal is most likely a redirection, and is followed at once. More of them call for patience.
+        if self.bad_rounds > 1 {
+            (self.resting, self.max_in_flight) = (true, 1);
+        }
+    }
+
+    fn fail(&mut self, call: Call, cause: Cause) {
+        let unavailable = Error::Unavailable { shard: call.shard, cause };
+        self.finish(call, Err(unavailable));
+    }
+
+    fn finish(&mut self, call: Call, outcome: Outcome) {
+        self.weight -= call.weight();
+        call.finish(outcome);
+    }
+}

@@ -1,0 +1,180 @@
+//! Connections, as the router sees them.
+//!
+//! A node has one link for prompt calls, which it answers or refuses at once. Waiting calls use a pool, in which a
+//! link serves one shard at a time: a shard that cannot commit then holds up no other shard's syncs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use edkv_wire::resp::encode_request;
+use tokio::sync::Notify;
+
+use super::line::LineId;
+use super::map::NodeId;
+use crate::Options;
+use crate::call::{Call, Lane, Shape};
+
+/// The most waiting links to one node. If more of its shards wait at once, they share.
+const MAX_WAITING_LINKS: usize = 64;
+
+/// Never used twice. Sorts by node, so that one node's links lie together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LinkId {
+    pub(super) node: NodeId,
+    serial: u64,
+}
+
+/// The order to open a connection.
+pub(crate) struct Dial {
+    pub(crate) link: LinkId,
+    pub(crate) address: String,
+    /// How long to wait for the reply to the greeting.
+    pub(crate) patience: Duration,
+    /// Rung when there is something to take, and when the link is no longer wanted.
+    pub(crate) bell: Arc<Notify>,
+}
+
+/// What a reply will be the answer to.
+pub(super) enum Awaited {
+    Call(Call),
+    Nodes,
+    Shards,
+}
+
+impl Awaited {
+    pub(super) fn shape(&self) -> Shape {
+        if let Self::Call(call) = self { call.request.shape } else { Shape::Any }
+    }
+}
+
+pub(super) struct Link {
+    pub(super) lane: Lane,
+    pub(super) greeted: bool,
+    /// The lines that have asked to be taken from. One may since have gone elsewhere.
+    pub(super) due: VecDeque<LineId>,
+    /// In the order of sending, which is that of the replies.
+    pub(super) awaited: VecDeque<Awaited>,
+    /// The router's own questions, not yet sent.
+    questions: Vec<Awaited>,
+    /// When the node was last heard, or began to owe a reply if that is later.
+    quiet_since: Instant,
+    bell: Arc<Notify>,
+}
+
+impl Link {
+    /// For how long the node has owed a reply and said nothing.
+    pub(super) fn silence(&self, now: Instant) -> Duration {
+        if self.greeted && self.awaited.is_empty() { Duration::ZERO } else { now - self.quiet_since }
+    }
+
+    /// For how long it has had nothing to do.
+    pub(super) fn idleness(&self, now: Instant) -> Duration {
+        if self.is_free() { now - self.quiet_since } else { Duration::ZERO }
+    }
+
+    pub(super) fn heard(&mut self, now: Instant) {
+        self.quiet_since = now;
+    }
+
+    /// Asks who leads what, and first who the nodes are if `with_nodes`. One survey at a time is enough.
+    pub(super) fn survey(&mut self, with_nodes: bool) {
+        if !self.questions.iter().chain(&self.awaited).any(|awaited| matches!(awaited, Awaited::Shards)) {
+            self.questions.extend(with_nodes.then_some(Awaited::Nodes));
+            self.questions.push(Awaited::Shards);
+            self.bell.notify_one();
+        }
+    }
+
+    pub(super) fn send_questions(&mut self, outbox: &mut Vec<u8>, now: Instant) {
+        for question in std::mem::take(&mut self.questions) {
+            encode_request(outbox, &[if matches!(question, Awaited::Nodes) { "ED.NODES" } else { "ED.SHARDS" }]);
+            self.await_reply(question, now);
+        }
+    }
+
+    pub(super) fn send(&mut self, call: Call, outbox: &mut Vec<u8>, now: Instant) {
+        outbox.extend_from_slice(&call.request.bytes);
+        self.await_reply(Awaited::Call(call), now);
+    }
+
+    fn await_reply(&mut self, awaited: Awaited, now: Instant) {
+        if self.awaited.is_empty() {
+            self.quiet_since = now;
+        }
+        self.awaited.push_back(awaited);
+    }
+
+    fn is_free(&self) -> bool {
+        self.awaited.is_empty() && self.due.is_empty()
+    }
+}
+
+/// All the links of one client.
+pub(super) struct Links {
+    options: Options,
+    links: BTreeMap<LinkId, Link>,
+    next_serial: u64,
+    dials: Vec<Dial>,
+    driver: Arc<Notify>,
+}
+
+impl Links {
+    pub(super) fn new(options: Options, driver: Arc<Notify>) -> Self {
+        Self { options, links: BTreeMap::new(), next_serial: 0, dials: Vec::new(), driver }
+    }
+
+    pub(super) fn ids(&self) -> Vec<LinkId> {
+        self.links.keys().copied().collect()
+    }
+
+    pub(super) fn get(&self, id: LinkId) -> Option<&Link> {
+        self.links.get(&id)
+    }
+
+    pub(super) fn get_mut(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.links.get_mut(&id)
+    }
+
+    pub(super) fn remove(&mut self, id: LinkId) -> Option<Link> {
+        self.links.remove(&id).inspect(|link| link.bell.notify_one())
+    }
+
+    pub(super) fn take_dials(&mut self) -> Vec<Dial> {
+        std::mem::take(&mut self.dials)
+    }
+
+    pub(super) fn add_due(&mut self, id: LinkId, line: LineId) {
+        let link = self.links.get_mut(&id).expect("a line leaves a link that closes");
+        if link.due.is_empty() {
+            link.bell.notify_one();
+        }
+        link.due.push_back(line);
+    }
+
+    /// The link to `node` for a line that has none, opened if need be.
+    pub(super) fn choose(&mut self, node: NodeId, address: &str, lane: Lane, now: Instant) -> LinkId {
+        let of_node = self.links.range(LinkId { node, serial: 0 }..=LinkId { node, serial: u64::MAX });
+        let mut in_lane = of_node.filter(|(_, link)| link.lane == lane);
+        let existing = match lane {
+            Lane::Prompt => in_lane.next(),
+            Lane::Waiting => in_lane.clone().find(|(_, link)| link.is_free()).or_else(|| {
+                let full = in_lane.clone().count() >= MAX_WAITING_LINKS;
+                // The one that spoke last is the least likely to be stuck.
+                in_lane.max_by_key(|(_, link)| link.quiet_since).filter(|_| full)
+            }),
+        };
+        existing.map(|(&id, _)| id).unwrap_or_else(|| self.open(node, address, lane, now))
+    }
+
+    fn open(&mut self, node: NodeId, address: &str, lane: Lane, now: Instant) -> LinkId {
+        let (id, bell) = (LinkId { node, serial: self.next_serial }, Arc::new(Notify::new()));
+        self.next_serial += 1;
+        let address = (self.options.dial)(address);
+        self.dials.push(Dial { link: id, address, patience: self.options.reply_timeout, bell: bell.clone() });
+        self.driver.notify_one();
+        let (due, awaited, questions) = Default::default();
+        self.links.insert(id, Link { lane, greeted: false, due, awaited, questions, quiet_since: now, bell });
+        id
+    }
+}

@@ -1,0 +1,139 @@
+//! What the client believes about the cluster. A wrong belief costs a refusal, never a wrong answer.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, NodeInfo, SLOTS, ShardInfo};
+
+use crate::connection::rows;
+
+/// A position in [`Map::nodes`], from which nothing is ever removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct NodeId(usize);
+
+pub(crate) struct Map {
+    nodes: Vec<Node>,
+    by_name: HashMap<String, NodeId>,
+    shards: Vec<Shard>,
+}
+
+struct Node {
+    info: Arc<NodeInfo>,
+    /// It is silent, or could not be dialled. It is sent no calls until it is heard again.
+    suspect: bool,
+}
+
+struct Shard {
+    /// Its `leader` is not kept up; the field below is.
+    info: ShardInfo,
+    leader: Option<NodeId>,
+}
+
+impl Map {
+    pub(crate) fn new(nodes: Vec<NodeInfo>, shards: Vec<ShardInfo>) -> Option<Self> {
+        let numbered = shards.iter().zip(0..).all(|(info, number)| info.shard == number);
+        if nodes.is_empty() || !numbered || !(1..=SLOTS.into()).contains(&shards.len()) {
+            return None;
+        }
+        let mut map = Self { nodes: Vec::new(), by_name: HashMap::new(), shards: Vec::new() };
+        nodes.into_iter().for_each(|node| map.learn_node(node));
+        map.shards = shards.into_iter().map(|info| Shard { leader: map.named_leader(&info), info }).collect();
+        Some(map)
+    }
+
+    pub(crate) fn shard_count(&self) -> usize {
+        self.shards.len()
+    }
+
+    pub(crate) fn shards(&self) -> Vec<ShardInfo> {
+        let name = |leader| self.info(leader).id.clone();
+        self.shards.iter().map(|shard| ShardInfo { leader: shard.leader.map(name), ..shard.info.clone() }).collect()
+    }
+
+    pub(crate) fn nodes(&self) -> Vec<NodeInfo> {
+        self.nodes.iter().map(|node| NodeInfo::clone(&node.info)).collect()
+    }
+
+    pub(super) fn info(&self, node: NodeId) -> &Arc<NodeInfo> {
+        &self.nodes[node.0].info
+    }
+
+    pub(super) fn address(&self, node: NodeId) -> &str {
+        &self.info(node).address
+    }
+
+    pub(super) fn random_node(&self) -> NodeId {
+        NodeId(fastrand::usize(..self.nodes.len()))
+    }
+
+    pub(super) fn is_suspect(&self, node: NodeId) -> bool {
+        self.nodes[node.0].suspect
+    }
+
+    /// Returns whether this is news.
+    pub(super) fn set_suspect(&mut self, node: NodeId, suspect: bool) -> bool {
+        std::mem::replace(&mut self.nodes[node.0].suspect, suspect) != suspect
+    }
+
+    /// The node to send the shard's calls to, if there is one that is not suspect.
+    pub(super) fn trusted_leader(&self, shard: u32) -> Option<NodeId> {
+        self.shards[shard as usize].leader.filter(|&leader| !self.is_suspect(leader))
+    }
+
+    /// The nodes that know best who leads the shard: its replicas, and whoever was last said to lead it.
+    pub(super) fn informants(&self, shard: u32) -> impl Iterator<Item = NodeId> {
+        let shard = &self.shards[shard as usize];
+        shard.info.replicas.iter().filter_map(|name| self.by_name.get(name).copied()).chain(shard.leader)
+    }
+
+    pub(super) fn saw_epoch(&mut self, shard: u32, from: NodeId, epoch: u64) {
+        let shard = &mut self.shards[shard as usize];
+        if shard.leader == Some(from) {
+            shard.info.epoch = epoch;
+        }
+    }
+
+    /// Learns what it can from a refusal, unless the client has already turned away from that node.
+    pub(super) fn heed(&mut self, shard: u32, from: NodeId, refusal: &ErrorReply) {
+        let leader = &mut self.shards[shard as usize].leader;
+        match refusal {
+            _ if *leader != Some(from) => {}
+            ErrorReply::Moved { address, .. } => {
+                *leader = self.nodes.iter().position(|node| node.info.address == *address).map(NodeId);
+            }
+            ErrorReply::ClusterDown(_) => *leader = None,
+            _ => {}
+        }
+    }
+
+    pub(super) fn learn_nodes(&mut self, reply: &Reply) {
+        rows(reply, NodeInfo::parse).into_iter().flatten().for_each(|node| self.learn_node(node));
+    }
+
+    /// A newer epoch is always believed. For a shard that is getting nowhere, any lead is worth following.
+    pub(super) fn learn_shards(&mut self, reply: &Reply, in_doubt: &BTreeSet<u32>) {
+        for info in rows(reply, ShardInfo::parse).into_iter().flatten() {
+            let leader = self.named_leader(&info);
+            let is_lead = in_doubt.contains(&info.shard) && leader.is_some_and(|leader| !self.is_suspect(leader));
+            if let Some(shard) = self.shards.get_mut(info.shard as usize)
+                && (info.epoch > shard.info.epoch || is_lead)
+            {
+                *shard = Shard { info, leader };
+            }
+        }
+    }
+
+    fn learn_node(&mut self, info: NodeInfo) {
+        let next = NodeId(self.nodes.len());
+        let id = *self.by_name.entry(info.id.clone()).or_insert(next);
+        match self.nodes.get_mut(id.0) {
+            Some(node) => node.info = Arc::new(info),
+            None => self.nodes.push(Node { info: Arc::new(info), suspect: false }),
+        }
+    }
+
+    fn named_leader(&self, info: &ShardInfo) -> Option<NodeId> {
+        self.by_name.get(info.leader.as_ref()?).copied()
+    }
+}

@@ -1,0 +1,172 @@
+//! Scopes: the reads and writes of one piece of work, and the sync that makes them permanent.
+
+mod ledger;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use edkv_wire::Receipt;
+use tokio::sync::watch;
+
+use self::ledger::Ledger;
+use crate::call::{Outcome, Request, Shape};
+use crate::client::{self, Convert};
+use crate::{Answer, Client, Error, Fate, Put, Response};
+
+/// One piece of work, such as one charge. It remembers the receipts of its operations, so that [`sync`](Self::sync)
+/// knows which shards to sync, and from where.
+///
+/// Clones are the same scope, and may be used from several tasks. As with a [`Client`], an operation begins when it is
+/// made; the scope learns its outcome even if its future is dropped.
+#[derive(Clone)]
+pub struct Scope {
+    client: Client,
+    ledger: Arc<watch::Sender<Ledger>>,
+}
+
+/// Travels with a scope's call, and enters its outcome in the ledger.
+pub(crate) struct Ticket {
+    ledger: Arc<watch::Sender<Ledger>>,
+    number: u64,
+}
+
+impl Ticket {
+    pub(crate) fn redeem(self, request: &Request, shard: u32, outcome: &Outcome) {
+        self.ledger.send_modify(|ledger| {
+            ledger.end(self.number);
+            match outcome.as_ref().map(|response| response.value.receipt) {
+                Ok(Some(receipt)) if request.shape == Shape::Receipt => ledger.note_mark(receipt),
+                Ok(Some(receipt)) => ledger.note(Some(request.key().to_vec()), receipt),
+                Ok(None) => unreachable!("a scope makes only calls that earn a receipt"),
+                Err(unknown @ Error::Unknown { .. }) => ledger.spoil(unknown.clone()),
+                Err(_) if needs_success(request) => ledger.note_failure(shard),
+                Err(_) => {}
+            }
+        });
+    }
+}
+
+/// A failed read leaves nothing to cover. But a sync must not seem to cover a failed write, or work after a failed mark.
+fn needs_success(request: &Request) -> bool {
+    request.shape != Shape::Value
+}
+
+impl Scope {
+    pub(crate) fn new(client: Client) -> Self {
+        Self { client, ledger: Arc::default() }
+    }
+
+    /// Stores a value.
+    pub fn put<K: AsRef<[u8]>, V: AsRef<[u8]>>(
+        &self,
+        key: K,
+        value: V,
+    ) -> impl Future<Output = Result<Answer<()>, Error>> + use<K, V> {
+        self.start(client::put(key.as_ref(), value.as_ref(), Put::default()), Response::receipt_only)
+    }
+
+    /// Stores a value that is deleted after `ttl`.
+    pub fn put_for<K: AsRef<[u8]>, V: AsRef<[u8]>>(
+        &self,
+        key: K,
+        value: V,
+        ttl: Duration,
+    ) -> impl Future<Output = Result<Answer<()>, Error>> + use<K, V> {
+        let options = Put { ttl: Some(ttl), durable: false };
+        self.start(client::put(key.as_ref(), value.as_ref(), options), Response::receipt_only)
+    }
+
+    /// Reads a value. Until a sync succeeds, a failover may still erase what was read.
+    pub fn get<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<Option<Vec<u8>>>, Error>> + use<K> {
+        self.start(client::get(key.as_ref(), false), Response::stored_value)
+    }
+
+    /// Deletes a key, and tells whether it existed.
+    pub fn del<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<bool>, Error>> + use<K> {
+        self.start(client::del(key.as_ref(), false), Response::existed)
+    }
+
+    /// Marks the shard of `key`. From the answer on, every sync of this scope covers all that anyone does there, such
+    /// as a [`Client::command`], which has no receipt of its own.
+    pub fn mark<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<()>, Error>> + use<K> {
+        self.start(client::mark(key.as_ref()), Response::receipt_only)
+    }
+
+    /// Marks every shard.
+    pub fn mark_all(&self) -> impl Future<Output = Result<(), Error>> + use<> {
+        let keys = (0..self.client.shard_count()).filter_map(|shard| self.client.key_for_shard(shard));
+        let marks: Vec<_> = keys.map(|key| self.mark(key.to_owned())).collect();
+        async move {
+            let mut result = Ok(());
+            for mark in marks {
+                result = result.and(mark.await.map(drop));
+            }
+            result
+        }
+    }
+
+    /// Takes on a receipt from elsewhere, such as a queue message, so that the next sync covers it. If it cannot be of
+    /// this cluster, every sync fails.
+    pub fn adopt(&self, receipt: Receipt) {
+        let exists = receipt.shard < self.client.shard_count();
+        self.ledger.send_modify(|ledger| match exists {
+            true => ledger.note(None, receipt),
+            false => ledger.spoil(Error::no_such_shard(receipt.shard)),
+        });
+    }
+
+    /// Makes permanent every operation that the scope began before this call, waiting first for any that are still
+    /// under way. All the shards concerned are synced at once.
+    ///
+    /// # Errors
+    ///
+    /// After [`Error::Lost`] or [`Error::Unknown`], every later sync of this scope fails too: start the work again in
+    /// a new one. After [`Error::Unavailable`], or if the future is dropped, nothing is forgotten: sync again.
+    pub async fn sync(&self) -> Result<(), Error> {
+        let mut changes = self.ledger.subscribe();
+        let begun = changes.borrow().now();
+        let plan = changes.wait_for(|ledger| ledger.has_ended_all_before(begun)).await.map(|ledger| ledger.plan());
+        let plan = plan.expect("the scope holds the sender")?;
+
+        let syncs: Vec<_> = plan.starts.iter().map(|&from| (from, self.client.sync(from))).collect();
+        let mut result = Ok(());
+        for (from, sync) in syncs {
+            match sync.await {
+                Ok(next) => self.ledger.send_modify(|ledger| ledger.synced(from, plan.made_at, next.receipt)),
+                Err(Error::Lost(lost)) => self.ledger.send_modify(|ledger| ledger.cut(from, lost.losses[0])),
+                Err(error) => result = result.and(Err(error)),
+            }
+        }
+        self.judge_operations_after_cuts().await;
+        // The ledger has the last word: another task's sync may have met a loss in the meantime.
+        self.ledger.borrow().health()?;
+        result.inspect(|()| self.ledger.send_modify(|ledger| ledger.forget_through(plan.made_at)))
+    }
+
+    /// A sync reports only the first cut, which says nothing of the epochs after it.
+    async fn judge_operations_after_cuts(&self) {
+        let undecided = self.ledger.borrow().undecided_after_cuts();
+        let fates: Vec<_> = undecided.into_iter().map(|receipt| (receipt, self.client.fate(receipt))).collect();
+        for (receipt, fate) in fates {
+            if let Ok(fate) = fate.await {
+                self.ledger.send_modify(|ledger| ledger.judged(receipt, fate.value == Fate::Durable));
+            }
+        }
+    }
+
+    fn start<T>(&self, request: Request, convert: Convert<T>) -> impl Future<Output = Result<T, Error>> + use<T> {
+        let (ledger, mut number) = (self.ledger.clone(), 0);
+        ledger.send_modify(|ledger| number = ledger.begin());
+        let must_be_seen = needs_success(&request).then(|| self.client.shard_of(request.key()));
+        let pending = self.client.start(request, Some(Ticket { ledger: ledger.clone(), number }), convert);
+        async move {
+            let result = pending.await;
+            if let (Err(error), Some(shard)) = (&result, must_be_seen)
+                && !matches!(error, Error::Unknown { .. })
+            {
+                ledger.send_modify(|ledger| ledger.failure_seen(shard));
+            }
+            result
+        }
+    }
+}
