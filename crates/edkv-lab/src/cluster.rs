@@ -118,7 +118,7 @@ impl Cluster {
 
     /// The node that serves `shard` at this moment, by its own account.
     pub fn leader(&self, shard: u32) -> Option<&Node> {
-        self.replicas(shard).find(|node| serving(node).is_ok_and(|shards| shards.contains(&shard)))
+        self.replicas(shard).find(|node| node.serving().is_ok_and(|shards| shards.contains(&shard)))
     }
 
     /// Waits until some node serves `shard`.
@@ -148,7 +148,7 @@ impl Cluster {
         for node in &self.nodes {
             let (status, reason) = node.http_get("/ready")?;
             ensure!(status == 200, "{} is not ready: {}", node.id(), reason.trim());
-            leaders.extend(serving(node)?.into_iter().map(|shard| (shard, node)));
+            leaders.extend(node.serving()?.into_iter().map(|shard| (shard, node)));
         }
         for (shard, placed) in (0..).zip(&self.placement.shards) {
             let leader = leaders.get(&shard).with_context(|| format!("no node serves shard {shard}"))?;
@@ -171,6 +171,11 @@ impl Cluster {
     /// Ends every cut.
     pub fn heal(&self) {
         self.change_network(Network::heal);
+    }
+
+    /// The cuts in force, in words.
+    pub fn cuts(&self) -> Vec<String> {
+        self.rig.relay.network().cuts()
     }
 
     /// The round trip between two nodes or zones when nothing is wrong.
@@ -201,7 +206,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         if thread::panicking() {
             for node in &self.nodes {
-                eprintln!("--- {} is {:?}, and its log ends:\n{}", node.id(), node.state(), node.log_tail());
+                eprintln!("--- {} is {}, and its log ends:\n{}", node.id(), node.state(), node.log_tail());
             }
         }
         self.kill_all();
@@ -276,9 +281,4 @@ fn ensure_same_shape(old: &ClusterFile, new: &ClusterFile, dir: &Path) -> Result
         old.leader_zones,
     );
     Ok(())
-}
-
-/// The shards that `node` says it serves.
-fn serving(node: &Node) -> Result<Vec<u32>> {
-    Ok(node.status()?.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.shard).collect())
 }

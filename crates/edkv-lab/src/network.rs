@@ -78,6 +78,15 @@ impl Network {
         self.cuts.clear();
     }
 
+    /// The cuts in force, in words.
+    pub fn cuts(&self) -> Vec<String> {
+        let describe = |cut: &Cut| match cut {
+            Cut::OneWay { from, to } => format!("{to} cannot hear {from}"),
+            Cut::Around(places) => format!("{} is cut off", places.join("+")),
+        };
+        self.cuts.iter().map(describe).collect()
+    }
+
     /// Replaces the congestion at `host`. The default is none.
     pub fn congest(&mut self, host: &str, congestion: Congestion) {
         self.congested.insert(host.to_owned(), congestion);

@@ -23,11 +23,11 @@ pub enum DiskFile {
 
 impl DiskFile {
     fn matches(self, path: &Path) -> bool {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        match self {
-            Self::Log => name.contains("wal") || name.contains("log"),
-            Self::Checkpoint => name.contains("checkpoint") || name.contains("ckpt"),
-        }
+        let prefix = match self {
+            Self::Log => "segment-",
+            Self::Checkpoint => "checkpoint-",
+        };
+        path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(prefix))
     }
 }
 

@@ -4,13 +4,14 @@ mod disk;
 mod observe;
 mod slow;
 
+use std::fmt;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::NodeEntry;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -47,6 +48,18 @@ pub enum State {
     Paused,
     /// It has ended, by its own will or not.
     Exited(ExitStatus),
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unstarted => f.write_str("not started"),
+            Self::Running => f.write_str("running"),
+            Self::Slow => f.write_str("slow"),
+            Self::Paused => f.write_str("paused"),
+            Self::Exited(status) => write!(f, "down ({status})"),
+        }
+    }
 }
 
 struct Process {
@@ -148,7 +161,8 @@ impl Node {
         if self.pid().is_none() {
             return Ok(());
         }
-        self.begin_stop();
+        self.resume();
+        self.signal(Signal::TERM);
         let status = self.wait_for_exit()?;
         ensure!(status.success(), "{} ended badly after SIGTERM ({status}):\n{}", self.id, self.log_tail());
         Ok(())
@@ -164,7 +178,7 @@ impl Node {
     pub fn wait_for_exit(&self) -> Result<ExitStatus> {
         wait_for(&format!("{} to exit", self.id), || match self.state() {
             State::Exited(status) => Ok(status),
-            state => anyhow::bail!("it is {state:?}"),
+            state => bail!("it is {state}"),
         })
     }
 
@@ -186,11 +200,6 @@ impl Node {
     /// Ends a pause or slowness.
     pub fn resume(&self) {
         self.signal(Signal::CONT);
-    }
-
-    pub(crate) fn begin_stop(&self) {
-        self.resume();
-        self.signal(Signal::TERM);
     }
 
     pub(crate) fn signal(&self, signal: Signal) {

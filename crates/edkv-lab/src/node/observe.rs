@@ -58,6 +58,11 @@ impl Node {
         }
     }
 
+    /// The shards that it says it serves.
+    pub fn serving(&self) -> Result<Vec<u32>> {
+        Ok(self.status()?.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.shard).collect())
+    }
+
     /// Its answer to `ED.SHARDS`.
     pub fn shards(&self) -> Result<Vec<ShardInfo>> {
         let reply = self.ask("ED.SHARDS")?;
@@ -96,7 +101,7 @@ impl Node {
     /// A paused node's kernel still takes connections, so asking it would only run into the timeout.
     fn ensure_can_answer(&self) -> Result<()> {
         let state = self.state();
-        ensure!(matches!(state, State::Running | State::Slow), "{} is {state:?}", self.id);
+        ensure!(matches!(state, State::Running | State::Slow), "{} is {state}", self.id);
         Ok(())
     }
 }
