@@ -1,0 +1,124 @@
+//! What can be done by hand to a running `edkv dev`.
+
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Cluster, Node, Slowness};
+use serde::{Deserialize, Serialize};
+
+#[derive(clap::Subcommand, Serialize, Deserialize)]
+pub(super) enum Action {
+    /// List the nodes, what they lead, and the cuts in force
+    #[command(visible_alias = "status")]
+    Nodes,
+    /// Name the node that leads a key's shard
+    Leader { key: String },
+    /// Succeed if every node is ready and every shard serves from its home zone
+    Ready,
+    /// Kill nodes at once, as `kill -9` does
+    Kill(Places),
+    /// Send SIGTERM, so that nodes hand over and exit
+    Stop(Places),
+    /// Start nodes that are down
+    Start(Places),
+    /// Stop nodes if they run, and start them again
+    Restart(Places),
+    /// Freeze nodes, until `resume`
+    Pause(Places),
+    /// Starve nodes of processor time and bandwidth, until `resume`
+    Slow(Places),
+    /// End a pause or slowness
+    Resume(Places),
+    /// Empty the disks of nodes that are down
+    Wipe(Places),
+    /// Cut a node or zone off from its peers, until `heal`. Clients still reach it
+    Cut {
+        /// A node or zone
+        place: String,
+        /// Cut only the link to this node or zone
+        other: Option<String>,
+        /// Lose only what the first sends to the second
+        #[arg(long, requires = "other")]
+        one_way: bool,
+    },
+    /// End every cut
+    Heal,
+    /// End the cluster, and keep its data
+    #[command(alias = "exit")]
+    Quit,
+}
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub(super) struct Places {
+    /// Nodes such as a0, or whole zones such as a
+    #[arg(required = true)]
+    places: Vec<String>,
+}
+
+impl Action {
+    /// Does it, and says what came of it.
+    pub(super) fn perform(&self, cluster: &Cluster) -> Result<String> {
+        let infallible = |fault: fn(&Node)| {
+            move |node: &Node| {
+                fault(node);
+                Ok(())
+            }
+        };
+        match self {
+            Self::Nodes => Ok(list(cluster)),
+            Self::Leader { key } => {
+                let shard = edkv_wire::shard_of(edkv_wire::slot(key.as_bytes()), cluster.file().shards);
+                Ok(cluster.leader(shard).with_context(|| format!("no node serves shard {shard}"))?.id().to_owned())
+            }
+            Self::Ready => cluster.check_ready().map(|()| "all nodes are ready, and all shards at home".to_owned()),
+            Self::Kill(places) => places.each(cluster, infallible(Node::kill)),
+            Self::Stop(places) => places.each(cluster, Node::stop),
+            Self::Start(places) => places.each(cluster, Node::start),
+            Self::Restart(places) => places.each(cluster, Node::restart),
+            Self::Pause(places) => places.each(cluster, infallible(Node::pause)),
+            Self::Slow(places) => places.each(cluster, |node| node.slow(Slowness::default())),
+            Self::Resume(places) => places.each(cluster, infallible(Node::resume)),
+            Self::Wipe(places) => places.each(cluster, Node::wipe_disk).map(|states| states + "\nwiped"),
+            Self::Cut { place, other, one_way } => cut(cluster, place, other.as_deref(), *one_way),
+            Self::Heal => {
+                cluster.heal();
+                Ok("every link works again".to_owned())
+            }
+            Self::Quit => unreachable!("only the cluster's owner can end it"),
+        }
+    }
+}
+
+impl Places {
+    /// Does nothing at all if one of the names is wrong.
+    fn each(&self, cluster: &Cluster, act: impl Fn(&Node) -> Result<()>) -> Result<String> {
+        let nodes = self.places.iter().map(|place| nodes_in(cluster, place)).collect::<Result<Vec<_>>>()?.concat();
+        let states = nodes.into_iter().map(|node| act(node).map(|()| format!("{} is {}", node.id(), node.state())));
+        Ok(states.collect::<Result<Vec<_>>>()?.join("\n"))
+    }
+}
+
+fn nodes_in<'a>(cluster: &'a Cluster, place: &str) -> Result<Vec<&'a Node>> {
+    let nodes: Vec<_> = cluster.nodes().iter().filter(|node| node.id() == place || node.zone() == place).collect();
+    ensure!(!nodes.is_empty(), "there is no node or zone {place:?}; `nodes` lists them");
+    Ok(nodes)
+}
+
+fn cut(cluster: &Cluster, place: &str, other: Option<&str>, one_way: bool) -> Result<String> {
+    [place].into_iter().chain(other).try_for_each(|place| nodes_in(cluster, place).map(drop))?;
+    cluster.change_network(|network| match other {
+        None => network.cut_off(&[place]),
+        Some(other) if one_way => network.cut_one_way(place, other),
+        Some(other) => network.cut(place, other),
+    });
+    Ok(cluster.cuts().join("\n"))
+}
+
+fn list(cluster: &Cluster) -> String {
+    let row = |[id, client, pid, leads, state]: [String; 5]| format!("{id:<6}{client:<18}{pid:<9}{leads:<7}{state}");
+    let heading = row(["node", "clients at", "pid", "leads", "state"].map(String::from));
+    let nodes = cluster.nodes().iter().map(|node| {
+        let pid = node.pid().map_or("-".to_owned(), |pid| pid.to_string());
+        let leads = node.serving().map_or("-".to_owned(), |shards| shards.len().to_string());
+        row([node.id().to_owned(), node.addresses().client.to_string(), pid, leads, node.state().to_string()])
+    });
+    [heading].into_iter().chain(nodes).chain(cluster.cuts()).collect::<Vec<_>>().join("\n")
+}

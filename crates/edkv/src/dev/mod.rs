@@ -1,0 +1,134 @@
+//! `edkv dev`: a whole cluster on this machine, to try things on and to break by hand.
+//!
+//! Without an [`Action`] it runs the cluster, and takes actions from its prompt and from a socket in the data
+//! directory. With one, it sends that action to the socket.
+
+mod action;
+mod console;
+
+use std::env;
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use edkv_lab::{Cluster, Node, Options, Rtt, State};
+
+use self::action::Action;
+use self::console::{Order, say};
+
+/// How often we look for nodes that have ended of their own accord.
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How long the last puts get to become durable when we end. A shard without a majority never will.
+const MAX_DRAIN: Duration = Duration::from_secs(2);
+
+/// The flags of `edkv dev`.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// How many shards the keys are split into
+    #[arg(long, default_value_t = 64)]
+    shards: u32,
+    /// Replicas of each shard, and so the number of zones: 1, 3 or 5
+    #[arg(long, default_value_t = 3)]
+    replicas: usize,
+    /// How many nodes each zone has
+    #[arg(long, default_value_t = 1)]
+    nodes_per_zone: usize,
+    /// The round trip between zones: one for all, or a range such as 4-8ms
+    #[arg(long, default_value = "6ms")]
+    rtt: Rtt,
+    /// The zones that shards are at home in, such as a,b [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "ZONES")]
+    leader_zones: Vec<String>,
+    /// Threads for each node [default: a share of half the cores]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// The client port of node a0; the other ports follow it
+    #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
+    /// Where the cluster file, the data and the logs are kept
+    #[arg(long, default_value = "edkv-data", global = true, value_name = "DIR")]
+    data: PathBuf,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    match args.action {
+        Some(action) => console::send(&args.data, &action).map(say),
+        None => run_cluster(args),
+    }
+}
+
+fn run_cluster(args: Args) -> Result<()> {
+    let Args { shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, data, action: _ } = args;
+    let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
+    let defaults = Options::new(env::current_exe()?);
+    let options = Options { name, shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, dir, ..defaults };
+
+    let cluster = Cluster::start(options)?;
+    say(format!("starting {} nodes, with their data and logs in {}", cluster.nodes().len(), cluster.dir().display()));
+    cluster.wait_ready()?;
+    let orders = console::open(cluster.dir(), || say(welcome(&cluster)))?;
+
+    let last_order = obey(&cluster, &orders)?;
+    drain(&cluster);
+    let farewell = format!("stopped; the data stays in {}", cluster.dir().display());
+    drop(cluster);
+    last_order.answer(Ok(farewell));
+    Ok(())
+}
+
+fn welcome(cluster: &Cluster) -> String {
+    let Options { shards, replicas, rtt, .. } = cluster.options();
+    let first = cluster.nodes()[0].addresses().client;
+    format!(
+        "ready: {shards} shards of {replicas} replicas, zones {rtt} apart, clients at {first}
+
+Try, in another terminal:
+    redis-cli -c -p {port} set driver:17 52.37,4.90
+    redis-cli -c -p {port} ed.sync driver:17
+
+Break it from here, or from there with `edkv dev` in front:
+    leader driver:17    which node leads that key?
+    kill a0             also: stop, start, restart, pause, slow, resume, wipe
+    cut a               cut off a zone or a node, until `heal`
+    nodes, help, quit
+",
+        port = first.port(),
+    )
+}
+
+/// Carries out orders, and returns the one that says to quit.
+fn obey(cluster: &Cluster, orders: &Receiver<Order>) -> Result<Order> {
+    loop {
+        let alive: Vec<&Node> = cluster.nodes().iter().filter(|node| node.pid().is_some()).collect();
+        let order = orders.recv_timeout(WATCH_INTERVAL);
+        for node in alive.into_iter().filter(|node| matches!(node.state(), State::Exited(_))) {
+            say(format!("{} is {}; see {}", node.id(), node.state(), node.log_path().display()));
+        }
+        match order {
+            Ok(order) if matches!(order.action, Action::Quit) => return Ok(order),
+            Ok(order) => {
+                let outcome = order.action.perform(cluster);
+                order.answer(outcome);
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// Lets every acknowledged put become durable. SIGTERM would not do: with all nodes leaving, nobody can take over.
+fn drain(cluster: &Cluster) {
+    let deadline = Instant::now() + MAX_DRAIN;
+    let is_speculating =
+        |node: &Node| node.status().is_ok_and(|status| status.replicas.iter().any(|shard| shard.window_entries > 0));
+    for node in cluster.nodes() {
+        while Instant::now() < deadline && is_speculating(node) {
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
