@@ -15,8 +15,8 @@ use crate::{Error, Group, Result};
 
 const MAGIC: &Magic = b"edkv-chk";
 
-/// A writer syncs whenever it has this much, so that a flush of the log never queues behind more.
-const MAX_UNSYNCED_BYTES: usize = 1 << 20;
+/// A writer syncs after every piece of this size, so that a flush of the log never queues behind more.
+const PIECE_BYTES: usize = 1 << 20;
 
 /// A checkpoint that is in effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,16 +74,13 @@ impl CheckpointWriter {
         self.checksum = checksum(self.checksum, chunk);
         self.buffer.extend([length.to_le_bytes(), self.checksum.to_le_bytes()].as_flattened());
         self.buffer.extend(chunk);
-        if self.buffer.len() >= MAX_UNSYNCED_BYTES {
-            self.flush()?;
-        }
-        Ok(())
+        Ok(self.flush(self.buffer.len() / PIECE_BYTES * PIECE_BYTES)?)
     }
 
     /// Makes the file durable, and returns the size to give to
     /// [`Batch::finish_checkpoint`](crate::Batch::finish_checkpoint).
     pub fn finish(mut self) -> Result<u64> {
-        self.flush()?;
+        self.flush(self.buffer.len())?;
         self.disk.sync()?;
         Ok(self.size)
     }
@@ -93,13 +90,16 @@ impl CheckpointWriter {
         Ok(self.disk.remove(&self.name)?)
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        for (index, piece) in self.buffer.chunks(2 * MAX_UNSYNCED_BYTES).enumerate() {
-            self.file.write_at(self.size + (index * 2 * MAX_UNSYNCED_BYTES) as u64, piece)?;
+    /// Saves the first `length` bytes of the buffer.
+    fn flush(&mut self, length: usize) -> io::Result<()> {
+        let mut offset = self.size;
+        for piece in self.buffer[..length].chunks(PIECE_BYTES) {
+            self.file.write_at(offset, piece)?;
             self.file.sync()?;
+            offset += piece.len() as u64;
         }
-        self.size += self.buffer.len() as u64;
-        self.buffer.clear();
+        self.buffer.drain(..length);
+        self.size = offset;
         Ok(())
     }
 }

@@ -26,12 +26,15 @@ impl Chores {
         if let Some(spare) = self.spare {
             spare.lock().prepare(&*self.disk)?;
         }
-        // The deletions need no sync: if a power loss undoes them, the next start sees that the files are garbage.
-        for name in self.garbage {
+        for name in &self.garbage {
             match self.disk.remove(&name.to_string()) {
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
                 _ => {}
             }
+        }
+        // Garbage that came back after a power loss could, beside damage, bring a forgotten group back with it.
+        if !self.garbage.is_empty() {
+            self.disk.sync()?;
         }
         Ok(())
     }

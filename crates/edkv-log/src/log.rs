@@ -154,15 +154,13 @@ impl Log {
     /// If they do, the log stays near the larger of [`Options::min_log_bytes`] and the total of the checkpoints, and
     /// the work comes evenly. A group with no record since its checkpoint is never named.
     pub fn in_the_way(&self) -> Vec<Group> {
-        let groups = &self.head.catalog.groups;
-        let queue: Vec<_> = groups.iter().filter_map(|(&group, holdings)| Some((holdings.pin()?, group))).collect();
         let (end, budget) = (self.head.end.position, self.checkpoint_bytes().max(self.options.min_log_bytes));
         let max_closed = budget / self.options.segment_bytes.max(1) + MAX_SMALL_SEGMENTS;
         let budget = match self.closed.iter().nth_back(max_closed as usize) {
             Some(one_too_many) => budget.min(end - one_too_many.end),
             None => budget,
         };
-        pace::due(queue, end, budget)
+        pace::due(self.head.catalog.groups.iter().map(|(&group, holdings)| (holdings.pin(), group)), end, budget)
     }
 
     /// A handle with which another thread can write checkpoints.

@@ -2,15 +2,23 @@
 //!
 //! A group's *age* is how much log has been written since the first record that it still needs, and no age should pass
 //! the *budget*. Waiting until one does would send groups that started together to the disk together, again and again.
-//! Instead the groups queue, oldest first, and are served at an even pace: with `n` in the queue, one for every
+//! Instead the groups queue, oldest first, and are served at an even pace: with `n` groups, one for every
 //! `budget / n` bytes of log. A group is due as soon as any further wait would make someone in the queue late.
+//!
+//! `n` counts idle groups too. A group is idle for a moment after each checkpoint, and a pace that changed each time
+//! would keep finding someone late.
 
 use crate::{Group, Position};
 
-/// The groups that are due, most urgent first. `queue` gives the position from which each holds the log back.
-pub(crate) fn due(mut queue: Vec<(Position, Group)>, end: Position, budget: u64) -> Vec<Group> {
+/// The groups that are due, most urgent first. `pins` gives the position from which each holds the log back, if any.
+pub(crate) fn due(
+    pins: impl ExactSizeIterator<Item = (Option<Position>, Group)>,
+    end: Position,
+    budget: u64,
+) -> Vec<Group> {
+    let turn = (budget / pins.len().max(1) as u64).max(1);
+    let mut queue: Vec<_> = pins.filter_map(|(pin, group)| Some((pin?, group))).collect();
     queue.sort_unstable();
-    let turn = (budget / queue.len().max(1) as u64).max(1);
     let must_go_now = |(ahead, &(pin, _)): (usize, &(Position, Group))| {
         let turns_left = budget.saturating_sub(end.saturating_sub(pin)).div_ceil(turn);
         (ahead + 1).saturating_sub(turns_left as usize)
@@ -21,14 +29,16 @@ pub(crate) fn due(mut queue: Vec<(Position, Group)>, end: Position, budget: u64)
 
 #[cfg(test)]
 mod tests {
-    use super::due;
+    fn due(pins: &[u64], end: u64, budget: u64) -> Vec<u32> {
+        super::due(pins.iter().copied().map(Some).zip(0..pins.len() as u32), end, budget)
+    }
 
     #[test]
     fn groups_that_start_together_are_served_one_at_a_time_and_none_is_late() {
         let (budget, mut pins) = (6400, [0; 64]);
         let mut served = 0;
         for end in 0..=10 * budget {
-            let due = due(pins.into_iter().zip(0..).collect(), end, budget);
+            let due = due(&pins, end, budget);
             assert!(due.len() <= 1, "{due:?} are all due at {end}");
             assert!(pins.iter().all(|pin| end - pin <= budget));
             for group in due {
@@ -41,12 +51,12 @@ mod tests {
 
     #[test]
     fn a_group_alone_uses_the_whole_budget() {
-        assert_eq!(due(vec![(50, 7)], 149, 100), []);
-        assert_eq!(due(vec![(50, 7)], 150, 100), [7]);
+        assert_eq!(due(&[50], 149, 100), []);
+        assert_eq!(due(&[50], 150, 100), [0]);
     }
 
     #[test]
     fn all_that_are_late_are_named_oldest_first() {
-        assert_eq!(due(vec![(20, 1), (10, 2), (990, 3)], 1000, 300), [2, 1]);
+        assert_eq!(due(&[20, 10, 990], 1000, 300), [1, 0]);
     }
 }

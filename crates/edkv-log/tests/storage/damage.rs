@@ -1,0 +1,189 @@
+//! Damage is never served, and never passes for a healthy disk.
+
+use edkv_log::{Disk, MemDisk, inspect};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::rig::{Rig, Step, replay, script};
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    FlipBit(u64),
+    Delete(Index),
+    Truncate(Index, Index),
+    ZeroRange(Index, Index, usize),
+    /// One file takes another's contents.
+    Misplace(Index, Index),
+}
+
+impl Damage {
+    fn some() -> impl Strategy<Value = Vec<Damage>> {
+        let index = any::<Index>;
+        let one = prop_oneof![
+            3 => any::<u64>().prop_map(Damage::FlipBit),
+            1 => index().prop_map(Damage::Delete),
+            1 => (index(), index()).prop_map(|(file, at)| Damage::Truncate(file, at)),
+            1 => (index(), index(), 1..200usize).prop_map(|(file, at, length)| Damage::ZeroRange(file, at, length)),
+            1 => (index(), index()).prop_map(|(to, from)| Damage::Misplace(to, from)),
+        ];
+        prop::collection::vec(one, 1..4)
+    }
+
+    fn inflict(self, disk: &MemDisk) {
+        let files: Vec<_> = disk.files().into_iter().collect();
+        let edit = |file: Index, change: &dyn Fn(&mut Vec<u8>)| {
+            let (name, mut bytes) = file.get(&files).clone();
+            change(&mut bytes);
+            disk.put_file(&name, bytes);
+        };
+        match self {
+            Damage::FlipBit(seed) => drop(disk.flip_bit(seed)),
+            // With no file left, the directory would be blank, which is another case.
+            Damage::Delete(file) if files.iter().filter(|(name, _)| !name.starts_with("draft")).count() > 1 => {
+                disk.remove(&file.get(&files).0).and_then(|()| disk.sync()).unwrap();
+            }
+            Damage::Delete(_) => {}
+            Damage::Truncate(file, at) => edit(file, &|bytes| bytes.truncate(at.index(bytes.len() + 1))),
+            Damage::ZeroRange(file, at, length) => edit(file, &|bytes| {
+                let start = at.index(bytes.len() + 1);
+                bytes[start..].iter_mut().take(length).for_each(|byte| *byte = 0);
+            }),
+            Damage::Misplace(to, from) => edit(to, &|bytes| bytes.clone_from(&from.get(&files).1)),
+        }
+    }
+}
+
+fn damaged(script: &[Step], damage: &[Damage]) -> Rig {
+    let rig = Rig::after(script);
+    rig.disk.crash();
+    damage.iter().for_each(|damage| damage.inflict(&rig.disk));
+    rig
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn each_group_keeps_a_state_that_it_once_had_and_any_loss_is_reported(
+        script in script(120),
+        damage in Damage::some(),
+        witnessed: bool,
+        sequel in script(30),
+    ) {
+        let mut rig = damaged(&script, &damage);
+        if !witnessed {
+            rig.reboot(0);
+        }
+        let recovered = rig.open().unwrap();
+        let state = replay(&recovered);
+        prop_assert!(rig.once_had(&state));
+        prop_assert!(state == rig.flushed || recovered.loss.is_some() || !witnessed, "{}", recovered.finding);
+        prop_assert_eq!(Some(recovered.incarnation) == rig.incarnation, witnessed && recovered.loss.is_none());
+
+        rig.adopt(&recovered);
+        rig.steps(&sequel);
+        rig.reboot(1);
+        let later = rig.open().unwrap();
+        prop_assert_eq!((replay(&later), later.loss), (rig.flushed, recovered.loss));
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_crash_at_any_step_of_a_repair_changes_nothing(script in script(100), damage in Damage::some(), seed: u64) {
+        let undisturbed = damaged(&script, &damage).open().unwrap();
+        for steps in 0.. {
+            let mut rig = damaged(&script, &damage);
+            let before = rig.disk.files();
+            rig.disk.fail_after(steps);
+            let finished = rig.open().is_ok();
+            rig.disk.power_loss(seed.wrapping_add(steps));
+            let recovered = rig.open().unwrap();
+            prop_assert_eq!(replay(&recovered), replay(&undisturbed));
+            prop_assert_eq!(recovered.loss.is_some(), undisturbed.loss.is_some());
+            prop_assert_eq!(Some(recovered.incarnation) == rig.incarnation, recovered.loss.is_none());
+
+            let after = rig.disk.files();
+            let is_data = |name: &str| name.starts_with("segment") || name.starts_with("checkpoint");
+            for (name, bytes) in before.iter().filter(|(name, _)| recovered.loss.is_some() && is_data(name)) {
+                prop_assert_eq!(after.get(name).or(after.get(&format!("aside-1-{name}"))), Some(bytes));
+            }
+            if finished {
+                break;
+            }
+        }
+    }
+}
+
+/// Group 0 has records in many segments. Group 7 has a checkpoint near the end, and one record after it.
+fn long_log() -> Rig {
+    let mut rig = Rig::after(&[Step::Record(7, 30)]);
+    (0..20).for_each(|_| rig.put());
+    rig.steps(&[Step::Begin(7), Step::Record(7, 30), Step::Finish(0), Step::Flush]);
+    (0..3).for_each(|_| rig.put());
+    rig
+}
+
+fn names(rig: &Rig, prefix: &str) -> Vec<String> {
+    rig.disk.files().into_keys().filter(|name| name.starts_with(prefix)).collect()
+}
+
+#[test]
+fn every_missing_file_is_a_known_loss_even_without_a_witness() {
+    let report = inspect(&long_log().disk).unwrap();
+    let segments = report.segments.into_iter().filter(|segment| segment.frames > 0).map(|segment| segment.name);
+    for name in segments.chain(names(&long_log(), "checkpoint")).chain(["owner".to_owned()]) {
+        let mut rig = long_log();
+        rig.reboot(0);
+        rig.disk.remove(&name).unwrap();
+        assert!(rig.open().unwrap().loss.is_some(), "nobody missed {name}");
+    }
+}
+
+#[test]
+fn a_hole_in_the_log_spares_a_group_that_has_a_later_checkpoint() {
+    let mut rig = long_log();
+    rig.disk.remove(&names(&rig, "segment")[2]).unwrap();
+    let state = replay(&rig.open().unwrap());
+    assert_eq!(state[&7], rig.flushed[&7]);
+    assert!((1..20).contains(&state[&0].len()));
+}
+
+#[test]
+fn a_damaged_checkpoint_costs_only_its_own_group() {
+    let mut rig = long_log();
+    let name = names(&rig, "checkpoint").remove(0);
+    let mut bytes = rig.disk.files().remove(&name).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    rig.disk.put_file(&name, bytes);
+    let recovered = rig.open().unwrap();
+    rig.flushed.remove(&7);
+    assert_eq!(replay(&recovered), rig.flushed);
+    assert!(recovered.finding.contains(&format!("{name} is damaged")), "{}", recovered.finding);
+}
+
+#[test]
+fn only_the_first_and_the_two_latest_sets_of_old_files_are_kept() {
+    let mut rig = long_log();
+    for _ in 0..6 {
+        rig.disk.remove("owner").unwrap();
+        rig.open().unwrap();
+    }
+    let mut sets: Vec<_> = names(&rig, "aside").iter().map(|name| name[..7].to_owned()).collect();
+    sets.dedup();
+    assert_eq!(sets, ["aside-1", "aside-5", "aside-6"]);
+}
+
+#[test]
+fn the_inspector_reports_damage_and_changes_nothing() {
+    let rig = long_log();
+    let healthy = inspect(&rig.disk).unwrap();
+    assert_eq!((healthy.incarnation, healthy.damage.len()), (rig.incarnation, 0));
+    let groups = healthy.groups.iter().map(|group| (group.group, group.checkpoint_bytes.is_some(), group.records));
+    assert_eq!(groups.collect::<Vec<_>>(), [(0, false, 23), (7, true, 1)]);
+
+    rig.disk.remove(&names(&rig, "segment")[1]).unwrap();
+    let before = rig.disk.files();
+    assert_eq!(inspect(&rig.disk).unwrap().damage.len(), 1);
+    assert_eq!(rig.disk.files(), before);
+}

@@ -1,0 +1,114 @@
+//! The same log on the machine's own file system, with its witness in `/dev/shm`.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use edkv_log::{Batch, Error, Log, Options, Owner, RealDisk, Recovered, Result, Witness, open};
+use tempfile::TempDir;
+
+use crate::rig::{owner, replay};
+
+struct Machine {
+    disk: TempDir,
+    tmpfs: TempDir,
+    entropy: u64,
+}
+
+impl Machine {
+    fn new() -> Machine {
+        let disk = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        Machine { disk, tmpfs: TempDir::new_in("/dev/shm").unwrap(), entropy: 0 }
+    }
+
+    fn data(&self) -> PathBuf {
+        self.disk.path().join("not/yet/made")
+    }
+
+    fn start_as(&mut self, owner: &Owner, witness: PathBuf) -> Result<(Log, Recovered)> {
+        self.entropy += 1;
+        let disk = RealDisk::create(self.data())?;
+        let witness = Witness::find(witness, owner, &disk);
+        open(Arc::new(disk), witness, owner, Options::default(), self.entropy)
+    }
+
+    fn start(&mut self) -> Result<(Log, Recovered)> {
+        self.start_as(&owner(), self.tmpfs.path().to_owned())
+    }
+}
+
+#[test]
+fn the_largest_records_and_chunks_come_back() {
+    let mut machine = Machine::new();
+    let (mut log, first) = machine.start().unwrap();
+    let large = |seed| (0..32 << 20).map(|index: u32| (index % 251) as u8 ^ seed).collect::<Vec<_>>();
+    let items = vec![large(1), vec![], large(2), vec![]];
+    let mut writer = log.checkpoints().create(5, 1).unwrap();
+    items[..2].iter().for_each(|chunk| writer.write(chunk).unwrap());
+    let mut batch = Batch::new();
+    batch.begin_checkpoint(5, 1);
+    items[2..].iter().for_each(|record| batch.record(5, |bytes| bytes.extend(record)));
+    batch.finish_checkpoint(5, 1, writer.finish().unwrap());
+    log.write([&batch]).unwrap();
+    drop(log);
+
+    let (_, second) = machine.start().unwrap();
+    assert_eq!(second.incarnation, first.incarnation, "{}", second.finding);
+    assert!(std::thread::scope(|scope| scope.spawn(|| replay(&second)).join().unwrap())[&5] == items);
+}
+
+#[test]
+fn a_directory_is_refused_while_it_is_locked() {
+    let mut machine = Machine::new();
+    let running = machine.start().unwrap();
+    assert!(matches!(machine.start(), Err(Error::Locked)));
+    drop(running);
+    assert_eq!(machine.start().unwrap().1.loss, None);
+}
+
+#[test]
+fn a_directory_is_refused_to_another_node_or_cluster() {
+    let mut machine = Machine::new();
+    machine.start().unwrap();
+    for stranger in [Owner { node: 4, ..owner() }, Owner { cluster: "other".into(), ..owner() }] {
+        let error = machine.start_as(&stranger, machine.tmpfs.path().to_owned()).err().unwrap();
+        assert!(error.to_string().contains("belongs to node 3 of cluster \"kestrel\""), "{error}");
+    }
+    assert_eq!(machine.start().unwrap().1.loss, None);
+}
+
+#[test]
+fn a_newer_format_is_refused_and_not_taken_for_damage() {
+    let mut machine = Machine::new();
+    machine.start().unwrap();
+    let path = machine.data().join("owner");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[8] += 1;
+    bytes.truncate(bytes.len() - 4);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    fs::write(&path, &bytes).unwrap();
+    assert!(matches!(machine.start(), Err(Error::NewerFormat(2))));
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+}
+
+#[test]
+fn a_witness_is_used_only_in_a_writable_directory_in_memory() {
+    for (directory, reason) in [("/proc", "not in memory"), ("/dev/null/witness", "cannot create")] {
+        let mut machine = Machine::new();
+        let (_, first) = machine.start_as(&owner(), directory.into()).unwrap();
+        let (_, second) = machine.start_as(&owner(), directory.into()).unwrap();
+        assert_ne!(second.incarnation, first.incarnation);
+        assert_eq!(second.loss, None);
+        assert!(second.finding.contains(reason), "{}", second.finding);
+    }
+}
+
+#[test]
+fn files_that_are_not_ours_are_left_alone() {
+    let mut machine = Machine::new();
+    fs::create_dir_all(machine.data().join("lost+found")).unwrap();
+    fs::write(machine.data().join("segment-notes.txt"), "mine").unwrap();
+    machine.start().unwrap();
+    assert_eq!(machine.start().unwrap().1.loss, None);
+    assert!(machine.data().join("segment-notes.txt").exists());
+}

@@ -1,0 +1,179 @@
+//! A stand-in for a node: it drives a log on a simulated disk, and remembers what the log should hold.
+//!
+//! A group's state is a list of items. A record adds one, and a checkpoint has a chunk for each, so a replay must give
+//! the same list whichever checkpoints took effect.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use edkv_log::{Batch, Group, Log, MemDisk, Options, Owner, Recovered, Result, Witness, open};
+use proptest::prelude::*;
+
+pub(crate) type State = BTreeMap<Group, Vec<Vec<u8>>>;
+
+pub(crate) const TINY: Options = Options { segment_bytes: 300, min_log_bytes: 1200 };
+
+pub(crate) fn owner() -> Owner {
+    Owner { cluster: "kestrel".into(), node: 3 }
+}
+
+pub(crate) fn replay(recovered: &Recovered) -> State {
+    let items = |group| recovered.chunks(group).map(Result::unwrap).chain(recovered.records(group).map(Vec::from));
+    let groups = recovered.groups().map(|group| (group, items(group).collect::<Vec<_>>()));
+    groups.filter(|(_, items)| !items.is_empty()).collect()
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Step {
+    Record(Group, usize),
+    Begin(Group),
+    /// Finishes one of the checkpoints under way, not always the oldest.
+    Finish(usize),
+    Forget(Group),
+    Flush,
+    Chores,
+    Restart,
+}
+
+pub(crate) fn script(max_steps: usize) -> impl Strategy<Value = Vec<Step>> {
+    let group = || prop::sample::select(&[0, 7, Group::MAX][..]);
+    let step = prop_oneof![
+        12 => (group(), 0..120usize).prop_map(|(group, size)| Step::Record(group, size)),
+        4 => group().prop_map(Step::Begin),
+        4 => (0..3usize).prop_map(Step::Finish),
+        1 => group().prop_map(Step::Forget),
+        10 => Just(Step::Flush),
+        6 => Just(Step::Chores),
+        1 => Just(Step::Restart),
+    ];
+    prop::collection::vec(step, 1..max_steps)
+}
+
+#[derive(Default)]
+pub(crate) struct Rig {
+    pub(crate) disk: MemDisk,
+    pub(crate) tmpfs: MemDisk,
+    log: Option<Log>,
+    /// Of the last start that succeeded.
+    pub(crate) incarnation: Option<u64>,
+    /// What the log has confirmed.
+    pub(crate) flushed: State,
+    /// That, and the batch that it has not.
+    pub(crate) written: State,
+    /// Every item that each group has had, in one list for each time that it began afresh.
+    lives: Vec<(Group, Vec<Vec<u8>>)>,
+    batch: Batch,
+    under_way: Vec<(Group, u64, Vec<Vec<u8>>)>,
+    /// Goes back to zero at each start, as a node's would.
+    last_id: u64,
+    last_entropy: u64,
+    last_item: u64,
+}
+
+impl Rig {
+    pub(crate) fn after(script: &[Step]) -> Rig {
+        let mut rig = Rig::default();
+        rig.run(script).unwrap();
+        rig
+    }
+
+    /// Starts, and follows the script until the first error.
+    pub(crate) fn run(&mut self, script: &[Step]) -> Result<()> {
+        script.iter().try_fold(self.start().map(drop)?, |(), &step| self.step(step))
+    }
+
+    /// Opens the log without believing it.
+    pub(crate) fn open(&mut self) -> Result<Recovered> {
+        self.log = None;
+        self.last_entropy += 1;
+        let disk = Arc::new(self.disk.clone());
+        let (log, recovered) = open(disk, Witness::on(&self.tmpfs), &owner(), TINY, self.last_entropy)?;
+        self.log = Some(log);
+        Ok(recovered)
+    }
+
+    /// Goes on from what a start found.
+    pub(crate) fn adopt(&mut self, recovered: &Recovered) {
+        self.incarnation = Some(recovered.incarnation);
+        self.flushed = replay(recovered);
+        self.written = self.flushed.clone();
+        self.batch.clear();
+        self.under_way.clear();
+        self.last_id = 0;
+    }
+
+    pub(crate) fn start(&mut self) -> Result<Recovered> {
+        let recovered = self.open()?;
+        self.adopt(&recovered);
+        Ok(recovered)
+    }
+
+    pub(crate) fn reboot(&mut self, seed: u64) {
+        self.disk.power_loss(seed);
+        self.tmpfs = MemDisk::new();
+    }
+
+    pub(crate) fn log(&mut self) -> &mut Log {
+        self.log.as_mut().unwrap()
+    }
+
+    /// Whether each group's state is one that it once had.
+    pub(crate) fn once_had(&self, state: &State) -> bool {
+        state.iter().all(|(group, items)| self.lives.iter().any(|life| life.0 == *group && life.1.starts_with(items)))
+    }
+
+    /// Flushes one record to group 0.
+    pub(crate) fn put(&mut self) {
+        self.steps(&[Step::Record(0, 40), Step::Flush, Step::Chores]);
+    }
+
+    pub(crate) fn steps(&mut self, steps: &[Step]) {
+        steps.iter().for_each(|&step| self.step(step).unwrap());
+    }
+
+    pub(crate) fn step(&mut self, step: Step) -> Result<()> {
+        match step {
+            Step::Record(group, size) => self.record(group, size),
+            Step::Begin(group) => {
+                self.last_id += 1;
+                self.batch.begin_checkpoint(group, self.last_id);
+                self.under_way.push((group, self.last_id, self.written.get(&group).cloned().unwrap_or_default()));
+            }
+            Step::Finish(_) if self.under_way.is_empty() => {}
+            Step::Finish(which) => {
+                let (group, id, items) = self.under_way.remove(which % self.under_way.len());
+                let mut writer = self.log().checkpoints().create(group, id)?;
+                items.iter().try_for_each(|item| writer.write(item))?;
+                self.batch.finish_checkpoint(group, id, writer.finish()?);
+            }
+            Step::Forget(group) => {
+                self.batch.forget(group);
+                self.written.remove(&group);
+            }
+            Step::Flush => {
+                let batch = std::mem::take(&mut self.batch);
+                self.log().write([&batch])?;
+                self.flushed = self.written.clone();
+            }
+            Step::Chores => self.log().chores().map_or(Ok(()), |chores| chores.run())?,
+            Step::Restart => {
+                self.written = self.flushed.clone();
+                let recovered = self.open()?;
+                assert_eq!(replay(&recovered), self.flushed);
+                assert_eq!(Some(recovered.incarnation), self.incarnation, "{}", recovered.finding);
+                self.adopt(&recovered);
+            }
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, group: Group, size: usize) {
+        self.last_item += 1;
+        let item: Vec<u8> = self.last_item.to_le_bytes().into_iter().cycle().take(size).collect();
+        self.batch.record(group, |bytes| bytes.extend(&item));
+        let items = self.written.entry(group).or_default();
+        self.lives.retain(|life| life.0 != group || life.1 != *items);
+        items.push(item);
+        self.lives.push((group, items.clone()));
+    }
+}
