@@ -1,6 +1,10 @@
 //! The `edkv` command line. Each subcommand has a module, which parses its flags and calls into a library crate.
 
 mod dev;
+mod keys;
+mod receipts;
+mod remote;
+mod status;
 
 use std::process::ExitCode;
 
@@ -21,11 +25,29 @@ struct Cli {
 enum Command {
     /// Run a whole cluster on this machine, or break the one that is running
     Dev(dev::Args),
+    /// Store a value, and print its receipt
+    Put(keys::PutArgs),
+    /// Print a value
+    Get(keys::Args),
+    /// Delete a key, and print the receipt
+    Del(keys::Args),
+    /// Make everything on a shard permanent, or learn that something was lost
+    Sync(receipts::SyncArgs),
+    /// Tell whether one receipt is durable or lost
+    Fate(receipts::FateArgs),
+    /// Show the nodes and shards, and what is wrong with any
+    Status(status::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Put(args) => keys::put(args),
+        Command::Get(args) => keys::get(args),
+        Command::Del(args) => keys::del(args),
+        Command::Sync(args) => receipts::sync(args),
+        Command::Fate(args) => receipts::fate(args),
+        Command::Status(args) => status::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

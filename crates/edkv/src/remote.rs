@@ -1,0 +1,87 @@
+//! What the subcommands that talk to a running cluster share: their flags, their output and their exit codes.
+
+mod failure;
+
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use edkv_client::{Client, Error, Options};
+use serde_json::Value;
+
+pub(crate) use self::failure::describe_cut;
+
+/// Shown at the end of `--help`.
+pub(crate) const EXIT_CODES: &str = "\
+Exit codes:
+  0  done
+  2  bad input: nothing changed
+  3  no such key
+  4  lost: a failover erased something that was asked about
+  5  unknown: the write may or may not have been applied
+  6  unavailable: nothing changed, and it is safe to try again
+  7  (status) every shard serves, but some node is down or not ready";
+
+/// See [`EXIT_CODES`].
+#[derive(Clone, Copy)]
+pub(crate) enum Exit {
+    Done = 0,
+    BadInput = 2,
+    NoSuchKey = 3,
+    Lost = 4,
+    Unknown = 5,
+    Unavailable = 6,
+    Degraded = 7,
+}
+
+/// How to reach the cluster, and how to report.
+#[derive(clap::Args)]
+#[command(after_help = EXIT_CODES)]
+pub(crate) struct Remote {
+    /// The client address of any node. Give several, with commas, in case one is down
+    #[arg(long, env = "EDKV_ADDR", value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:7000")]
+    addr: Vec<String>,
+    /// How long to wait for a leader or a verdict
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    pub(crate) timeout: Duration,
+    /// Print one JSON object on stdout, for failures too
+    #[arg(long)]
+    json: bool,
+}
+
+/// A subcommand's result, for people and for programs.
+pub(crate) struct Report {
+    pub(crate) exit: Exit,
+    /// For stdout: only what a script would want to capture.
+    pub(crate) text: Vec<u8>,
+    /// For stderr: what it means, and what to do next.
+    pub(crate) advice: String,
+    pub(crate) json: Value,
+}
+
+impl Remote {
+    /// Connects, does `work`, and prints its report.
+    pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Error>) -> anyhow::Result<ExitCode> {
+        let options = Options { timeout: self.timeout, ..Options::default() };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result = runtime.block_on(async { work(Client::connect_with(&self.addr, options).await?).await });
+        let report = result.unwrap_or_else(|error| failure::explain(&error));
+
+        let mut stdout = std::io::stdout();
+        if self.json {
+            writeln!(stdout, "{}", report.json)?;
+        } else {
+            stdout.write_all(&report.text)?;
+            stdout.flush()?;
+            if !report.advice.is_empty() {
+                eprintln!("{}", report.advice);
+            }
+        }
+        Ok(ExitCode::from(report.exit as u8))
+    }
+}
+
+/// `text` and a newline, as [`Report::text`] wants it.
+pub(crate) fn line(text: impl ToString) -> Vec<u8> {
+    (text.to_string() + "\n").into_bytes()
+}
