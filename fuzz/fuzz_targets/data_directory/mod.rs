@@ -1,0 +1,97 @@
+//! What the fuzzers of edkv-log share: a small, real data directory to damage, and what must hold afterwards.
+//!
+//! Half of the inputs are *forged*: the checksums are put right after the damage, so that it reaches the parsers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use edkv_log::{Batch, Error, Group, Log, MemDisk, Options, Owner, Recovered, Result, Witness, open};
+
+type State = BTreeMap<Group, Vec<Vec<u8>>>;
+
+/// Changes to files: which one, where, how many bytes go, and what takes their place.
+pub type Edits = Vec<(u8, u16, u8, Vec<u8>)>;
+
+static HEALTHY: LazyLock<(MemDisk, MemDisk, State)> = LazyLock::new(|| {
+    let (disk, tmpfs, mut state) = (MemDisk::new(), MemDisk::new(), State::new());
+    let (mut log, _) = start(&disk, &tmpfs, 1).unwrap();
+    for step in 0..15 {
+        let (group, mut batch) = (Group::from(step % 3), Batch::new());
+        let items = state.entry(group).or_default();
+        if step % 7 == 6 {
+            let mut writer = log.checkpoints().create(group, 1).unwrap();
+            items.iter().for_each(|item| writer.write(item).unwrap());
+            batch.begin_checkpoint(group, 1);
+            batch.finish_checkpoint(group, 1, writer.finish().unwrap());
+        }
+        items.push(vec![step; step.into()]);
+        batch.record(group, |bytes| bytes.extend(&items[items.len() - 1]));
+        batch.begin_checkpoint(9, step.into());
+        if step % 4 == 3 {
+            batch.forget(9);
+        }
+        log.write([&batch]).unwrap();
+        log.chores().into_iter().for_each(|chores| chores.run().unwrap());
+    }
+    (disk, tmpfs, state)
+});
+
+/// Edits the files whose names start with `prefix`, forges them if asked to, and starts twice.
+pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
+    let (disk, tmpfs, healthy) = (HEALTHY.0.copy(), HEALTHY.1.copy(), &HEALTHY.2);
+    let mut files: Vec<_> = disk.files().into_iter().filter(|(name, _)| name.starts_with(prefix)).collect();
+    for (file, at, removed, added) in edits {
+        let file = usize::from(*file) % files.len();
+        let bytes = &mut files[file].1;
+        let at = usize::from(*at) % (bytes.len() + 1);
+        bytes.splice(at..bytes.len().min(at + usize::from(*removed)), added.iter().copied());
+    }
+    for (name, mut bytes) in files {
+        forge.into_iter().for_each(|forge| forge(&name, &mut bytes));
+        disk.put_file(&name, bytes);
+    }
+
+    let (mut log, first) = match start(&disk, &tmpfs, 2) {
+        Err(Error::NewerFormat(_)) if forge.is_some() => return,
+        started => started.unwrap(),
+    };
+    let mut state = replay(&first);
+    if forge.is_none() {
+        assert!(state.iter().all(|(group, items)| healthy[group].starts_with(items)), "damage was served");
+        assert!(state == *healthy || first.loss.is_some(), "a loss was not reported");
+    }
+
+    // Whatever was made of it, the directory is now healthy.
+    let mut batch = Batch::new();
+    batch.record(0, |bytes| bytes.push(0xff));
+    state.entry(0).or_default().push(vec![0xff]);
+    log.write([&batch]).unwrap();
+    log.in_the_way();
+    log.chores().into_iter().for_each(|chores| chores.run().unwrap());
+    disk.power_loss(0);
+    let (_, second) = start(&disk, &tmpfs, 3).unwrap();
+    assert_eq!((replay(&second), second.incarnation), (state, first.incarnation), "{}", second.finding);
+}
+
+/// Puts right the checksum of the envelope that starts `file`, and returns where it ends.
+pub fn forge_envelope(file: &mut [u8]) -> Option<usize> {
+    let end = 16 + read_u32(file, 12)?;
+    let checksum = crc32fast::hash(file.get(..end)?);
+    file.get_mut(end..end + 4)?.copy_from_slice(&checksum.to_le_bytes());
+    Some(end + 4)
+}
+
+pub fn read_u32(file: &[u8], at: usize) -> Option<usize> {
+    Some(u32::from_le_bytes(*file.get(at..)?.first_chunk()?) as usize)
+}
+
+fn start(disk: &MemDisk, tmpfs: &MemDisk, entropy: u64) -> Result<(Log, Recovered)> {
+    let (owner, options) =
+        (Owner { cluster: "fuzz".into(), node: 0 }, Options { segment_bytes: 300, min_log_bytes: 900 });
+    open(Arc::new(disk.clone()), Witness::on(tmpfs), &owner, options, entropy)
+}
+
+fn replay(recovered: &Recovered) -> State {
+    let items = |group| recovered.chunks(group).map(Result::unwrap).chain(recovered.records(group).map(Vec::from));
+    recovered.groups().map(|group| (group, items(group).collect())).collect()
+}
