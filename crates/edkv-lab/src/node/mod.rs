@@ -140,9 +140,14 @@ impl Node {
 
     /// Starts it on whatever its disk holds, unless it has a process already. Does not wait for it to serve.
     pub fn start(&self) -> Result<()> {
+        self.start_stand_in(&mut self.serve_command())
+    }
+
+    /// Starts some other server in its place, with the same log and the same clean-up.
+    pub fn start_stand_in(&self, command: &mut Command) -> Result<()> {
         let mut process = self.process.lock();
         if process.as_mut().and_then(Process::pid).is_none() {
-            let child = self.spawn().with_context(|| format!("cannot start {}", self.id))?;
+            let child = self.spawn(command).with_context(|| format!("cannot start {}", self.id))?;
             *process = Some(Process { child, is_paused: false, throttle: None });
         }
         Ok(())
@@ -208,10 +213,8 @@ impl Node {
         }
     }
 
-    fn spawn(&self) -> Result<Child> {
+    fn serve_command(&self) -> Command {
         let options = &self.rig.options;
-        fs::create_dir_all(self.witness_dir())?;
-        let log = File::options().create(true).append(true).open(self.log_path())?;
         let paths: [(&str, &Path); 3] =
             [("--cluster", &self.rig.cluster_path), ("--data", &self.data_dir()), ("--witness", &self.witness_dir())];
 
@@ -222,7 +225,13 @@ impl Node {
         }
         command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);
         command.args(["--threads", &options.threads_per_node().to_string()]);
-        command.envs(options.env.iter().cloned()).process_group(self.rig.reaper.group());
+        command
+    }
+
+    fn spawn(&self, command: &mut Command) -> Result<Child> {
+        fs::create_dir_all(self.witness_dir())?;
+        let log = File::options().create(true).append(true).open(self.log_path())?;
+        command.envs(self.rig.options.env.iter().cloned()).process_group(self.rig.reaper.group());
         Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?)
     }
 }

@@ -21,7 +21,7 @@ const LOG_TAIL_LINES: usize = 20;
 /// What a process costs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// The time that all its threads have spent, in user and kernel mode, since it started.
+    /// The time that its threads and its finished children have spent, in user and kernel mode, since it started.
     pub cpu: Duration,
     /// Its resident memory.
     pub rss_bytes: u64,
@@ -36,9 +36,9 @@ impl Usage {
         let field = |number: usize| -> Result<u64> {
             Ok(from_third.split(' ').nth(number - 3).context("/proc's stat is too short")?.parse()?)
         };
-        let (user_ticks, kernel_ticks, resident_pages) = (field(14)?, field(15)?, field(24)?);
+        let (ticks, resident_pages) = ((14..=17).map(field).sum::<Result<u64>>()?, field(24)?);
         Ok(Self {
-            cpu: Duration::from_millis((user_ticks + kernel_ticks) * 1000 / clock_ticks_per_second()),
+            cpu: Duration::from_millis(ticks * 1000 / clock_ticks_per_second()),
             rss_bytes: resident_pages * page_size() as u64,
         })
     }
