@@ -1,5 +1,6 @@
 //! The `edkv` command line. Each subcommand has a module, which parses its flags and calls into a library crate.
 
+mod bench;
 mod dev;
 mod keys;
 mod receipts;
@@ -25,6 +26,8 @@ struct Cli {
 enum Command {
     /// Run a whole cluster on this machine, or break the one that is running
     Dev(dev::Args),
+    /// Measure a cluster under Kestrel's traffic, checking every answer
+    Bench(Box<bench::Args>),
     /// Store a value, and print its receipt
     Put(keys::PutArgs),
     /// Print a value
@@ -42,6 +45,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Bench(args) => bench::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Put(args) => keys::put(args),
         Command::Get(args) => keys::get(args),
         Command::Del(args) => keys::del(args),

@@ -1,0 +1,51 @@
+//! Requests through `edkv-client`. It waits out refusals by itself, so they show as latency until the timeout.
+
+use std::sync::Arc;
+
+use edkv_client::{Client, Error, Options, Put};
+
+use super::Miss;
+use crate::load::{Key, Load};
+
+pub(crate) struct Batching {
+    writers: Client,
+    billing: Client,
+}
+
+impl Batching {
+    pub(super) async fn connect(load: &Load) -> Result<Self, Error> {
+        let layout = load.layout.clone();
+        let seed = layout.shards[usize::from(load.shards_in_use[0])].address.clone();
+        let dial = Arc::new(move |address: &str| layout.way_to(address));
+        let options = Options { timeout: load.workload.timeout, dial, ..Options::default() };
+        let connect = || Client::connect_with([&seed], options.clone());
+        Ok(Self { writers: connect().await?, billing: connect().await? })
+    }
+
+    pub(super) async fn put(&self, key: &Key, value: &[u8], durable: bool) -> Result<(), Miss> {
+        self.writers.put_with(key.name(), value, Put { durable, ttl: None }).await?;
+        Ok(())
+    }
+
+    pub(super) async fn get(&self, key: &Key) -> Result<Option<Vec<u8>>, Miss> {
+        Ok(self.writers.get(key.name()).await?.value)
+    }
+
+    pub(super) async fn get_and_sync(&self, key: &Key) -> Result<Option<Vec<u8>>, Miss> {
+        let scope = self.billing.scope();
+        let trip = scope.get(key.name()).await?;
+        scope.sync().await?;
+        Ok(trip.value)
+    }
+}
+
+impl From<Error> for Miss {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable { .. } | Error::Connect(_) => Miss::refused("unavailable"),
+            Error::Unknown { .. } => Miss::unknown("outcome unknown"),
+            Error::Lost(_) => Miss::unknown("LOST"),
+            Error::Rejected(reply) => Miss::from(&reply),
+        }
+    }
+}

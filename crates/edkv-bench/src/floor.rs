@@ -1,0 +1,140 @@
+//! The floor: a server that only answers.
+//!
+//! It has edkv's layout, threads and wire format, but stores nothing and tells nobody. What it measures is the price
+//! of the machine, the network and the load generator, which no server can beat.
+
+use std::io;
+use std::net::TcpListener;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::Context;
+use edkv_cluster::{ClusterFile, Placement};
+use edkv_wire::resp::{Args, RequestParser, Writer};
+use edkv_wire::{NodeInfo, Receipt, ShardInfo, shard_of, slot, slots_of};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+
+use crate::load::LARGE_KEY_PREFIX;
+use crate::load::value::{LARGE_BYTES, MEAN_BYTES};
+
+/// Accepted connections that may wait for one thread to take them up.
+const NEW_CONNECTIONS: usize = 1024;
+const READ_BYTES: usize = 16 * 1024;
+
+static FILLER: [u8; LARGE_BYTES] = [b'x'; LARGE_BYTES];
+
+/// One node of the floor.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Floor {
+    /// The cluster file whose layout to imitate
+    #[arg(long, value_name = "FILE")]
+    pub cluster: PathBuf,
+    /// Which of its nodes to stand in for
+    #[arg(long, value_name = "ID")]
+    pub node: String,
+    /// Listen here, not on the node's client address
+    #[arg(long, value_name = "ADDR")]
+    pub listen_client: Option<String>,
+    /// Threads that answer: as many as the edkv nodes have
+    #[arg(long)]
+    pub threads: NonZeroUsize,
+}
+
+impl Floor {
+    /// Answers until the process is ended.
+    pub fn serve(&self) -> anyhow::Result<()> {
+        let file = ClusterFile::load(&self.cluster)?;
+        let node = file.node(&self.node).with_context(|| format!("the cluster file has no node {}", self.node))?;
+        let address = self.listen_client.as_ref().unwrap_or(&node.client);
+        let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let placement = Arc::new(Placement::founding(&file));
+        let threads: Vec<_> = (0..self.threads.get()).map(|_| start_thread(placement.clone())).collect();
+        for (stream, thread) in listener.incoming().zip(threads.iter().cycle()) {
+            thread.blocking_send(stream?)?;
+        }
+        Ok(())
+    }
+}
+
+fn start_thread(placement: Arc<Placement>) -> mpsc::Sender<std::net::TcpStream> {
+    let (sender, mut streams) = mpsc::channel(NEW_CONNECTIONS);
+    let serve = async move {
+        while let Some(stream) = streams.recv().await {
+            tokio::spawn(converse(stream, placement.clone()));
+        }
+        Ok(())
+    };
+    thread::spawn(|| crate::block_on(serve));
+    sender
+}
+
+/// One read and one write for each batch of requests: the least that any server must do.
+async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>) -> io::Result<()> {
+    stream.set_nonblocking(true)?;
+    stream.set_nodelay(true)?;
+    let mut stream = TcpStream::from_std(stream)?;
+    let (mut parser, mut input, mut output) = (RequestParser::default(), Vec::new(), Writer::default());
+    loop {
+        input.reserve(READ_BYTES);
+        if stream.read_buf(&mut input).await? == 0 {
+            return Ok(());
+        }
+        let mut parsed = 0;
+        while let Some(request) = parser.parse(&input[parsed..]).map_err(io::Error::other)? {
+            answer(request.args, &placement, &mut output);
+            parsed += request.wire.len();
+        }
+        input.drain(..parsed);
+        stream.write_all(output.as_bytes()).await?;
+        output.clear();
+    }
+}
+
+fn answer(args: Args, placement: &Placement, out: &mut Writer) {
+    let Some(command) = args.get(0) else { return };
+    let key = args.get(1).unwrap_or_default();
+    let value = &FILLER[..if key.starts_with(LARGE_KEY_PREFIX.as_bytes()) { LARGE_BYTES } else { MEAN_BYTES }];
+    let shards = placement.shards.len() as u32;
+    let receipt = || Receipt { history: u64::MAX, shard: shard_of(slot(key), shards), epoch: 1, index: 1_000_000 };
+    match command {
+        b"GET" => out.bulk(value),
+        b"ED.SET" => {
+            out.array(2);
+            out.ok();
+            out.receipt(receipt());
+        }
+        b"ED.GET" => {
+            out.array(2);
+            out.bulk(value);
+            out.receipt(receipt());
+        }
+        b"ED.SYNC" => out.receipt(receipt()),
+        b"ED.SHARDS" => {
+            out.array(shards as usize);
+            (0..shards).for_each(|shard| shard_info(placement, shard).encode(out));
+        }
+        b"ED.NODES" => {
+            out.array(placement.nodes.len());
+            for node in &placement.nodes {
+                NodeInfo { id: node.id.clone(), zone: node.zone.clone(), address: node.client.clone() }.encode(out);
+            }
+        }
+        _ => out.ok(),
+    }
+}
+
+fn shard_info(placement: &Placement, shard: u32) -> ShardInfo {
+    let home = placement.home_node(shard);
+    ShardInfo {
+        shard,
+        slots: slots_of(shard, placement.shards.len() as u32),
+        epoch: 1,
+        leader: Some(home.id.clone()),
+        home_zone: home.zone.clone(),
+        replicas: placement.replicas(shard).map(|node| node.id.clone()).collect(),
+    }
+}

@@ -1,0 +1,161 @@
+//! Sending a workload, and checking what comes back.
+//!
+//! A few threads, each a [`Generator`] with its own event loop and connections, send equal shares of the traffic.
+//! They share only the keys' [ledgers](ledger), so that any thread can take any key and a hot one has them all.
+
+mod arrivals;
+mod gaps;
+mod generator;
+mod keys;
+mod ledger;
+mod pacer;
+pub(crate) mod value;
+mod workload;
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use self::gaps::Gap;
+use self::generator::Generator;
+use self::keys::Keys;
+pub use self::keys::Part;
+pub(crate) use self::keys::{Key, LARGE_KEY_PREFIX};
+pub use self::workload::{Hot, Op, Workload};
+use crate::driver::DriverKind;
+use crate::layout::Layout;
+use crate::report::Tally;
+use crate::{Options, Target};
+
+/// The most threads that are started unasked.
+const MAX_DEFAULT_GENERATORS: usize = 10;
+
+/// Who sends the workload, and from where.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Clients")]
+pub struct Clients {
+    /// How to talk to edkv and the floor. Redis always gets plain connections
+    #[arg(long, value_enum, default_value = "client")]
+    pub driver: DriverKind,
+    /// Plain connections for puts and gets. Billing gets as many again
+    #[arg(long, default_value_t = 384)]
+    pub connections: usize,
+    /// Threads that send [default: by the rate]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub generators: Option<u16>,
+    /// The zone that the clients are in [default: each in its shard's home zone]
+    #[arg(long)]
+    pub zone: Option<String>,
+    /// Take only the keys that are at home in --zone, and their share of the traffic
+    #[arg(long, requires = "zone")]
+    pub home_only: bool,
+    /// Take only this part of the keys, and its share of the traffic
+    #[arg(long, default_value = "1/1", value_name = "I/N")]
+    pub part: Part,
+    /// Begin the warm-up at this Unix time, together with the other parts
+    #[arg(long, value_name = "SECONDS", value_parser = unix_time)]
+    pub begin_at: Option<SystemTime>,
+    /// Leaders will be failed from outside: count a get of an older value as rolled back, not as wrong
+    #[arg(long)]
+    pub expect_losses: bool,
+}
+
+fn unix_time(text: &str) -> anyhow::Result<SystemTime> {
+    Ok(SystemTime::UNIX_EPOCH + Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+/// What the generators of one run share.
+pub(crate) struct Load {
+    pub(crate) target: Target,
+    pub(crate) driver: DriverKind,
+    pub(crate) clients: Clients,
+    pub(crate) layout: Layout,
+    /// The shards that this process has keys in.
+    pub(crate) shards_in_use: Vec<u16>,
+    pub(crate) workload: Workload,
+    keys: Keys,
+    /// Tells this run's values from an earlier one's.
+    run: u32,
+    expect_losses: bool,
+    /// One for each shard.
+    gaps: Vec<Gap>,
+    /// One for each generator: what it has seen since [`Load::collect`] last looked.
+    tallies: Vec<Mutex<Tally>>,
+}
+
+impl Load {
+    pub(crate) fn new(options: &Options, target: Target, layout: Layout) -> anyhow::Result<Arc<Self>> {
+        let Options { workload, clients, .. } = options;
+        // The usual soft limit of 1,024 files is too few for plain connections to many nodes.
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+        let keys = Keys::new(workload, clients, &layout)?;
+        let driver = if target == Target::Redis { DriverKind::Plain } else { clients.driver };
+        let rate = workload.steady_rates().iter().map(|(_, rate)| rate).sum::<f64>() * keys.share;
+        let needed = ((rate / driver.easy_rate()).ceil() as usize).clamp(1, MAX_DEFAULT_GENERATORS);
+        let generators = clients.generators.map_or(needed, usize::from);
+        Ok(Arc::new(Self {
+            target,
+            driver,
+            clients: clients.clone(),
+            workload: workload.clone(),
+            shards_in_use: keys.all.iter().map(|key| key.shard).collect::<BTreeSet<_>>().into_iter().collect(),
+            keys,
+            run: getrandom::u32().map_err(anyhow::Error::msg)?,
+            expect_losses: clients.expect_losses || options.event_for(target).is_some_and(|event| event.loses_puts()),
+            gaps: layout.shards.iter().map(|_| Gap::default()).collect(),
+            tallies: (0..generators).map(|_| Mutex::default()).collect(),
+            layout,
+        }))
+    }
+
+    pub(crate) fn generators(&self) -> usize {
+        self.tallies.len()
+    }
+
+    /// Differs between any two generators of a run, on this machine or another, since no two share a first key.
+    fn seed(&self, generator: usize) -> u64 {
+        let first_key = u64::from(self.keys.all[0].number);
+        fastrand::Rng::with_seed(self.workload.seed).u64(..) ^ (first_key << 16 | generator as u64)
+    }
+
+    /// Writes every key once.
+    pub(crate) fn preload(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.on_each_generator(Generator::preload)
+    }
+
+    /// Sends the whole workload, whose warm-up begins at `start`.
+    pub(crate) fn send(self: &Arc<Self>, start: Instant) -> anyhow::Result<()> {
+        self.on_each_generator(|generator| generator.run(start))
+    }
+
+    fn on_each_generator<F>(self: &Arc<Self>, work: impl Fn(Rc<Generator>) -> F + Sync) -> anyhow::Result<()>
+    where
+        F: Future<Output = anyhow::Result<()>>,
+    {
+        let generate = |index| crate::block_on(async { work(Generator::connect(self.clone(), index).await?).await });
+        thread::scope(|scope| {
+            let threads: Vec<_> = (0..self.generators()).map(|index| scope.spawn(move || generate(index))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a generator panicked"))
+        })
+    }
+
+    /// Moves what the generators have seen so far into `total`.
+    pub(crate) fn collect(&self, total: &mut Tally) {
+        for tally in &self.tallies {
+            let fresh = std::mem::take(&mut *tally.lock());
+            total.add(&fresh);
+        }
+    }
+
+    /// For each shard in use, the longest time that it answered nothing.
+    pub(crate) fn longest_gaps(&self) -> impl Iterator<Item = (u16, Duration)> {
+        let end = Duration::from_secs(self.workload.duration.into());
+        self.shards_in_use.iter().map(move |&shard| (shard, self.gaps[usize::from(shard)].longest(end)))
+    }
+}

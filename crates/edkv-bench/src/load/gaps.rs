@@ -1,0 +1,32 @@
+//! The longest time that each shard went without answering anything.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// Answers closer together than this are not noted, so that threads seldom write to the same cache line.
+const RESOLUTION_MICROS: u64 = 250;
+
+/// One shard's record, in microseconds since the measurement began.
+#[derive(Default)]
+#[repr(align(64))]
+pub(crate) struct Gap {
+    last_answer: AtomicU64,
+    longest: AtomicU64,
+}
+
+impl Gap {
+    pub(crate) fn answered(&self, at: Duration) {
+        let at = at.as_micros() as u64;
+        if at >= self.last_answer.load(Relaxed) + RESOLUTION_MICROS {
+            let previous = self.last_answer.fetch_max(at, Relaxed);
+            self.longest.fetch_max(at.saturating_sub(previous), Relaxed);
+        }
+    }
+
+    /// The longest gap, counting one that was still open at the `end`.
+    pub(crate) fn longest(&self, end: Duration) -> Duration {
+        self.answered(end);
+        Duration::from_micros(self.longest.load(Relaxed))
+    }
+}

@@ -1,0 +1,107 @@
+//! The keys that this process owns, and how popular each is.
+//!
+//! A get can be checked only by the process that sends every put of its key. So processes that load one cluster
+//! together split the keys, and each takes the share of the traffic that goes with its keys.
+
+use std::str::FromStr;
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+
+use super::Clients;
+use super::ledger::Ledger;
+use super::workload::{Hot, Workload};
+use crate::layout::Layout;
+
+/// A few keys, such as an airport's queue, take this share of the traffic.
+const HOT_KEYS: usize = 16;
+const HOT_SHARE: f64 = 0.05;
+
+/// One key in this many has a companion that holds a large value.
+const KEYS_PER_LARGE_KEY: usize = 1000;
+pub(crate) const LARGE_KEY_PREFIX: &str = "photo:{driver:";
+
+/// The `index`th of `count` equal parts of the keys, written `1/4` to `4/4`.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    pub(crate) index: u32,
+    count: u32,
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (index, count) = text.split_once('/').context("write it as 2/4, for the second of four parts")?;
+        let (index, count) = (index.parse()?, count.parse()?);
+        ensure!((1..=count).contains(&index), "parts count from 1/{count} to {count}/{count}");
+        Ok(Self { index, count })
+    }
+}
+
+pub(crate) struct Key {
+    pub(crate) number: u32,
+    pub(crate) shard: u16,
+    pub(crate) large: bool,
+    pub(crate) cross_zone: bool,
+    pub(crate) ledger: Mutex<Ledger>,
+}
+
+impl Key {
+    pub(crate) fn name(&self) -> Vec<u8> {
+        name(self.number, self.large)
+    }
+}
+
+/// A large value's key shares the hash tag, and so the shard, of the small one with its number.
+fn name(number: u32, large: bool) -> Vec<u8> {
+    let mut digits = itoa::Buffer::new();
+    let (before, after) = if large { (LARGE_KEY_PREFIX, "}") } else { ("driver:", "") };
+    [before, digits.format(number), after].concat().into_bytes()
+}
+
+pub(crate) struct Keys {
+    /// The small ones from the most popular down, then the large ones.
+    pub(crate) all: Vec<Key>,
+    small: usize,
+    /// How much of the workload's traffic is this process's to send.
+    pub(crate) share: f64,
+}
+
+impl Keys {
+    pub(crate) fn new(workload: &Workload, clients: &Clients, layout: &Layout) -> anyhow::Result<Self> {
+        let key = |number, large| {
+            let shard = layout.shard_of(&name(number, large));
+            let zones = clients.zone.as_ref().zip(layout.shards[shard].home_zone.as_ref());
+            let cross_zone = zones.is_some_and(|(ours, home)| ours != home);
+            Key { number, shard: shard as u16, large, cross_zone, ledger: Mutex::default() }
+        };
+        let mut all: Vec<Key> = match workload.hot {
+            None => (0..workload.keys).map(|number| key(number, false)).collect(),
+            Some(Hot::Shard) => (0..workload.keys).map(|number| key(number, false)).filter(|k| k.shard == 0).collect(),
+            Some(Hot::Key) => vec![key(0, false)],
+        };
+        let everyones = all.len();
+        let Part { index, count } = clients.part;
+        all.retain(|key| key.number % count == index - 1 && !(clients.home_only && key.cross_zone));
+        let small = all.len();
+        ensure!(small > 0, "no key is left for this process: check --zone, --part and --keys");
+        if workload.large > 0 {
+            let large: Vec<_> = all.iter().step_by(KEYS_PER_LARGE_KEY).map(|small| key(small.number, true)).collect();
+            all.extend(large);
+        }
+        Ok(Self { all, small, share: small as f64 / everyones as f64 })
+    }
+
+    /// The position in [`Keys::all`] of the next request's key.
+    pub(crate) fn pick(&self, large: bool, random: &mut fastrand::Rng) -> usize {
+        if large {
+            random.usize(self.small..self.all.len())
+        } else if random.f64() < HOT_SHARE {
+            random.usize(..HOT_KEYS.min(self.small))
+        } else {
+            // Squaring gives the busiest hundredth of the drivers a tenth of the traffic, and still reaches them all.
+            (random.f64().powi(2) * self.small as f64) as usize
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! What a get of one key may return.
+//!
+//! The puts of a key carry rising versions, but two that are in flight together may be applied in either order, and
+//! one that was never answered may be applied at any time. So an acknowledged put buries only the versions that had
+//! all been answered before it was sent. A get must return a version that has been sent, and that was not yet buried
+//! when the get was sent.
+
+use smallvec::SmallVec;
+
+/// The versions of one key. They count from 1.
+#[derive(Default)]
+pub(crate) struct Ledger {
+    newest_sent: u32,
+    oldest_unburied: u32,
+    /// The puts that may yet be applied, oldest first.
+    open: SmallVec<[u32; 4]>,
+}
+
+/// A put that has been sent. If its outcome stays unknown, drop this: the put stays open for good.
+pub(crate) struct OpenPut {
+    pub(crate) version: u32,
+    buries_below: u32,
+}
+
+/// A get that has been sent.
+pub(crate) struct OpenGet {
+    oldest_allowed: u32,
+}
+
+/// What is wrong with the answer to a get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Wrong {
+    #[error("returned version {got}, although version {oldest_allowed} or later had been acknowledged")]
+    Stale { got: u32, oldest_allowed: u32 },
+    #[error("returned version {0}, which was never sent")]
+    Invented(u32),
+    #[error("returned nothing, or a value that this run did not write to that key")]
+    Foreign,
+}
+
+impl Ledger {
+    pub(crate) fn begin_put(&mut self) -> OpenPut {
+        self.newest_sent += 1;
+        self.open.push(self.newest_sent);
+        OpenPut { version: self.newest_sent, buries_below: self.open[0] }
+    }
+
+    pub(crate) fn acknowledged(&mut self, put: OpenPut) {
+        self.oldest_unburied = self.oldest_unburied.max(put.buries_below);
+        self.close(put);
+    }
+
+    /// Notes that a put will not be applied from now on: it has been already, or it was refused.
+    pub(crate) fn close(&mut self, put: OpenPut) {
+        if let Ok(at) = self.open.binary_search(&put.version) {
+            self.open.remove(at);
+        }
+    }
+
+    pub(crate) fn begin_get(&self) -> OpenGet {
+        OpenGet { oldest_allowed: self.oldest_unburied }
+    }
+
+    pub(crate) fn judge(&self, OpenGet { oldest_allowed }: OpenGet, got: u32) -> Result<(), Wrong> {
+        match got {
+            _ if got > self.newest_sent => Err(Wrong::Invented(got)),
+            _ if got < oldest_allowed => Err(Wrong::Stale { got, oldest_allowed }),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allowed(ledger: &Ledger) -> Vec<u32> {
+        (1..10).filter(|&version| ledger.judge(ledger.begin_get(), version).is_ok()).collect()
+    }
+
+    #[test]
+    fn an_acknowledged_put_buries_those_answered_before_it_was_sent() {
+        let mut ledger = Ledger::default();
+        let first = ledger.begin_put();
+        ledger.acknowledged(first);
+        let (second, third) = (ledger.begin_put(), ledger.begin_put());
+        assert_eq!(allowed(&ledger), [1, 2, 3]);
+        let early_get = ledger.begin_get();
+
+        ledger.acknowledged(second);
+        let fourth = ledger.begin_put();
+        ledger.acknowledged(third);
+        assert_eq!(allowed(&ledger), [2, 3, 4], "2 and 3 were in flight together");
+        ledger.acknowledged(fourth);
+        assert_eq!(allowed(&ledger), [3, 4], "a key that is never at rest still moves on");
+        assert_eq!(ledger.judge(early_get, 1), Ok(()));
+    }
+
+    #[test]
+    fn a_put_of_unknown_outcome_may_land_after_later_ones() {
+        let mut ledger = Ledger::default();
+        let (_unknown, second) = (ledger.begin_put(), ledger.begin_put());
+        ledger.acknowledged(second);
+        let third = ledger.begin_put();
+        ledger.acknowledged(third);
+        assert!(allowed(&ledger).contains(&1));
+    }
+}

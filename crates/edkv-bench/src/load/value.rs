@@ -1,0 +1,85 @@
+//! Values that describe themselves, so that a get can be checked without remembering what was put.
+//!
+//! A value is a [`Stamp`] followed by noise. The stamp fixes the length and every byte of the noise, so no two puts
+//! carry the same data, nothing compresses, and a value that was cut short, spliced or misfiled does not decode.
+
+use bytes::{Buf, BufMut};
+
+const STAMP_BYTES: usize = 12;
+pub(crate) const LARGE_BYTES: usize = 64 * 1024;
+
+/// The mean length of a small value, for a server that only pretends to hold them.
+pub(crate) const MEAN_BYTES: usize = 164;
+
+/// Which put of which key in which run wrote a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Stamp {
+    pub(crate) run: u32,
+    pub(crate) key: u32,
+    pub(crate) version: u32,
+}
+
+impl Stamp {
+    pub(crate) fn encode(self, large: bool) -> Vec<u8> {
+        let mut noise = self.noise();
+        let length = length(&mut noise, large);
+        let mut value = Vec::with_capacity(length);
+        for field in [self.run, self.key, self.version] {
+            value.put_u32_le(field);
+        }
+        value.resize(length, 0);
+        for chunk in value[STAMP_BYTES..].chunks_mut(8) {
+            chunk.copy_from_slice(&noise.u64(..).to_le_bytes()[..chunk.len()]);
+        }
+        value
+    }
+
+    /// The stamp of a value, if every byte is what [`Stamp::encode`] would have written.
+    pub(crate) fn decode(value: &[u8], large: bool) -> Option<Self> {
+        let (mut head, rest) = value.split_at_checked(STAMP_BYTES)?;
+        let stamp = Self { run: head.get_u32_le(), key: head.get_u32_le(), version: head.get_u32_le() };
+        let mut noise = stamp.noise();
+        let whole = value.len() == length(&mut noise, large)
+            && rest.chunks(8).all(|chunk| noise.u64(..).to_le_bytes().starts_with(chunk));
+        whole.then_some(stamp)
+    }
+
+    fn noise(self) -> fastrand::Rng {
+        let seed = u64::from(self.key) << 32 | u64::from(self.version);
+        fastrand::Rng::with_seed(seed ^ fastrand::Rng::with_seed(self.run.into()).u64(..))
+    }
+}
+
+/// Most values are a bare location; some add the state of a trip; a few add its route.
+fn length(noise: &mut fastrand::Rng, large: bool) -> usize {
+    match noise.u8(..100) {
+        _ if large => LARGE_BYTES,
+        0..80 => noise.usize(64..=128),
+        80..98 => noise.usize(129..=512),
+        _ => noise.usize(513..=2432),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_decodes_only_if_every_byte_is_intact() {
+        let stamp = Stamp { run: 1, key: 2, version: 3 };
+        let value = stamp.encode(false);
+        assert_eq!(Stamp::decode(&value, false), Some(stamp));
+        for at in 0..value.len() {
+            let mut damaged = value.clone();
+            damaged[at] ^= 1;
+            assert_eq!(Stamp::decode(&damaged, false), None, "byte {at} changed");
+            assert_eq!(Stamp::decode(&value[..at], false), None, "cut at byte {at}");
+        }
+    }
+
+    #[test]
+    fn the_stated_mean_length_is_true() {
+        let total: usize = (0..100_000).map(|version| Stamp { run: 1, key: 2, version }.encode(false).len()).sum();
+        assert!((total / 100_000).abs_diff(MEAN_BYTES) <= 2, "the mean is {}", total / 100_000);
+    }
+}

@@ -1,0 +1,69 @@
+//! Everything that can be chosen about a run. The command line takes these types as they are.
+
+use std::fmt;
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+use crate::{Clients, Event, Setup, Workload};
+
+/// A workload, who sends it, and to what.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// What to measure, one after another under the same load
+    #[arg(long = "target", value_enum, value_delimiter = ',', default_value = "edkv", value_name = "TARGETS")]
+    pub targets: Vec<Target>,
+    /// For each target, the address of any one of its nodes
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1:7000", conflicts_with = "start")]
+    pub addr: Vec<String>,
+    /// What to send.
+    #[command(flatten)]
+    pub workload: Workload,
+    /// Who sends it.
+    #[command(flatten)]
+    pub clients: Clients,
+    /// The servers to start, if any.
+    #[command(flatten)]
+    pub setup: Setup,
+}
+
+/// A kind of server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    /// edkv itself
+    Edkv,
+    /// A bare server that only answers
+    Floor,
+    /// Redis Cluster
+    Redis,
+}
+
+impl Options {
+    pub(crate) fn address_of(&self, target: Target) -> anyhow::Result<&str> {
+        ensure!(self.addr.len() == self.targets.len(), "give --addr one address for each target, or add --start");
+        let position = self.targets.iter().position(|&listed| listed == target);
+        Ok(&self.addr[position.unwrap_or_default()])
+    }
+
+    /// Only edkv undergoes the event. The others show what the same load costs with nothing happening.
+    pub(crate) fn event_for(&self, target: Target) -> Option<Event> {
+        self.setup.event.filter(|_| target == Target::Edkv)
+    }
+}
+
+impl Target {
+    pub(crate) fn keeps_data(self) -> bool {
+        self != Target::Floor
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Target::Edkv => "edkv",
+            Target::Floor => "floor",
+            Target::Redis => "redis",
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! The picture of a sweep: p99 against load, for puts and for syncs, on logarithmic axes.
+
+use std::path::Path;
+
+use plotters::coord::Shift;
+use plotters::prelude::*;
+
+use crate::{Op, Report};
+
+const SIZE: (u32, u32) = (1100, 520);
+const FONT: &str = "sans-serif";
+const LEGEND_ROW: i32 = 22;
+
+/// Colours that readers with any common colour blindness can tell apart.
+const COLOURS: [RGBColor; 6] = [
+    RGBColor(0, 114, 178),
+    RGBColor(110, 110, 110),
+    RGBColor(213, 94, 0),
+    RGBColor(0, 158, 115),
+    RGBColor(204, 121, 167),
+    RGBColor(230, 159, 0),
+];
+
+/// Each panel's kind of request, and Kestrel's budget for it in milliseconds.
+const PANELS: [(Op, f64); 2] = [(Op::Put, 1.0), (Op::Sync, 20.0)];
+
+/// The span of the vertical axis, in milliseconds. Anything slower, a miss included, is drawn as a cross at the top.
+const FASTEST: f64 = 0.03;
+const SLOWEST: f64 = 1000.0;
+
+type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
+
+/// Writes an SVG file with one line for each target, driver and durability among `reports`.
+pub fn plot(reports: &[Report], path: &Path) -> anyhow::Result<()> {
+    let mut titles: Vec<String> = Vec::new();
+    for title in reports.iter().map(Report::title) {
+        if !titles.contains(&title) {
+            titles.push(title);
+        }
+    }
+    let page = SVGBackend::new(path, SIZE).into_drawing_area();
+    page.fill(&WHITE)?;
+    let legend_rows = titles.len().div_ceil(PANELS.len()) as i32 + 1;
+    let (panels, legend) = page.split_vertically(SIZE.1 as i32 - LEGEND_ROW * legend_rows);
+    for (area, (op, budget)) in panels.split_evenly((1, PANELS.len())).iter().zip(PANELS) {
+        draw_panel(area, reports, &titles, op, budget)?;
+    }
+    for (position, (title, colour)) in titles.iter().zip(COLOURS.iter().cycle()).enumerate() {
+        let (x, y) = (180 + 420 * (position % 2) as i32, 10 + LEGEND_ROW * (position / 2) as i32);
+        legend.draw(&PathElement::new([(x, y), (x + 28, y)], colour.stroke_width(3)))?;
+        legend.draw(&Text::new(title.as_str(), (x + 36, y - 6), (FONT, 17)))?;
+    }
+    Ok(page.present()?)
+}
+
+fn draw_panel(area: &Area, reports: &[Report], titles: &[String], op: Op, budget: f64) -> anyhow::Result<()> {
+    let mut rates: Vec<f64> = reports.iter().map(|report| f64::from(report.workload.puts.max(1))).collect();
+    rates.sort_by(f64::total_cmp);
+    rates.dedup();
+    let (left, right) = (rates.first().unwrap_or(&1.0) / 1.2, rates.last().unwrap_or(&1.0) * 1.2);
+    let mut chart = ChartBuilder::on(area)
+        .caption(format!("{} p99 (dashed: the budget; cross: off the scale)", op.name()), (FONT, 19))
+        .margin(16)
+        .x_label_area_size(48)
+        .y_label_area_size(60)
+        .build_cartesian_2d(
+            (left..right).log_scale().with_key_points(rates),
+            (FASTEST..SLOWEST).log_scale().with_key_points(vec![0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0]),
+        )?;
+    chart
+        .configure_mesh()
+        .light_line_style(TRANSPARENT)
+        .bold_line_style(RGBColor(228, 228, 228))
+        .label_style((FONT, 15))
+        .x_desc("thousands of puts a second")
+        .y_desc("milliseconds")
+        .x_label_formatter(&|rate| (rate / 1000.0).to_string())
+        .y_label_formatter(&f64::to_string)
+        .draw()?;
+    chart.draw_series(DashedLineSeries::new([(left, budget), (right, budget)], 6, 5, BLACK.into()))?;
+    for (title, colour) in titles.iter().zip(COLOURS.iter().cycle()) {
+        let runs = reports.iter().filter(|report| report.title() == *title);
+        let mut points: Vec<_> = runs.filter_map(|report| point(report, op)).collect();
+        points.sort_by(|a, b| a.0.total_cmp(&b.0));
+        chart.draw_series(LineSeries::new(points.clone(), colour.stroke_width(2)))?;
+        let (on_scale, off_scale): (Vec<_>, Vec<_>) = points.into_iter().partition(|point| point.1 < SLOWEST);
+        chart.draw_series(on_scale.into_iter().map(|point| Circle::new(point, 4, colour.filled())))?;
+        chart.draw_series(off_scale.into_iter().map(|point| Cross::new(point, 5, colour.stroke_width(2))))?;
+    }
+    Ok(())
+}
+
+fn point(report: &Report, op: Op) -> Option<(f64, f64)> {
+    let row = report.tally.rows().into_iter().find(|row| row.op == op)?;
+    Some((report.workload.puts.into(), row.latencies.quantile(0.99).millis().clamp(FASTEST, SLOWEST)))
+}

@@ -1,0 +1,177 @@
+//! The result of a run: everything that was measured, and the few figures that sum it up.
+
+mod latencies;
+mod tally;
+mod text;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+pub use self::latencies::{Latencies, Latency};
+pub use self::tally::{Row, Series, Tally};
+pub use self::text::{comparison, result_line};
+use crate::load::Load;
+use crate::{DriverKind, Event, Options, Target, Workload};
+
+const MIB: f64 = (1 << 20) as f64;
+
+/// The percentiles that are shown, by name.
+const PERCENTILES: [(&str, f64); 4] = [("p50", 0.5), ("p99", 0.99), ("p99.9", 0.999), ("max", 1.0)];
+
+/// One workload against one target.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// What was measured.
+    pub target: Target,
+    /// Through which driver.
+    pub driver: DriverKind,
+    /// Under which load.
+    pub workload: Workload,
+    /// What befell a node on the way.
+    pub event: Option<Event>,
+    /// If that node was started again, how long it took from then until `/ready`.
+    pub ready_after: Option<Duration>,
+    /// How many threads sent the load.
+    pub generators: usize,
+    /// The cores that the benchmark's own process used, for the load and for any delay between zones.
+    pub bench_cores: f64,
+    /// The cost of the servers about once a second, if the benchmark started them.
+    pub usage: Vec<Usage>,
+    /// For each shard, the longest time that it answered nothing.
+    pub longest_gaps: BTreeMap<u16, Duration>,
+    /// What the clients saw.
+    pub tally: Tally,
+}
+
+/// What all the servers together have used at one moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// Seconds since the measurement began.
+    pub at: f64,
+    /// How many processes are running.
+    pub processes: usize,
+    /// CPU time since they started.
+    pub cpu_seconds: f64,
+    /// Resident memory.
+    pub rss_bytes: u64,
+    /// The size of their data directories.
+    pub disk_bytes: u64,
+    /// Those of `flushes`, `peer_packets` and `elections` that they count, since they started.
+    pub counters: BTreeMap<String, f64>,
+}
+
+/// Named numbers, whose names end in their units. A percentile that is a miss is infinite.
+pub type Figures = Vec<(String, f64)>;
+
+impl Report {
+    /// The report of a run that has yet to begin.
+    pub(crate) fn new(options: &Options, load: &Load) -> Self {
+        Self {
+            target: load.target,
+            driver: load.driver,
+            workload: options.workload.clone(),
+            event: options.event_for(load.target),
+            ready_after: None,
+            generators: load.generators(),
+            bench_cores: 0.0,
+            usage: Vec::new(),
+            longest_gaps: BTreeMap::new(),
+            tally: Tally::default(),
+        }
+    }
+
+    /// Adds up the reports of the processes that shared a run. Returns one for each target.
+    pub fn merge_parts(parts: Vec<Self>) -> anyhow::Result<Vec<Self>> {
+        let mut wholes: Vec<Self> = Vec::new();
+        for part in parts {
+            match wholes.iter_mut().find(|whole| whole.target == part.target) {
+                Some(whole) => whole.add(&part)?,
+                None => wholes.push(part),
+            }
+        }
+        Ok(wholes)
+    }
+
+    fn add(&mut self, other: &Self) -> anyhow::Result<()> {
+        let same = (self.driver, &self.workload) == (other.driver, &other.workload);
+        ensure!(same, "these are not parts of one run: their drivers or workloads differ");
+        self.generators += other.generators;
+        self.bench_cores += other.bench_cores;
+        for (&shard, &gap) in &other.longest_gaps {
+            self.longest_gaps.entry(shard).and_modify(|ours| *ours = gap.max(*ours)).or_insert(gap);
+        }
+        self.tally.add(&other.tally);
+        Ok(())
+    }
+
+    /// The whole report on one line, with its [`Report::figures`] added for readers that want no histograms.
+    pub fn to_json(&self) -> String {
+        #[derive(Serialize)]
+        struct WithFigures<'a> {
+            figures: BTreeMap<String, f64>,
+            #[serde(flatten)]
+            report: &'a Report,
+        }
+        let figures = self.figures().into_iter().collect();
+        serde_json::to_string(&WithFigures { figures, report: self }).expect("a report is plain data")
+    }
+
+    /// Reads what [`Report::to_json`] wrote.
+    pub fn from_json(line: &str) -> serde_json::Result<Self> {
+        serde_json::from_str(line)
+    }
+
+    /// The run in a few dozen numbers.
+    pub fn figures(&self) -> Figures {
+        let rows = self.tally.rows();
+        let mut figures = Figures::new();
+        for row in &rows {
+            let name = row.name();
+            figures.push((format!("{name}_per_s"), self.answers_per_second(row)));
+            for (percentile, fraction) in PERCENTILES {
+                figures.push((format!("{name}_{percentile}_ms"), row.latencies.quantile(fraction).millis()));
+            }
+            figures.push((format!("{name}_worst_second_p99_ms"), row.worst_second.0.millis()));
+        }
+        let misses: u64 = rows.iter().map(|row| row.latencies.misses()).sum();
+        let rest = [
+            ("misses", Some(misses as f64)),
+            ("wrong", Some(self.tally.wrong as f64)),
+            ("rolled_back", Some(self.tally.rolled_back as f64)),
+            ("longest_gap_ms", self.gaps_millis().last().copied()),
+            ("ready_after_s", self.ready_after.map(|time| time.as_secs_f64())),
+            ("lateness_p99_ms", Some(self.tally.lateness.quantile(0.99).millis())),
+            ("bench_cores", Some(self.bench_cores)),
+        ];
+        figures.extend(rest.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
+        figures.extend(self.cost());
+        figures
+    }
+
+    fn answers_per_second(&self, row: &Row) -> f64 {
+        (row.latencies.count() - row.latencies.misses()) as f64 / f64::from(self.workload.duration)
+    }
+
+    /// Each shard's longest gap, shortest first. With no load there are none to speak of.
+    fn gaps_millis(&self) -> Vec<f64> {
+        let mut gaps: Vec<_> = self.longest_gaps.values().filter(|_| self.tally.lateness.count() > 0).collect();
+        gaps.sort_unstable();
+        gaps.into_iter().map(|gap| gap.as_secs_f64() * 1000.0).collect()
+    }
+
+    /// What the servers used between the first sample and the last.
+    fn cost(&self) -> Figures {
+        let [first, .., last] = self.usage.as_slice() else { return Figures::new() };
+        let cores = (last.cpu_seconds - first.cpu_seconds) / (last.at - first.at);
+        let rate: f64 = self.tally.rows().iter().map(|row| self.answers_per_second(row)).sum();
+        let mut figures = vec![("cores", cores), ("cores_per_node", cores / first.processes as f64)];
+        figures.extend((rate > 0.0).then(|| ("cpu_us_per_request", cores / rate * 1e6)));
+        figures.extend([("rss_mib", last.rss_bytes as f64 / MIB), ("disk_mib", last.disk_bytes as f64 / MIB)]);
+        let risen = |name: &String, total| total - first.counters.get(name).unwrap_or(&0.0);
+        figures.extend(last.counters.iter().map(|(name, total)| (name.as_str(), risen(name, total))));
+        figures.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+    }
+}

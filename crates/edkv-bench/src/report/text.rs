@@ -1,0 +1,110 @@
+//! Reports for people to read, and for `grep`.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{MIB, PERCENTILES, Report};
+
+/// The table of usage over time has about this many rows, however long the run.
+const USAGE_ROWS: usize = 6;
+
+/// The figures worth setting against another target's.
+const COMPARED: [&str; 7] =
+    ["put_p99_ms", "put_p99.9_ms", "get_p99_ms", "get_p99.9_ms", "sync_p99_ms", "cores", "rss_mib"];
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        writeln!(f, "{}: {} keys for {} s", self.title(), self.workload.keys, self.workload.duration)?;
+        self.write_latencies(f)?;
+        self.write_answers(f)?;
+        self.write_usage(f)
+    }
+}
+
+impl Report {
+    pub(crate) fn title(&self) -> String {
+        let durable = if self.workload.durable { " with durable puts" } else { "" };
+        format!("{}{durable}, {}", self.target, self.driver.description())
+    }
+
+    fn write_latencies(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "  {:<22}{:>10}{:>9}", "in ms", "answers/s", "misses")?;
+        PERCENTILES.iter().try_for_each(|(name, _)| write!(f, "{name:>10}"))?;
+        writeln!(f, "   worst second's p99")?;
+        for row in self.tally.rows() {
+            write!(f, "  {:<22}{:>10.0}{:>9}", row.name(), self.answers_per_second(&row), row.latencies.misses())?;
+            PERCENTILES.iter().try_for_each(|&(_, fraction)| write!(f, "{:>10}", row.latencies.quantile(fraction)))?;
+            writeln!(f, "{:>10} at {} s", row.worst_second.0, row.worst_second.1)?;
+        }
+        write!(f, "  {:<41}", "of which sent late")?;
+        PERCENTILES
+            .iter()
+            .try_for_each(|&(_, fraction)| write!(f, "{:>10}", self.tally.lateness.quantile(fraction)))?;
+        writeln!(f, "   ({} generators, {:.1} cores)", self.generators, self.bench_cores)
+    }
+
+    fn write_answers(&self, f: &mut Formatter) -> fmt::Result {
+        for (reason, count) in &self.tally.miss_reasons {
+            writeln!(f, "  missed: {count} x {reason}")?;
+        }
+        if let Some(example) = &self.tally.first_wrong {
+            writeln!(f, "  WRONG ANSWERS: {}. For one, {example}", self.tally.wrong)?;
+        }
+        if self.tally.rolled_back > 0 {
+            writeln!(f, "  rolled back: {} gets returned a value from before an erased put", self.tally.rolled_back)?;
+        }
+        let gaps = self.gaps_millis();
+        if let (Some(median), Some(worst)) = (gaps.get(gaps.len() / 2), gaps.last()) {
+            writeln!(
+                f,
+                "  longest gap in service: {worst:.1} ms in the worst shard, {median:.1} ms in the median one"
+            )?;
+        }
+        if let Some(time) = self.ready_after {
+            writeln!(f, "  the restarted node was ready after {:.2} s", time.as_secs_f64())?;
+        }
+        Ok(())
+    }
+
+    fn write_usage(&self, f: &mut Formatter) -> fmt::Result {
+        let [_, .., last] = self.usage.as_slice() else { return Ok(()) };
+        let cost: Vec<_> = self.cost().iter().map(|(name, value)| format!("{name} {}", rounded(*value))).collect();
+        writeln!(f, "  {} servers: {}", last.processes, cost.join(", "))?;
+        let mut shown: Vec<_> = self.usage.iter().rev().step_by((self.usage.len() - 1).div_ceil(USAGE_ROWS)).collect();
+        shown.reverse();
+        for (before, now) in shown.iter().zip(&shown[1..]) {
+            let cores = (now.cpu_seconds - before.cpu_seconds) / (now.at - before.at);
+            let (rss, disk) = (now.rss_bytes as f64 / MIB, now.disk_bytes as f64 / MIB);
+            writeln!(
+                f,
+                "    at {:>4.0} s: {cores:>6.2} cores, {rss:>6.0} MiB resident, {disk:>6.0} MiB on disk",
+                now.at
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// How `ours` stands to `theirs`, as ratios.
+pub fn comparison(ours: &Report, theirs: &Report) -> String {
+    let (our_figures, their_figures) = (ours.figures(), theirs.figures());
+    let ratios = COMPARED.iter().filter_map(|&name| {
+        let find = |figures: &[(String, f64)]| figures.iter().find(|figure| figure.0 == name).map(|figure| figure.1);
+        Some(format!("{} {:.2}", name.trim_end_matches("_ms"), find(&our_figures)? / find(&their_figures)?))
+    });
+    format!("{} / {}: {}", ours.target, theirs.target, ratios.collect::<Vec<_>>().join(", "))
+}
+
+/// Every figure of every report on one line, as in `RESULT edkv.put_p99_ms=0.412 ...`.
+pub fn result_line(reports: &[Report]) -> String {
+    let mut line = "RESULT".to_owned();
+    for report in reports {
+        line.extend(
+            report.figures().iter().map(|(name, value)| format!(" {}.{name}={}", report.target, rounded(*value))),
+        );
+    }
+    line
+}
+
+fn rounded(value: f64) -> f64 {
+    if value < 1000.0 { (value * 1000.0).round() / 1000.0 } else { value.round() }
+}

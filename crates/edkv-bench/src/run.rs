@@ -1,0 +1,103 @@
+//! One run, from starting the servers to the report.
+
+use std::time::{Duration, Instant, SystemTime};
+use std::{process, thread};
+
+use anyhow::Context;
+use edkv_lab::{Cluster, Usage};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::layout::Layout;
+use crate::load::Load;
+use crate::report::Tally;
+use crate::servers::{Meter, Servers};
+use crate::{Event, Options, Report, Target};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Time for the generators to connect before the first request is due.
+const HEAD_START: Duration = Duration::from_millis(300);
+
+/// Without a terminal, progress is a line in the log this often.
+const SECONDS_PER_LOG_LINE: u32 = 10;
+
+/// Sends the workload of `options` to `target`, showing progress on standard error.
+pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
+    let progress = ProgressBar::new(options.workload.duration.into()).with_prefix(target.to_string());
+    progress.set_style(ProgressStyle::with_template("{prefix} {bar:20} {pos}/{len} s  {msg}")?);
+    progress.set_message("starting");
+    let servers = options.setup.start.then(|| Servers::start(&options.setup, target)).transpose()?;
+    let cluster = servers.as_ref().map(|servers| &servers.cluster);
+    let layout = match &servers {
+        Some(servers) => servers.layout_from(options.clients.zone.as_deref())?,
+        None => Layout::discover(options.address_of(target)?)?,
+    };
+    let load = Load::new(options, target, layout)?;
+    progress.set_message("writing every key once");
+    load.preload()?;
+
+    progress.set_message("warming up");
+    let start = Instant::now() + options.clients.begin_at.map_or(Ok(HEAD_START), time_until)?;
+    let began = start + options.workload.warm_up_time();
+    let mut report = Report::new(options, &load);
+    thread::scope(|scope| {
+        let sending = scope.spawn(|| load.send(start));
+        let event = report.event.zip(cluster).map(|(event, cluster)| {
+            let at = began + SECOND * options.workload.duration / 3;
+            scope.spawn(move || {
+                sleep_until(at);
+                event.strike(cluster)
+            })
+        });
+        watch(&mut report, &load, cluster, began, &progress);
+        if let Some(event) = event {
+            report.ready_after = event.join().expect("the event panicked")?;
+        }
+        sending.join().expect("the load panicked")
+    })?;
+    progress.finish_and_clear();
+    if let Some(cluster) = cluster.filter(|_| report.event != Some(Event::Kill)) {
+        cluster.check_none_exited()?;
+    }
+    load.collect(&mut report.tally);
+    report.longest_gaps = load.longest_gaps().collect();
+    Ok(report)
+}
+
+/// Once a second until the end: samples the servers, gathers what the generators have seen, and shows it.
+fn watch(report: &mut Report, load: &Load, cluster: Option<&Cluster>, began: Instant, progress: &ProgressBar) {
+    let (mut meter, duration) = (Meter::default(), report.workload.duration);
+    sleep_until(began);
+    let cpu_before = own_cpu();
+    for second in 0..=duration {
+        sleep_until(began + SECOND * second);
+        report.usage.extend(cluster.map(|cluster| meter.sample(cluster, load.target, began)));
+        load.collect(&mut report.tally);
+        let Some(past) = second.checked_sub(1) else { continue };
+        progress.set_position(second.into());
+        progress.set_message(describe(&report.tally, past));
+        if progress.is_hidden() && second % SECONDS_PER_LOG_LINE == 0 {
+            eprintln!("{} {second}/{duration} s  {}", report.target, progress.message());
+        }
+    }
+    report.bench_cores = (own_cpu() - cpu_before).div_duration_f64(began.elapsed());
+}
+
+fn describe(tally: &Tally, second: u32) -> String {
+    let series = if tally.same_zone.is_empty() { &tally.cross_zone } else { &tally.same_zone };
+    let latest = series.iter().filter_map(|(op, seconds)| Some((op, seconds.get(&second)?)));
+    let p99: String = latest.map(|(op, latencies)| format!("{} {}, ", op.name(), latencies.quantile(0.99))).collect();
+    format!("p99 in ms: {p99}{} missed, {} wrong", tally.miss_reasons.values().sum::<u64>(), tally.wrong)
+}
+
+fn own_cpu() -> Duration {
+    Usage::of(process::id()).unwrap_or_default().cpu
+}
+
+fn time_until(time: SystemTime) -> anyhow::Result<Duration> {
+    time.duration_since(SystemTime::now()).context("--begin-at had passed by the time the keys were written")
+}
+
+fn sleep_until(time: Instant) {
+    thread::sleep(time.saturating_duration_since(Instant::now()));
+}

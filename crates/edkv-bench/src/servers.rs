@@ -1,0 +1,130 @@
+//! Starting a target on this machine. All three take the places of the nodes of a lab [`Cluster`], so they get the
+//! same zones, the same delays and the same metering.
+
+mod event;
+mod meter;
+mod redis;
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Context, ensure};
+use edkv_lab::{Cluster, Relay, Rtt, wait_for};
+
+pub use self::event::Event;
+pub(crate) use self::meter::Meter;
+use crate::Target;
+use crate::layout::Layout;
+
+/// The shape of the cluster to start.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Servers on this machine")]
+#[group(requires = "start")]
+pub struct Setup {
+    /// Start each target afresh on this machine, and report what it costs
+    #[arg(long)]
+    pub start: bool,
+    /// Shards
+    #[arg(long, default_value_t = 64)]
+    pub shards: u32,
+    /// Replicas of each shard, and so zones
+    #[arg(long, default_value_t = 3)]
+    pub replicas: usize,
+    /// Nodes in each zone
+    #[arg(long, default_value_t = 1)]
+    pub nodes_per_zone: usize,
+    /// The zones that shards are at home in [default: all; with --event wipe, all but the last]
+    #[arg(long, value_delimiter = ',', value_name = "ZONES")]
+    pub leader_zones: Vec<String>,
+    /// The round trip between zones: one value, or a range
+    #[arg(long, default_value = "4-8ms")]
+    pub rtt: Rtt,
+    /// Threads in each node of edkv and of the floor [default: the nodes share half of the cores]
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// The program that edkv's nodes run, such as an older build [default: this one]
+    #[arg(long, value_name = "PATH")]
+    pub server: Option<PathBuf>,
+    /// Masters in Redis Cluster [default: as many as edkv has leading nodes]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub redis_masters: Option<u16>,
+    /// What befalls one of edkv's nodes a third of the way through
+    #[arg(long, value_enum)]
+    pub event: Option<Event>,
+    /// Keep the nodes' data and logs in a new directory under this one [default: a temporary directory]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+}
+
+/// A running target. Dropping it ends its processes.
+pub(crate) struct Servers {
+    pub(crate) cluster: Cluster,
+    layout: Layout,
+    /// What stands between Redis's masters and their replicas.
+    _relays: Vec<Relay>,
+}
+
+impl Servers {
+    /// Returns once every shard serves from its home zone.
+    pub(crate) fn start(setup: &Setup, target: Target) -> anyhow::Result<Self> {
+        let options = setup.lab_options(target)?;
+        let cluster = match target {
+            Target::Edkv => start_edkv(options)?,
+            Target::Floor => start_floor(options)?,
+            Target::Redis => return redis::start(options, setup.redis_masters),
+        };
+        let first = cluster.nodes()[0].addresses().client.to_string();
+        Ok(Self { layout: Layout::discover(&first)?, cluster, _relays: Vec::new() })
+    }
+
+    /// The layout as clients in `zone` find it: their way to other zones leads through the lab's relay.
+    pub(crate) fn layout_from(&self, zone: Option<&str>) -> anyhow::Result<Layout> {
+        let Some(zone) = zone else { return Ok(self.layout.clone()) };
+        let zones = self.cluster.file().zones();
+        ensure!(zones.contains(&zone), "there is no zone {zone}, only {}", zones.join(", "));
+        Ok(Layout { detours: self.cluster.client_routes(zone)?, ..self.layout.clone() })
+    }
+}
+
+impl Setup {
+    fn lab_options(&self, target: Target) -> anyhow::Result<edkv_lab::Options> {
+        let mut options = edkv_lab::Options {
+            shards: self.shards,
+            replicas: self.replicas,
+            nodes_per_zone: self.nodes_per_zone,
+            rtt: self.rtt,
+            leader_zones: self.leader_zones.clone(),
+            threads: self.threads,
+            ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
+        };
+        if options.leader_zones.is_empty() {
+            let follower_zones = usize::from(self.event == Some(Event::Wipe));
+            options.leader_zones = options.zones();
+            options.leader_zones.truncate(self.replicas.saturating_sub(follower_zones));
+        }
+        if let Some(parent) = &self.data {
+            fs::create_dir_all(parent).with_context(|| format!("cannot create {}", parent.display()))?;
+            options.dir = (1..).map(|run| parent.join(format!("{target}-{run}"))).find(|dir| !dir.exists());
+        }
+        Ok(options)
+    }
+}
+
+fn start_edkv(options: edkv_lab::Options) -> anyhow::Result<Cluster> {
+    let cluster = Cluster::start(options)?;
+    cluster.wait_ready()?;
+    Ok(cluster)
+}
+
+fn start_floor(options: edkv_lab::Options) -> anyhow::Result<Cluster> {
+    let threads = options.threads_per_node().to_string();
+    let cluster = Cluster::prepare(options)?;
+    for node in cluster.nodes() {
+        let mut command = Command::new(env::current_exe()?);
+        command.args(["bench", "floor", "--node", node.id(), "--threads", &threads, "--cluster"]);
+        node.start_stand_in(command.arg(cluster.file_path()))?;
+    }
+    cluster.nodes().iter().try_for_each(|node| wait_for("the floor to listen", || node.connect()).map(drop))?;
+    Ok(cluster)
+}

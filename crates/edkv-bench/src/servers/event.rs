@@ -1,0 +1,62 @@
+//! The one thing that may befall a node during a run.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use edkv_lab::{Cluster, Node, wait_for};
+use serde::{Deserialize, Serialize};
+
+/// A fault, or a piece of planned work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// A leading node is killed, and stays down
+    Kill,
+    /// A leading node is cut off from its peers, and stays so
+    Cut,
+    /// A leading node gets SIGTERM and is started again, so its shards are handed over and back
+    Handover,
+    /// A leading node is killed, and started again at once
+    Restart,
+    /// A node that leads nothing is killed, and started again with an empty disk
+    Wipe,
+}
+
+impl Event {
+    /// Whether it may erase puts that were acknowledged.
+    pub(crate) fn loses_puts(self) -> bool {
+        matches!(self, Event::Kill | Event::Cut | Event::Restart)
+    }
+
+    /// Makes it happen. If it starts a node, returns how long that took to be ready.
+    pub(crate) fn strike(self, cluster: &Cluster) -> anyhow::Result<Option<Duration>> {
+        let node = if self == Event::Wipe { follower(cluster)? } else { cluster.home_node(0) };
+        match self {
+            Event::Cut => cluster.change_network(|network| network.cut_off(&[node.id()])),
+            Event::Handover => node.stop()?,
+            Event::Kill | Event::Restart | Event::Wipe => node.kill(),
+        }
+        match self {
+            Event::Kill | Event::Cut => return Ok(None),
+            Event::Wipe => node.wipe_disk()?,
+            Event::Handover | Event::Restart => {}
+        }
+        time_start(node).map(Some)
+    }
+}
+
+fn follower(cluster: &Cluster) -> anyhow::Result<&Node> {
+    let mut replicas = cluster.replicas(0);
+    let found = replicas.find(|node| !cluster.file().leader_zones.iter().any(|zone| zone == node.zone()));
+    found.context("every zone leads some shards: leave one out of --leader-zones")
+}
+
+fn time_start(node: &Node) -> anyhow::Result<Duration> {
+    let began = Instant::now();
+    node.start()?;
+    wait_for(&format!("{} to be ready", node.id()), || {
+        let (status, reason) = node.http_get("/ready")?;
+        ensure!(status == 200, "{reason}");
+        Ok(began.elapsed())
+    })
+}

@@ -1,0 +1,57 @@
+//! What the servers cost, from the kernel's accounts and their own metrics.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Instant;
+
+use edkv_lab::{Cluster, Node};
+
+use crate::Target;
+use crate::report::Usage;
+
+/// Each is `edkv_<name>_total` in a node's metrics.
+const COUNTERS: [&str; 3] = ["flushes", "peer_packets", "elections"];
+
+/// Remembers the last reading of every process, so that totals do not fall when a node dies or starts again.
+#[derive(Default)]
+pub(crate) struct Meter {
+    cpu_seconds: HashMap<u32, f64>,
+    counters: HashMap<(u32, &'static str), f64>,
+}
+
+impl Meter {
+    pub(crate) fn sample(&mut self, cluster: &Cluster, target: Target, began: Instant) -> Usage {
+        let mut total = Usage { at: began.elapsed().as_secs_f64(), ..Usage::default() };
+        let running: Vec<_> = cluster.nodes().iter().filter_map(|node| Some((node, node.pid()?))).collect();
+        // The kernel's accounts come first, all at nearly the same moment. The rest may be slow.
+        for (pid, usage) in running.iter().filter_map(|&(node, pid)| Some((pid, node.usage().ok()?))) {
+            self.cpu_seconds.insert(pid, usage.cpu.as_secs_f64());
+            total.processes += 1;
+            total.rss_bytes += usage.rss_bytes;
+        }
+        for &(node, pid) in &running {
+            total.disk_bytes += node.disk_bytes().unwrap_or_default();
+            if target == Target::Edkv {
+                self.scrape(node, pid);
+            }
+        }
+        total.cpu_seconds = self.cpu_seconds.values().sum();
+        total.counters = self.counters.iter().fold(BTreeMap::new(), |mut sums, (&(_, name), count)| {
+            *sums.entry(name.to_owned()).or_default() += count;
+            sums
+        });
+        total
+    }
+
+    fn scrape(&mut self, node: &Node, pid: u32) {
+        let Ok((200, metrics)) = node.http_get("/metrics") else { return };
+        let found = COUNTERS.into_iter().filter_map(|name| Some(((pid, name), counter(&metrics, name)?)));
+        self.counters.extend(found);
+    }
+}
+
+/// The sum of a counter over all its labels, in Prometheus's text format.
+fn counter(metrics: &str, name: &str) -> Option<f64> {
+    let name = format!("edkv_{name}_total");
+    let lines = metrics.lines().filter(|line| line.split(['{', ' ']).next() == Some(&name));
+    lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|sum, count| sum + count)
+}

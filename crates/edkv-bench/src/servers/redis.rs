@@ -1,0 +1,97 @@
+//! Redis Cluster, laid out like the edkv cluster that it is set against.
+//!
+//! Each master has a replica in every other zone. A replica dials the port that its master announces, so a master
+//! announces that of a relay, which adds the round trip from its zone to a majority. Clients get the real ports.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::Context;
+use edkv_lab::{Cluster, Node, Options, Relay, Route, wait_for};
+use edkv_wire::slots_of;
+
+use super::Servers;
+use crate::layout::{Layout, Shard};
+
+/// The log is flushed once a second. A busy master is never failed over, and a lagging replica is never dropped.
+const SETTINGS: &str = r#"
+cluster-enabled yes
+cluster-replica-no-failover yes
+protected-mode no
+appendonly yes
+appendfsync everysec
+save ""
+repl-diskless-sync-delay 0
+client-output-buffer-limit replica 0 0 0
+"#;
+
+pub(super) fn start(options: Options, masters: Option<u16>) -> anyhow::Result<Servers> {
+    let masters = masters.map_or(options.leader_zones.len() * options.nodes_per_zone, usize::from);
+    let cluster = Cluster::prepare(Options { nodes_per_zone: masters, ..options })?;
+    let (mut groups, mut shards, mut relays) = (Vec::new(), Vec::new(), Vec::new());
+    for (number, zone) in (0..masters).zip(cluster.options().leader_zones.iter().cycle()) {
+        let mut group: Vec<&Node> = cluster.nodes().iter().skip(number).step_by(masters).collect();
+        group.sort_by_key(|node| (node.zone() != zone, cluster.round_trip(zone, node.zone())));
+        let relay = Relay::with_round_trip(cluster.round_trip(zone, group[group.len() / 2].zone()))?;
+        group.iter().try_for_each(|node| launch(node, &relay))?;
+
+        let (slots, master) = (slots_of(number as u32, masters as u32), group[0]);
+        obey(master, &["CLUSTER", "ADDSLOTSRANGE", &slots.start().to_string(), &slots.end().to_string()])?;
+        let address = master.addresses().client.to_string();
+        shards.push(Shard { slots, home_zone: Some(zone.clone()), address, replicas: group.len() });
+        groups.push(group);
+        relays.push(relay);
+    }
+    form_cluster(&groups)?;
+    Ok(Servers { cluster, layout: Layout::new(shards), _relays: relays })
+}
+
+/// Redis has no use for a node's HTTP port, so its cluster bus takes it.
+fn launch(node: &Node, relay: &Relay) -> anyhow::Result<()> {
+    let (target, bus_port) = (node.addresses().client, node.addresses().http.port());
+    let (ip, port) = (target.ip(), target.port());
+    let route = Route { from: Some(Relay::CALLER.to_owned()), to: Relay::TARGET.to_owned(), target };
+    let relay_port = relay.listen((ip, 0).into(), route)?.port();
+    let addresses = format!(
+        "bind {ip}\nport {port}\ncluster-port {bus_port}\n\
+         cluster-announce-ip {ip}\ncluster-announce-port {relay_port}\ncluster-announce-bus-port {bus_port}\n"
+    );
+    fs::create_dir_all(node.data_dir())?;
+    fs::write(node.data_dir().join("redis.conf"), [SETTINGS, &addresses].concat())?;
+    let started = node.start_stand_in(Command::new("redis-server").arg("redis.conf").current_dir(node.data_dir()));
+    started.context("is redis-server installed?")
+}
+
+/// Joins the nodes up. The first of each group is its master.
+fn form_cluster(groups: &[Vec<&Node>]) -> anyhow::Result<()> {
+    for node in groups.iter().flatten() {
+        for master in groups.iter().map(|group| group[0].addresses()).filter(|&master| master != node.addresses()) {
+            let (ip, port, bus_port) = (master.client.ip(), master.client.port(), master.http.port());
+            obey(node, &["CLUSTER", "MEET", &ip.to_string(), &port.to_string(), &bus_port.to_string()])?;
+        }
+    }
+    for group in groups {
+        let master = await_text(group[0], &["CLUSTER", "MYID"], "")?;
+        group[1..].iter().try_for_each(|replica| obey(replica, &["CLUSTER", "REPLICATE", &master]))?;
+    }
+    for group in groups {
+        await_text(group[0], &["CLUSTER", "INFO"], "cluster_state:ok")?;
+        for replica in &group[1..] {
+            await_text(replica, &["INFO", "replication"], "master_link_status:up")?;
+        }
+    }
+    Ok(())
+}
+
+fn obey(node: &Node, command: &[&str]) -> anyhow::Result<()> {
+    await_text(node, command, "OK").map(drop)
+}
+
+/// Repeats `command` until the node is up and its reply holds `wanted`. Returns that reply.
+fn await_text(node: &Node, command: &[&str], wanted: &str) -> anyhow::Result<String> {
+    wait_for(&format!("Redis to answer {}", command.join(" ")), || {
+        let reply = node.connect()?.call(command)?;
+        let text = reply.as_str().filter(|text| text.contains(wanted));
+        text.map(str::to_owned).with_context(|| format!("{} said {reply:?}", node.id()))
+    })
+}

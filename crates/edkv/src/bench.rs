@@ -1,0 +1,110 @@
+//! `edkv bench`: measures a cluster under Kestrel's traffic.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use edkv_bench::report::{comparison, result_line};
+use edkv_bench::{Floor, Options, Report, Sweep};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    tool: Option<Tool>,
+    /// Print each report as one line of JSON, and the text on standard error
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Subcommand)]
+enum Tool {
+    /// Run at rising rates, edkv also with durable puts, and plot latency against load
+    Sweep {
+        #[command(flatten)]
+        options: Box<Options>,
+        #[command(flatten)]
+        sweep: Sweep,
+    },
+    /// Add up the JSON reports of the parts of one run
+    Merge {
+        /// What each part printed with --json
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+    /// Plot latency against load from JSON reports
+    Plot {
+        /// Where to write the plot
+        #[arg(long, value_name = "FILE")]
+        svg: PathBuf,
+        /// What runs at different rates printed with --json
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+    /// Be one node of the floor, a bare server that only answers
+    Floor(Floor),
+}
+
+pub(crate) fn run(Args { tool, json, options }: Args) -> anyhow::Result<()> {
+    let output = Output { json };
+    let reports = match tool {
+        Some(Tool::Floor(floor)) => return floor.serve(),
+        Some(Tool::Plot { svg, files }) => return edkv_bench::plot(&read(&files)?, &svg),
+        Some(Tool::Sweep { options, sweep }) => {
+            let reports = sweep.run(&options, |report| output.report(report))?;
+            edkv_bench::plot(&reports, &sweep.svg)?;
+            output.text(format!("The plot is in {}", sweep.svg.display()));
+            return ensure_right(&reports);
+        }
+        Some(Tool::Merge { files }) => {
+            let reports = Report::merge_parts(read(&files)?)?;
+            reports.iter().for_each(|report| output.report(report));
+            reports
+        }
+        None => {
+            let measure = |&target| edkv_bench::run(&options, target).inspect(|report| output.report(report));
+            options.targets.iter().map(measure).collect::<anyhow::Result<_>>()?
+        }
+    };
+    if let [ours, others @ ..] = reports.as_slice() {
+        others.iter().for_each(|theirs| output.text(comparison(ours, theirs)));
+    }
+    output.text(result_line(&reports));
+    ensure_right(&reports)
+}
+
+struct Output {
+    json: bool,
+}
+
+impl Output {
+    fn report(&self, report: &Report) {
+        self.text(report);
+        if self.json {
+            println!("{}", report.to_json());
+        }
+    }
+
+    fn text(&self, text: impl std::fmt::Display) {
+        if self.json { eprintln!("{text}") } else { println!("{text}") }
+    }
+}
+
+fn read(files: &[PathBuf]) -> anyhow::Result<Vec<Report>> {
+    let mut reports = Vec::new();
+    for file in files {
+        let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        for line in text.lines() {
+            reports.push(Report::from_json(line).with_context(|| format!("{} is not a report", file.display()))?);
+        }
+    }
+    Ok(reports)
+}
+
+fn ensure_right(reports: &[Report]) -> anyhow::Result<()> {
+    let wrong: u64 = reports.iter().map(|report| report.tally.wrong).sum();
+    ensure!(wrong == 0, "{wrong} answers were wrong");
+    Ok(())
+}
