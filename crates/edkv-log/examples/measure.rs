@@ -47,11 +47,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("log {} MB, checkpoints {} MB", log.log_bytes() / 1_000_000, log.checkpoint_bytes() / 1_000_000);
     drop(log);
 
-    let began = Instant::now();
-    let (_, recovered) = start(2)?;
-    let opened = began.elapsed();
-    replay(&recovered);
-    println!("open {opened:.0?}, replay on {REPLAY_THREADS} threads {:.0?}", began.elapsed() - opened);
+    for (entropy, cache) in [(2, "warm"), (3, "cold")] {
+        let began = Instant::now();
+        let (_, recovered) = start(entropy)?;
+        let opened = began.elapsed();
+        replay(&recovered);
+        println!("{cache}: open {opened:.0?}, replay on {REPLAY_THREADS} threads {:.0?}", began.elapsed() - opened);
+        for file in std::fs::read_dir(&directory)? {
+            rustix::fs::fadvise(std::fs::File::open(file?.path())?, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+    }
     Ok(())
 }
 

@@ -1,4 +1,7 @@
-//! The log's slow work, kept off the path of a flush: making the next segment, and deleting garbage.
+//! The log's slow work, kept off the path of a flush: making the next segment, and getting rid of garbage.
+//!
+//! New segments are written over old ones where possible. A flush that extends a file must save its length and its
+//! new blocks as well, and waits for whatever else the file system is doing. One that overwrites saves only the bytes.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -11,23 +14,27 @@ use crate::name::Name;
 use crate::segment::Writer;
 use crate::{Owner, Result};
 
+/// How many old segments may wait to be written over.
+const MAX_USED_SEGMENTS: usize = 2;
+
 /// Work that [`Log::chores`](crate::Log::chores) hands out, to be run soon on some other thread. Chores may be late or
 /// out of order. If they are dropped, their garbage stays until the next [`open`](crate::open).
 #[must_use = "garbage is deleted only if the chores are run"]
 pub struct Chores {
     pub(crate) disk: Arc<dyn Disk>,
-    pub(crate) spare: Option<Arc<Mutex<Spare>>>,
+    pub(crate) spare: Arc<Mutex<Spare>>,
+    pub(crate) order_spare: bool,
     pub(crate) garbage: Vec<Name>,
 }
 
 impl Chores {
     /// Does the work. An error means that the disk is failing or full.
     pub fn run(self) -> Result<()> {
-        if let Some(spare) = self.spare {
-            spare.lock().prepare(&*self.disk)?;
+        if self.order_spare {
+            self.spare.lock().prepare(&*self.disk)?;
         }
         for name in &self.garbage {
-            match self.disk.remove(&name.to_string()) {
+            match self.discard(name) {
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
                 _ => {}
             }
@@ -38,6 +45,20 @@ impl Chores {
         }
         Ok(())
     }
+
+    fn discard(&self, name: &Name) -> io::Result<()> {
+        let text = name.to_string();
+        let size = self.disk.open(&text)?.size()?;
+        if matches!(name, Name::Segment(_)) && self.spare.lock().wants(size) {
+            let used = Name::Draft(text.clone());
+            self.disk.rename(&text, &used.to_string())?;
+            // It must never come back under its old name with new contents.
+            self.disk.sync()?;
+            self.spare.lock().used.push(used);
+            return Ok(());
+        }
+        self.disk.remove(&text)
+    }
 }
 
 /// The segment that the log will move to next. The log and its chores share it.
@@ -45,17 +66,20 @@ pub(crate) struct Spare {
     owner: Owner,
     stamps: Rng,
     number: u64,
+    segment_bytes: u64,
     ready: Option<Writer>,
+    /// Old segments to write over. They are named as drafts, so the next start deletes them.
+    used: Vec<Name>,
 }
 
 impl Spare {
-    pub(crate) fn new(owner: Owner, stamps: Rng, number: u64) -> Spare {
-        Spare { owner, stamps, number, ready: None }
+    pub(crate) fn new(owner: Owner, stamps: Rng, number: u64, segment_bytes: u64) -> Spare {
+        Spare { owner, stamps, number, segment_bytes, ready: None, used: Vec::new() }
     }
 
     pub(crate) fn prepare(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.ready.is_none() {
-            let (draft, writer) = Writer::create(disk, &self.owner, self.number, self.stamps.u64(..))?;
+            let (draft, writer) = Writer::create(disk, &self.owner, self.number, self.stamps.u64(..), self.used.pop())?;
             draft.publish(disk, &*writer.file)?;
             self.ready = Some(writer);
             self.number += 1;
@@ -65,5 +89,10 @@ impl Spare {
 
     pub(crate) fn take(&mut self) -> Option<Writer> {
         self.ready.take()
+    }
+
+    /// A file never shrinks, so one that grew well past its size would waste disk, and time at a start, for ever.
+    fn wants(&self, size: u64) -> bool {
+        self.used.len() < MAX_USED_SEGMENTS && size <= self.segment_bytes.saturating_add(self.segment_bytes / 2)
     }
 }

@@ -145,8 +145,8 @@ impl Log {
         }
         let order_spare = !self.spare_is_ordered && self.head.segment.size >= self.options.segment_bytes / 2;
         self.spare_is_ordered |= order_spare;
-        let spare = order_spare.then(|| self.spare.clone());
-        (order_spare || !garbage.is_empty()).then(|| Chores { disk: self.disk.clone(), spare, garbage })
+        let any = order_spare || !garbage.is_empty();
+        any.then(|| Chores { disk: self.disk.clone(), spare: self.spare.clone(), order_spare, garbage })
     }
 
     /// The groups that should begin a checkpoint now, most urgent first. A group is named until its mark is written.

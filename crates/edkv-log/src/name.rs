@@ -17,7 +17,7 @@ pub(crate) enum Name {
         run: u64,
         id: u64,
     },
-    /// A file that is not yet complete.
+    /// A file that is not yet complete, or that waits to be written over.
     Draft(String),
     /// A file that was set aside. Those of one recovery make up one numbered set.
     Aside {

@@ -58,7 +58,7 @@ pub fn open(
     owner_file.write(&*disk)?;
     witness.raise(head.testimony())?;
 
-    let spare = Spare::new(owner.clone(), rng, head.segment.number + 1);
+    let spare = Spare::new(owner.clone(), rng, head.segment.number + 1, options.segment_bytes);
     let log = Log::new(disk.clone(), lock, witness, options, head, closed, spare);
     Ok((log, Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, disk, survey }))
 }
@@ -147,7 +147,7 @@ fn flush_all(disk: &dyn Disk, survey: &Survey) -> io::Result<()> {
 
 fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, stamp: u64) -> io::Result<Head> {
     let number = survey.segments.last().map_or(0, |segment| segment.number) + 1;
-    let (draft, segment) = Writer::create(disk, &file.owner, number, stamp)?;
+    let (draft, segment) = Writer::create(disk, &file.owner, number, stamp, None)?;
     let mut head = Head { segment, end: survey.end, catalog: survey.catalog.clone(), frame: FrameBuffer::default() };
     if file.repairing.is_some() {
         head.catalog.groups.values_mut().for_each(|holdings| holdings.first_record = None);

@@ -73,8 +73,20 @@ pub(crate) struct Writer {
 
 impl Writer {
     /// Starts a segment as a draft. So a segment never has a torn envelope: a bad one is always damage.
-    pub(crate) fn create(disk: &dyn Disk, owner: &Owner, number: u64, stamp: u64) -> io::Result<(Draft, Writer)> {
-        let (draft, file) = Draft::create(disk, Name::Segment(number).to_string())?;
+    ///
+    /// It may be written over a `used` file, whose old frames bear another stamp and so are never seen.
+    pub(crate) fn create(
+        disk: &dyn Disk,
+        owner: &Owner,
+        number: u64,
+        stamp: u64,
+        used: Option<Name>,
+    ) -> io::Result<(Draft, Writer)> {
+        let name = Name::Segment(number).to_string();
+        let (draft, file) = match used {
+            Some(used) => Draft::reuse(disk, &used.to_string(), name)?,
+            None => Draft::create(disk, name)?,
+        };
         let header = envelope::wrap(MAGIC, &Header { owner: owner.clone(), number, stamp });
         file.write_at(0, &header)?;
         Ok((draft, Writer { number, file, size: header.len() as u64, stamp }))

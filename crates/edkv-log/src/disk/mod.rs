@@ -65,6 +65,14 @@ impl Draft {
         Ok((draft, file))
     }
 
+    /// Like [`Draft::create`], but starts from the file `used`, with whatever it holds.
+    pub(crate) fn reuse(disk: &dyn Disk, used: &str, name: String) -> io::Result<(Draft, Box<dyn File>)> {
+        let draft = Draft(name);
+        disk.rename(used, &draft.temporary_name())?;
+        let file = disk.edit(&draft.temporary_name())?;
+        Ok((draft, file))
+    }
+
     /// Gives the file its real name, durably.
     pub(crate) fn publish(self, disk: &dyn Disk, file: &dyn File) -> io::Result<()> {
         file.sync()?;
