@@ -1,0 +1,147 @@
+//! RESP in both directions, whole and in pieces, well-formed and hostile.
+
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::{Limits, Protocol, ProtocolError, Reply, RequestParser, Writer, encode_request};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+const SMALL: Limits = Limits { request_bytes: 64, args: 4, inline_bytes: 32 };
+
+fn words(input: &str) -> Result<Option<Vec<String>>, ProtocolError> {
+    let mut parser = RequestParser::new(SMALL);
+    let request = parser.parse(input.as_bytes())?;
+    Ok(request.map(|request| request.args.iter().map(|arg| String::from_utf8_lossy(arg).into_owned()).collect()))
+}
+
+#[test]
+fn inline_requests_are_quoted_as_in_redis_cli() {
+    assert_eq!(words("SET  k v\r\n").unwrap().unwrap(), ["SET", "k", "v"]);
+    assert_eq!(words("a \"b c\\x41\\n\" 'd\\'\\n' \"\"\n").unwrap().unwrap(), ["a", "b cA\n", "d'\\n", ""]);
+    assert_eq!(words("PING"), Ok(None));
+}
+
+#[test]
+fn empty_requests_have_no_arguments() {
+    for input in ["\r\n", "*0\r\n", "*-1\r\n"] {
+        assert_eq!(words(input), Ok(Some(Vec::new())), "{input:?}");
+    }
+}
+
+#[test]
+fn bad_requests_are_refused_before_they_are_buffered() {
+    for (input, error) in [
+        ("*5\r\n", ProtocolError::ArrayLength),
+        ("*x", ProtocolError::ArrayLength),
+        ("*00000000000000000000", ProtocolError::ArrayLength),
+        ("*1\r\n*1\r\n", ProtocolError::ExpectedBulk(b'*')),
+        ("*1\r\n$-1\r\n", ProtocolError::BulkLength),
+        ("*1\r\n$1\r\nabc", ProtocolError::BulkLength),
+        ("*1\r\n$54\r\n", ProtocolError::RequestTooBig(64)),
+        ("*1\r\n$9223372036854775807\r\n", ProtocolError::RequestTooBig(64)),
+        ("GET \"k\r\n", ProtocolError::UnbalancedQuotes),
+        ("GET 'k'x\r\n", ProtocolError::UnbalancedQuotes),
+        (&"x".repeat(32), ProtocolError::InlineTooBig),
+    ] {
+        assert_eq!(words(input), Err(error), "{input:?}");
+    }
+    assert_eq!(words("*1\r\n$53\r\n"), Ok(None), "this one just fits");
+}
+
+#[test]
+fn what_has_been_scanned_is_not_scanned_again() {
+    let mut parser = RequestParser::default();
+    assert!(parser.parse(b"*2\r\n$1\r\na\r\n$1").unwrap().is_none());
+    let request = parser.parse(b"*???????a??$1\r\nb\r\n").unwrap().unwrap();
+    assert_eq!(request.args.iter().collect::<Vec<_>>(), [b"a", b"b"]);
+}
+
+#[test]
+fn each_protocol_has_its_own_nil_map_set_and_text() {
+    let write = |protocol| {
+        let mut out = Writer::new(protocol);
+        out.nil();
+        out.nil_array();
+        out.map(1);
+        out.set(2);
+        out.verbatim("hi");
+        String::from_utf8(out.into_bytes()).unwrap()
+    };
+    assert_eq!(write(Protocol::Resp2), "$-1\r\n*-1\r\n*2\r\n*2\r\n$2\r\nhi\r\n");
+    assert_eq!(write(Protocol::Resp3), "_\r\n_\r\n%1\r\n~2\r\n=6\r\ntxt:hi\r\n");
+}
+
+#[test]
+fn resp3_replies_read_like_resp2_ones() {
+    let read = |input: &[u8]| Reply::parse(input).unwrap().unwrap().0;
+    assert_eq!(
+        read(b"%2\r\n=6\r\ntxt:hi\r\n#t\r\n,1.5\r\n~0\r\n"),
+        read(b"*4\r\n$2\r\nhi\r\n:1\r\n$3\r\n1.5\r\n*0\r\n")
+    );
+}
+
+#[test]
+fn an_error_cannot_forge_a_reply() {
+    let mut out = Writer::default();
+    out.error("ERR unknown command 'x\r\n+OK'");
+    assert_eq!(out.as_bytes(), b"-ERR unknown command 'x  +OK'\r\n");
+}
+
+#[test]
+fn hostile_replies_cost_neither_stack_nor_memory() {
+    assert_eq!(Reply::parse(&b"*1\r\n".repeat(100_000)), Err(ProtocolError::TooDeep));
+    assert_eq!(Reply::parse(b"*1000000000\r\n"), Ok(None));
+    assert_eq!(Reply::parse(b"$-2\r\n"), Err(ProtocolError::MalformedReply));
+}
+
+fn any_reply() -> impl Strategy<Value = Reply> {
+    let leaf = prop_oneof![
+        "[ -~]*".prop_map(Reply::Simple),
+        "[ -~]*".prop_map(|words| Reply::Error(ErrorReply::Err(words.into()))),
+        prop_oneof![any::<i64>(), Just(i64::MIN), Just(i64::MAX)].prop_map(Reply::Int),
+        vec(any::<u8>(), 0..150).prop_map(Reply::Bulk),
+        Just(Reply::Nil),
+    ];
+    leaf.prop_recursive(3, 24, 12, |inner| vec(inner, 0..12).prop_map(Reply::Array))
+}
+
+fn write(out: &mut Writer, reply: &Reply) {
+    match reply {
+        Reply::Simple(text) => out.simple(text),
+        Reply::Error(error) => out.error(error),
+        Reply::Int(number) => out.int(*number),
+        Reply::Bulk(bytes) => out.bulk(bytes),
+        Reply::Nil => out.nil(),
+        Reply::Array(items) => {
+            out.array(items.len());
+            items.iter().for_each(|item| write(out, item));
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn requests_survive_any_packet_size(sent in vec(vec(vec(any::<u8>(), 0..150), 1..12), 1..5), packet in 1..300usize) {
+        let mut stream = Vec::new();
+        sent.iter().for_each(|args| encode_request(&mut stream, args));
+
+        let (mut parser, mut buffer, mut received) = (RequestParser::default(), Vec::new(), Vec::new());
+        for packet in stream.chunks(packet) {
+            buffer.extend_from_slice(packet);
+            while let Some(request) = parser.parse(&buffer).unwrap() {
+                received.push(request.args.iter().map(<[u8]>::to_vec).collect::<Vec<_>>());
+                buffer = buffer[request.wire.len()..].to_vec();
+            }
+        }
+        prop_assert_eq!(received, sent);
+    }
+
+    #[test]
+    fn a_reply_is_read_back_once_all_of_it_is_there(reply in any_reply(), resp3: bool) {
+        let mut out = Writer::new(if resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
+        write(&mut out, &reply);
+        for len in 0..out.len() {
+            prop_assert_eq!(Reply::parse(&out.as_bytes()[..len]), Ok(None));
+        }
+        prop_assert_eq!(Reply::parse(out.as_bytes()), Ok(Some((reply, out.len()))));
+    }
+}

@@ -1,0 +1,73 @@
+//! Slots, receipts, errors and the cluster's layout.
+
+use edkv_wire::resp::{Reply, Writer};
+use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt, SLOTS, ShardInfo, key_for_shard, shard_of, slot, slots_of};
+use proptest::prelude::*;
+
+#[test]
+fn slots_are_those_of_redis() {
+    assert_eq!([slot(b"123456789"), slot(b"foo"), slot(b"bar"), slot(b"")], [0x31c3, 12182, 5061, 0]);
+    assert_eq!(slot(b"x{foo}{bar}"), slot(b"foo"));
+    assert_eq!(slot(b"x{{foo}}"), slot(b"{foo"));
+    assert_ne!(slot(b"x{}{foo}"), slot(b"foo"), "an empty tag means that there is none");
+}
+
+#[test]
+fn only_a_whole_receipt_is_a_receipt() {
+    assert_eq!("Ff-1-2-3".parse(), Ok(Receipt { history: 255, shard: 1, epoch: 2, index: 3 }));
+    let overflowing = ["f-4294967296-2-3", "f-1-2-18446744073709551616", "10000000000000000-1-2-3"];
+    for text in ["", "f-1-2", "f-1-2-3-4", "f-1-2-", "f-+1-2-3", "f-1-a-3", "f-1-2-3 "].into_iter().chain(overflowing) {
+        assert!(text.parse::<Receipt>().is_err(), "{text:?}");
+    }
+}
+
+#[test]
+fn errors_are_read_back_and_only_three_are_refusals() {
+    let loss = Loss { epoch: 3, last_index: 41, resume: Receipt { history: 1, shard: 2, epoch: 5, index: 42 } };
+    for (error, start, refusal) in [
+        (ErrorReply::Moved { slot: 7, address: "h:1".into() }, "MOVED 7 h:1", true),
+        (ErrorReply::TryAgain("why".into()), "TRYAGAIN why", true),
+        (ErrorReply::ClusterDown("why".into()), "CLUSTERDOWN why", true),
+        (ErrorReply::Lost(loss), "LOST 3 41 0000000000000001-2-5-42 a failover", false),
+        (ErrorReply::Timeout("why".into()), "TIMEOUT why", false),
+        (ErrorReply::Unknown("why".into()), "UNKNOWN why", false),
+        (ErrorReply::Err("why".into()), "ERR why", false),
+        (ErrorReply::Other("MOVED nowhere".into()), "MOVED nowhere", false),
+    ] {
+        assert!(error.to_string().starts_with(start), "{error}");
+        assert_eq!(ErrorReply::parse(error.to_string().as_bytes()), error);
+        assert_eq!(error.is_refusal(), refusal);
+    }
+}
+
+#[test]
+fn rows_are_read_back() {
+    let read = |out: Writer| Reply::parse(out.as_bytes()).unwrap().unwrap().0;
+    for leader in [None, Some("a0".to_owned())] {
+        let replicas = vec!["a0".into(), "b0".into()];
+        let shard = ShardInfo { shard: 1, slots: 256..=511, epoch: 4, leader, home_zone: "a".into(), replicas };
+        let mut out = Writer::default();
+        shard.encode(&mut out);
+        assert_eq!(ShardInfo::parse(&read(out)), Some(shard));
+    }
+    let node = NodeInfo { id: "a0".into(), zone: "a".into(), address: "h:1".into() };
+    let mut out = Writer::default();
+    node.encode(&mut out);
+    assert_eq!(NodeInfo::parse(&read(out)), Some(node));
+}
+
+proptest! {
+    #[test]
+    fn a_shard_owns_exactly_the_slots_that_lead_to_it(shards in 1..=u32::from(SLOTS), some_slot in 0..SLOTS) {
+        let shard = shard_of(some_slot, shards);
+        prop_assert!(slots_of(shard, shards).eq((0..SLOTS).filter(|&slot| shard_of(slot, shards) == shard)));
+        prop_assert_eq!(shard_of(slot(key_for_shard(shard, shards).as_bytes()), shards), shard);
+    }
+
+    #[test]
+    fn a_receipt_is_read_back(history: u64, shard: u32, epoch: u64, index: u64) {
+        let receipt = Receipt { history, shard, epoch, index };
+        prop_assert_eq!(receipt.to_string(), format!("{history:016x}-{shard}-{epoch}-{index}"));
+        prop_assert_eq!(receipt.to_string().parse(), Ok(receipt));
+    }
+}
