@@ -1,0 +1,82 @@
+//! Kestrel's billing: a rider is charged only for a trip that no failover can erase.
+//!
+//! Start a cluster with `edkv dev`, then run
+//!
+//! ```text
+//! cargo run --release --example billing [ADDRESS [TRIPS]]
+//! ```
+//!
+//! and kill a leader while it runs. The trip service writes each fare without waiting for replication, and queues the
+//! trip with its receipt. Billing reads the fare, syncs, and only then charges.
+
+use std::time::Duration;
+
+use edkv_client::{Client, Error, Fate, Receipt};
+use tokio::sync::mpsc;
+
+const TRIP_INTERVAL: Duration = Duration::from_millis(2);
+const QUEUE_LENGTH: usize = 1024;
+
+/// The message from the trip service to billing.
+struct Finished {
+    key: String,
+    receipt: Receipt,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut args = std::env::args().skip(1);
+    let address = args.next().unwrap_or("127.0.0.1:7000".into());
+    let trips = args.next().map_or(Ok(1000), |trips| trips.parse())?;
+
+    let (queue, finished) = mpsc::channel(QUEUE_LENGTH);
+    let (writer, reader) = (Client::connect([&address]).await?, Client::connect([&address]).await?);
+    let ((), (charged, erased)) = tokio::try_join!(finish_trips(writer, trips, queue), bill(reader, finished))?;
+    println!("{charged} trips charged, {erased} erased by a failover and not charged");
+    Ok(())
+}
+
+async fn finish_trips(client: Client, trips: u32, queue: mpsc::Sender<Finished>) -> Result<(), Error> {
+    for trip in 0..trips {
+        let (key, cents) = (format!("trip:{trip}"), 500 + trip % 2500);
+        let receipt = loop {
+            match client.put(&key, cents.to_string()).await {
+                // The client never repeats a write that may have been applied. We know that this one can be.
+                Err(Error::Unknown { .. }) => {}
+                answer => break answer?.receipt,
+            }
+        };
+        queue.send(Finished { key, receipt }).await.expect("billing runs until the queue closes");
+        tokio::time::sleep(TRIP_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn bill(client: Client, mut finished: mpsc::Receiver<Finished>) -> Result<(u32, u32), Error> {
+    let (mut charged, mut erased) = (0, 0);
+    while let Some(trip) = finished.recv().await {
+        if let Some(cents) = permanent_fare(&client, &trip).await? {
+            println!("{}: charged {} cents", trip.key, String::from_utf8_lossy(&cents));
+            charged += 1;
+        } else {
+            println!("{}: erased, so the trip service must report it again", trip.key);
+            erased += 1;
+        }
+    }
+    Ok((charged, erased))
+}
+
+async fn permanent_fare(client: &Client, trip: &Finished) -> Result<Option<Vec<u8>>, Error> {
+    loop {
+        let scope = client.scope();
+        let fare = scope.get(&trip.key).await?;
+        match scope.sync().await {
+            // What we read may be gone. This scope will never succeed, so read again in a new one.
+            Err(Error::Lost(_)) => continue,
+            synced => synced?,
+        }
+        // The fare that we read is permanent. But if the trip service's write was erased, it is an older one, or none.
+        let written = client.fate(trip.receipt).await?.value == Fate::Durable;
+        return Ok(fare.value.filter(|_| written));
+    }
+}

@@ -1,0 +1,225 @@
+//! What a client sends, and when it sends it again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use edkv_client::{Cause, Client, Error, ErrorReply, Fate, Options, Put, Reply};
+
+use crate::fake::{Fake, X, Y, Z, patient, receipt};
+
+#[tokio::test]
+async fn calls_are_pipelined_to_the_leader_and_nobody_else_is_dialled() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let put = client.put_with(X, "1", Put { ttl: Some(Duration::from_micros(1500)), durable: false });
+    let (get, del, incr) = (client.get(X), client.del(Y), client.command("INCRBY", Y, &[b"2"]));
+
+    let first = fake.expect("a", &["ED.SET", X, "1", "PX", "2"]).await;
+    fake.expect("a", &["ED.GET", X]).await.succeed("0-1-1");
+    fake.expect("a", &["ED.DEL", Y]).await.succeed("0-1-2");
+    fake.expect("a", &["INCRBY", Y, "2"]).await.raw(b":2\r\n");
+    first.succeed("0-1-1");
+
+    let put = put.await.unwrap();
+    assert_eq!((put.receipt, put.node.id.as_str()), (receipt("0-1-1"), "a"));
+    assert_eq!(get.await.unwrap().value.unwrap(), b"v");
+    assert!(del.await.unwrap().value);
+    assert_eq!(incr.await.unwrap().value, Reply::Int(2));
+    assert_eq!(fake.dialled(), ["c", "a"]);
+}
+
+#[tokio::test]
+async fn refused_writes_are_sent_again_in_order_before_later_ones() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let mut puts = vec![client.put(X, "1"), client.put(X, "2")];
+    let (one, two) = (fake.next().await, fake.next().await);
+    fake.elect(0, "b");
+    one.fail(&fake.moved_to("b"));
+    while client.shards()[0].leader.as_deref() != Some("b") {
+        tokio::task::yield_now().await;
+    }
+    puts.push(client.put(X, "3"));
+    two.fail("TRYAGAIN handing over");
+
+    for value in ["1", "2", "3"] {
+        fake.expect("b", &["ED.SET", X, value]).await.succeed("0-2-9");
+    }
+    for put in puts {
+        assert_eq!(put.await.unwrap().node.id, "b");
+    }
+}
+
+#[tokio::test]
+async fn a_refused_write_never_lands_on_top_of_a_later_one() {
+    for later_is_answered in [true, false] {
+        let (mut fake, client) = Fake::with_client(patient()).await;
+        let (old, other, _new) = (client.put(X, "old"), client.put(Y, "1"), client.put(X, "new"));
+        fake.next().await.fail("TRYAGAIN window full");
+        fake.next().await.fail("TRYAGAIN window full");
+        let new = fake.next().await;
+        if later_is_answered {
+            new.succeed("0-1-1")
+        } else {
+            drop(new)
+        }
+
+        fake.expect("a", &["ED.SET", Y]).await.succeed("0-1-2");
+        assert_eq!(old.await, Err(Error::Unavailable { shard: 0, cause: Cause::Overtaken }));
+        other.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_read_does_not_overtake_a_refused_write_to_its_key() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let (_put, get) = (client.put(X, "1"), client.get(X));
+    fake.next().await.fail("TRYAGAIN window full");
+    fake.next().await.succeed("0-1-0");
+
+    fake.expect("a", &["ED.SET"]).await.succeed("0-1-1");
+    fake.expect("a", &["ED.GET"]).await.succeed("0-1-1");
+    assert_eq!(get.await.unwrap().receipt, receipt("0-1-1"));
+}
+
+#[tokio::test]
+async fn after_a_broken_connection_reads_are_sent_again_and_writes_are_unknown() {
+    for garbage in [false, true] {
+        let (mut fake, client) = Fake::with_client(patient()).await;
+        let (put, incr, get) = (client.put(X, "1"), client.command("INCR", Y, &[]), client.get(X));
+        let (first, _second, _third) = (fake.next().await, fake.next().await, fake.next().await);
+        if garbage {
+            first.raw(b":1\r\n")
+        } else {
+            drop(first)
+        }
+
+        fake.expect("a", &["ED.GET"]).await.succeed("0-1-1");
+        assert!(matches!(put.await, Err(Error::Unknown { shard: 0, cause: Cause::Disconnected(_) })));
+        assert!(matches!(incr.await, Err(Error::Unknown { .. })));
+        get.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_durable_write_in_doubt_is_not_sent_again_but_a_durable_read_is() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let (del, get) = (client.del_durable(X), client.get_durable(X));
+    fake.expect("a", &["ED.DEL", X, "DURABLE"]).await.fail("UNKNOWN stepped down");
+    fake.expect("a", &["ED.GET", X, "DURABLE"]).await.fail("UNKNOWN stepped down");
+    fake.expect("a", &["ED.GET", X, "DURABLE"]).await.succeed("0-2-1");
+    assert!(matches!(del.await, Err(Error::Unknown { .. })));
+    get.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_sync_without_a_verdict_is_asked_again_from_the_same_receipt() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let sync = client.sync(receipt("1-1-5"));
+    fake.expect_about("ED.SYNC", "1-1-5").await.fail("TIMEOUT no verdict");
+    drop(fake.expect_about("ED.SYNC", "1-1-5").await);
+    fake.expect_about("ED.SYNC", "1-1-5").await.fail("LOST 1 4 f-1-2-5 words");
+    let Err(Error::Lost(lost)) = sync.await else { panic!("it was lost") };
+    assert_eq!((lost.losses[0].last_index, lost.losses[0].resume), (4, receipt("1-2-5")));
+
+    let fates = (client.fate(receipt("1-1-4")), client.fate(receipt("1-1-5")));
+    fake.expect_about("ED.FATE", "1-1-4").await.raw(b"+DURABLE\r\n");
+    fake.expect_about("ED.FATE", "1-1-5").await.fail("LOST 1 4 f-1-2-5 words");
+    assert_eq!(fates.0.await.unwrap().value, Fate::Durable);
+    assert_eq!(fates.1.await.unwrap().value, Fate::Lost(lost.losses[0]));
+}
+
+#[tokio::test]
+async fn a_waiting_call_holds_up_neither_puts_nor_other_shards_syncs() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let _stuck_sync = client.sync(receipt("0-1-1"));
+    let _never_answered = fake.next().await;
+
+    let put = client.put(X, "1");
+    fake.next().await.succeed("0-1-2");
+    put.await.unwrap();
+    let mut connections = Vec::new();
+    for _ in 0..2 {
+        let sync = client.sync(receipt("1-1-1"));
+        let asked = fake.next().await;
+        connections.push(asked.connection);
+        asked.succeed("1-1-1");
+        sync.await.unwrap();
+    }
+    assert_eq!(connections[0], connections[1], "a free connection is used again");
+}
+
+#[tokio::test]
+async fn a_shard_that_refuses_for_ever_times_out_alone() {
+    let (mut fake, client) = Fake::with_client(Options { timeout: Duration::from_secs(2), ..patient() }).await;
+    let mut stalled = client.put(X, "1");
+    fake.next().await.fail("TRYAGAIN window full");
+    let retry = fake.next().await;
+    let other = client.put(Z, "1");
+    fake.expect("a", &["ED.SET", Z]).await.succeed("1-1-1");
+    retry.fail("TRYAGAIN window full");
+    other.await.unwrap();
+
+    let error = loop {
+        tokio::select! {
+            result = &mut stalled => break result.unwrap_err(),
+            asked = fake.next() => asked.fail("TRYAGAIN window full"),
+        }
+    };
+    assert_eq!(error, Error::Unavailable { shard: 0, cause: Cause::Node(ErrorReply::TryAgain("window full".into())) });
+}
+
+#[tokio::test]
+async fn each_shard_has_its_own_bounded_backlog() {
+    let (mut fake, client) = Fake::with_client(Options { backlog_bytes: 1000, ..patient() }).await;
+    let big = client.put(X, [0; 1000]);
+    assert_eq!(client.put(Y, "1").await, Err(Error::Unavailable { shard: 0, cause: Cause::Backlog }));
+    let _other = client.put(Z, "1");
+    fake.expect("a", &["ED.SET", X]).await.succeed("0-1-1");
+    fake.expect("a", &["ED.SET", Z]).await.succeed("1-1-1");
+    big.await.unwrap();
+    let _with_room = client.put(Y, "2");
+    fake.expect("a", &["ED.SET", Y, "2"]).await;
+}
+
+#[tokio::test]
+async fn hopeless_calls_are_rejected_without_being_sent() {
+    let (fake, client) = Fake::with_client(patient()).await;
+    assert!(matches!(client.put(X, vec![0; 8 << 20]).await, Err(Error::Rejected(_))));
+    assert!(matches!(client.sync(receipt("2-1-1")).await, Err(Error::Rejected(_))));
+    assert_eq!(fake.dialled(), ["c"]);
+}
+
+#[tokio::test]
+async fn advertised_addresses_can_be_mapped() {
+    let mut fake = Fake::start().await;
+    let proxy = fake.address("b");
+    let options = Options { dial: Arc::new(move |_| proxy.clone()), ..patient() };
+    let client = Client::connect_with([fake.address("c")], options).await.unwrap();
+    let put = client.put(X, "1");
+    fake.expect("b", &["ED.SET"]).await.succeed("0-1-1");
+    assert_eq!(put.await.unwrap().node.id, "a");
+}
+
+#[tokio::test]
+async fn a_call_outlives_its_client() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let put = client.put(X, "1");
+    drop(client);
+    fake.next().await.succeed("0-1-1");
+    put.await.unwrap();
+}
+
+#[test]
+fn no_call_waits_for_a_runtime_that_has_gone() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let first = runtime();
+    let (mut fake, client) = first.block_on(Fake::with_client(patient()));
+    let sent = client.put(X, "1");
+    let _unanswered = first.block_on(fake.next());
+    let unsent = client.put(Z, "1");
+    drop(first);
+    runtime().block_on(async {
+        assert!(matches!(sent.await, Err(Error::Unknown { .. })));
+        assert_eq!(unsent.await, Err(Error::Unavailable { shard: 1, cause: Cause::Closed }));
+        assert_eq!(client.get(X).await, Err(Error::Unavailable { shard: 0, cause: Cause::Closed }));
+    });
+}

@@ -1,0 +1,219 @@
+//! Nodes `a`, `b` and `c`, with two shards. They describe the cluster by themselves, and pass every keyed command on to
+//! the test.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use edkv_client::{Client, NodeInfo, Options, Receipt, ShardInfo};
+use edkv_wire::resp::{RequestParser, Writer};
+use edkv_wire::slots_of;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::{mpsc, oneshot};
+
+/// Longer than anything takes on a busy machine.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+/// Keys of shard 0, and one of shard 1.
+pub(crate) const X: &str = "{bar}x";
+pub(crate) const Y: &str = "{bar}y";
+pub(crate) const Z: &str = "{foo}z";
+
+pub(crate) struct Fake {
+    world: Arc<Mutex<World>>,
+    asked: mpsc::UnboundedReceiver<Asked>,
+}
+
+struct World {
+    nodes: Vec<NodeInfo>,
+    shards: Vec<ShardInfo>,
+    /// These nodes accept connections and say nothing, like a paused process.
+    silent: Vec<String>,
+    /// The node of every connection so far.
+    dialled: Vec<String>,
+    to_test: mpsc::UnboundedSender<Asked>,
+}
+
+/// A command that awaits its reply. Dropping it closes its connection.
+pub(crate) struct Asked {
+    node: String,
+    args: Vec<String>,
+    pub(crate) connection: usize,
+    reply: oneshot::Sender<Vec<u8>>,
+}
+
+/// Options under which nothing happens merely because the machine is slow.
+pub(crate) fn patient() -> Options {
+    Options { timeout: PATIENCE, reply_timeout: PATIENCE, suspect_after: PATIENCE, ..Options::default() }
+}
+
+/// A receipt from `<shard>-<epoch>-<index>`.
+pub(crate) fn receipt(short: &str) -> Receipt {
+    format!("f-{short}").parse().unwrap()
+}
+
+impl Fake {
+    /// Node `a` leads both shards.
+    pub(crate) async fn start() -> Self {
+        let (to_test, asked) = mpsc::unbounded_channel();
+        let ids = ["a", "b", "c"].map(String::from);
+        let shard = |shard| {
+            let (slots, leader) = (slots_of(shard, 2), Some("a".into()));
+            ShardInfo { shard, slots, epoch: 1, leader, home_zone: "a".into(), replicas: ids.to_vec() }
+        };
+        let shards = vec![shard(0), shard(1)];
+        let world = World { nodes: Vec::new(), shards, silent: Vec::new(), dialled: Vec::new(), to_test };
+        let fake = Self { world: Arc::new(Mutex::new(world)), asked };
+        for id in &ids {
+            fake.add_node(id).await;
+        }
+        fake
+    }
+
+    pub(crate) async fn with_client(options: Options) -> (Self, Client) {
+        let fake = Self::start().await;
+        let client = Client::connect_with([fake.address("c")], options).await.unwrap();
+        (fake, client)
+    }
+
+    pub(crate) async fn add_node(&self, id: &str) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (id, world) = (id.to_owned(), self.world.clone());
+        let address = listener.local_addr().unwrap().to_string();
+        world.lock().nodes.push(NodeInfo { id: id.clone(), zone: id.clone(), address });
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                stream.set_nodelay(true).unwrap();
+                let ((reader, writer), (owed, replies)) = (stream.into_split(), mpsc::unbounded_channel());
+                tokio::spawn(read_requests(world.clone(), id.clone(), reader, owed));
+                tokio::spawn(write_replies(writer, replies));
+            }
+        });
+    }
+
+    pub(crate) fn address(&self, id: &str) -> String {
+        self.world.lock().nodes.iter().find(|node| node.id == id).unwrap().address.clone()
+    }
+
+    pub(crate) fn moved_to(&self, id: &str) -> String {
+        format!("MOVED 0 {}", self.address(id))
+    }
+
+    pub(crate) fn elect(&self, shard: usize, id: &str) {
+        let shard = &mut self.world.lock().shards[shard];
+        (shard.leader, shard.epoch) = (Some(id.into()), shard.epoch + 1);
+    }
+
+    pub(crate) fn silence(&self, id: &str) {
+        self.world.lock().silent.push(id.into());
+    }
+
+    pub(crate) fn dialled(&self) -> Vec<String> {
+        self.world.lock().dialled.clone()
+    }
+
+    /// The next keyed command that any node gets.
+    pub(crate) async fn next(&mut self) -> Asked {
+        tokio::time::timeout(PATIENCE, self.asked.recv()).await.expect("the client sent nothing").unwrap()
+    }
+
+    /// The next command must go to `node`, and start with `args`.
+    pub(crate) async fn expect(&mut self, node: &str, args: &[&str]) -> Asked {
+        let asked = self.next().await;
+        let start: Vec<_> = asked.args.iter().take(args.len()).map(String::as_str).collect();
+        assert_eq!((asked.node.as_str(), start.as_slice()), (node, args));
+        asked
+    }
+
+    /// The next command must be a sync or fate about this receipt.
+    pub(crate) async fn expect_about(&mut self, name: &str, short: &str) -> Asked {
+        let asked = self.next().await;
+        assert_eq!((asked.args[0].as_str(), asked.subject()), (name, receipt(short)));
+        asked
+    }
+}
+
+impl Asked {
+    /// The receipt that a sync or fate names.
+    pub(crate) fn subject(&self) -> Receipt {
+        self.args[2].parse().unwrap()
+    }
+
+    /// Answers with success and this receipt. A get finds `v`.
+    pub(crate) fn succeed(self, short: &str) {
+        let mut out = Writer::default();
+        match self.args[0].as_str() {
+            "ED.SET" => out.raw(b"*2\r\n+OK\r\n"),
+            "ED.GET" => out.raw(b"*2\r\n$1\r\nv\r\n"),
+            "ED.DEL" => out.raw(b"*2\r\n:1\r\n"),
+            _ => {}
+        }
+        out.receipt(receipt(short));
+        self.raw(out.as_bytes());
+    }
+
+    pub(crate) fn fail(self, error: &str) {
+        self.raw(format!("-{error}\r\n").as_bytes());
+    }
+
+    pub(crate) fn raw(self, reply: &[u8]) {
+        let _ = self.reply.send(reply.to_vec());
+    }
+}
+
+type Owed = oneshot::Receiver<Vec<u8>>;
+
+async fn read_requests(
+    world: Arc<Mutex<World>>,
+    node: String,
+    mut reader: OwnedReadHalf,
+    owed: mpsc::UnboundedSender<Owed>,
+) {
+    let connection = {
+        let dialled = &mut world.lock().dialled;
+        dialled.push(node.clone());
+        dialled.len()
+    };
+    let (mut parser, mut inbox, mut holds) = (RequestParser::default(), Vec::new(), true);
+    while reader.read_buf(&mut inbox).await.is_ok_and(|len| len > 0) {
+        while let Some(request) = parser.parse(&inbox).unwrap() {
+            let args: Vec<_> = request.args.iter().map(|arg| String::from_utf8_lossy(arg).into_owned()).collect();
+            inbox.drain(..request.wire.len());
+            holds &= args != ["ED.HOLD", "0"];
+            let world = world.lock();
+            if !world.silent.contains(&node) {
+                let (reply, promise) = oneshot::channel();
+                let _ = owed.send(promise);
+                world.serve(Asked { node: node.clone(), args, connection, reply }, holds);
+            }
+        }
+    }
+}
+
+impl World {
+    fn serve(&self, asked: Asked, holds: bool) {
+        let mut out = Writer::default();
+        match asked.args[0].as_str() {
+            "ED.HOLD" => out.ok(),
+            "ED.NODES" => {
+                out.array(self.nodes.len());
+                self.nodes.iter().for_each(|node| node.encode(&mut out));
+            }
+            "ED.SHARDS" => {
+                out.array(self.shards.len());
+                self.shards.iter().for_each(|shard| shard.encode(&mut out));
+            }
+            _ if holds => out.error("ERR this connection never said ED.HOLD 0"),
+            _ => return drop(self.to_test.send(asked)),
+        }
+        asked.raw(out.as_bytes());
+    }
+}
+
+async fn write_replies(mut writer: OwnedWriteHalf, mut replies: mpsc::UnboundedReceiver<Owed>) -> Option<()> {
+    loop {
+        let reply = replies.recv().await?.await.ok()?;
+        writer.write_all(&reply).await.ok()?;
+    }
+}
