@@ -1,0 +1,69 @@
+//! What a host may tune.
+
+use std::time::Duration;
+
+/// The timings and bounds of one replica. The defaults suit round trips of up to about 20 ms.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Config {
+    /// How long a replica that hears a leader promises not to vote. **It must be the same on every member.**
+    pub lease: Duration,
+    /// How often a leader asks for an answer, and a candidate for a vote.
+    pub heartbeat: Duration,
+    /// Replicas whose promises end together start their campaigns at random moments within this span.
+    pub spread: Duration,
+    /// Whether this replica campaigns before the others, because the host would rather see it lead.
+    pub favoured: bool,
+    /// The bound on speculation.
+    pub window: Window,
+    /// The most entry bytes in one message or write, unless a single entry is larger.
+    pub batch_bytes: u64,
+    /// The most entry bytes sent to a follower that it has not yet flushed.
+    pub in_flight_bytes: u64,
+    /// The most committed bytes kept in memory for a follower that lags. Beyond that it gets a snapshot.
+    pub buffer_bytes: u64,
+}
+
+/// A leader takes no write while its uncommitted tail is at any of these bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Window {
+    /// The age of the oldest entry: the longest span of acknowledgements that one failure can erase.
+    pub age: Duration,
+    /// The number of entries.
+    pub entries: u64,
+    /// Their size.
+    pub bytes: u64,
+}
+
+impl Config {
+    /// How long after sending a message that a quorum answered a leader may serve. The tenth that is given up allows
+    /// for any two clocks whose rates differ by less than that.
+    pub(crate) fn serving_lease(&self) -> Duration {
+        self.lease - self.lease / 10
+    }
+
+    /// How long a leader goes on without a quorum's answer, or waits for its successor, before it steps down.
+    pub(crate) fn patience(&self) -> Duration {
+        self.lease + self.lease / 2
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            lease: Duration::from_millis(200),
+            heartbeat: Duration::from_millis(25),
+            spread: Duration::from_millis(50),
+            favoured: false,
+            window: Window::default(),
+            batch_bytes: 256 << 10,
+            in_flight_bytes: 2 << 20,
+            buffer_bytes: 4 << 20,
+        }
+    }
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { age: Duration::from_millis(250), entries: 50_000, bytes: 16 << 20 }
+    }
+}

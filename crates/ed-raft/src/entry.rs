@@ -1,0 +1,87 @@
+//! What a log is made of.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{History, Roster, Term};
+
+/// The host's part of an entry. The protocol never looks inside.
+pub type Data = Arc<[u8]>;
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    /// The term of the leader that appended it.
+    pub term: Term,
+    /// What it says.
+    pub payload: Payload,
+}
+
+/// What an entry says.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Payload {
+    /// A write of the host's.
+    Data(#[serde(with = "as_bytes")] Data),
+    /// The first entry of every term. Once committed, it begins an epoch.
+    Settle {
+        /// Drawn by the group's first leader, and repeated by the others.
+        history: History,
+        /// How the epoch before it in the log ended.
+        previous: Ending,
+    },
+    /// The whole roster, after an admission or a change of members. It holds from the moment it is in a log.
+    Roster(Box<Roster>),
+}
+
+/// How an epoch ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ending {
+    /// Everything that it acknowledged survived.
+    Whole,
+    /// Whatever it acknowledged beyond its last entry in the log is lost. Nobody knows if there was anything.
+    Cut,
+}
+
+impl Entry {
+    /// What the entry counts for against every bound in bytes: its data, and roughly what holding it costs.
+    pub fn size(&self) -> u64 {
+        const OVERHEAD: u64 = 56;
+        match &self.payload {
+            Payload::Data(data) => OVERHEAD + data.len() as u64,
+            Payload::Settle { .. } | Payload::Roster(_) => OVERHEAD,
+        }
+    }
+}
+
+/// Serde would otherwise treat data as a sequence, a byte at a time.
+mod as_bytes {
+    use std::fmt;
+
+    use serde::de::{Error, Visitor};
+    use serde::{Deserializer, Serializer};
+
+    use super::Data;
+
+    pub(super) fn serialize<S: Serializer>(data: &Data, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(data)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Data, D::Error> {
+        deserializer.deserialize_bytes(Bytes)
+    }
+
+    struct Bytes;
+
+    impl Visitor<'_> for Bytes {
+        type Value = Data;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("bytes")
+        }
+
+        fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Data, E> {
+            Ok(bytes.into())
+        }
+    }
+}

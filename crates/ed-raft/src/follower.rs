@@ -1,0 +1,108 @@
+//! A follower makes its log the same as its leader's, and says how far it has got.
+
+use crate::local::Local;
+use crate::log::Log;
+use crate::{Answer, Append, Body, Entry, Index, Ledger, Message, NodeId, Outcome, Position, Stamp, Time};
+
+/// All of this is about the leader of the current term, and is forgotten with that term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Follower {
+    pub(crate) leader: Option<NodeId>,
+    /// The log is known to be the leader's up to here. Beyond it may lie a tail from another term.
+    held: Index,
+    /// The latest stamp seen.
+    stamp: Stamp,
+    /// Whether the leader is owed an answer. Many appends share one.
+    owes_answer: bool,
+    /// The leader's commit index, which may be ahead of `held`.
+    leaders_commit: Index,
+    /// See [`Append::floor`].
+    pub(crate) floor: Index,
+}
+
+impl Follower {
+    /// Accepts `leader` for this term, and renews the promise that its lease rests on.
+    pub(crate) fn hear(&mut self, local: &mut Local, now: Time, leader: NodeId) {
+        self.leader = Some(leader);
+        local.promise(now);
+    }
+
+    pub(crate) fn on_append(&mut self, local: &mut Local, now: Time, leader: NodeId, append: Append) {
+        self.stamp = self.stamp.max(append.stamp);
+        self.leaders_commit = self.leaders_commit.max(append.commit);
+        self.floor = append.floor;
+
+        // What is committed here is in the log of every leader from now on, so it needs no comparing.
+        if append.previous.index > local.log.commit() && !local.log.holds(append.previous) {
+            let outcome = Outcome::Missing(local.log.meeting_point(append.previous));
+            let answer = Answer { stamp: append.stamp, starting: local.is_starting(now), outcome };
+            return local.send(leader, Body::Answer(answer));
+        }
+
+        let is_heartbeat = append.entries.is_empty();
+        self.held = self.held.max(extend(local, append.previous.index, append.entries));
+        local.log.commit_to(append.commit.min(self.held));
+        // Otherwise the answer goes when the entries are flushed, which is all that the leader is waiting to hear.
+        self.owes_answer |= is_heartbeat || self.held <= local.disk.flushed();
+        self.review_standing(local);
+    }
+
+    /// Returns whether the snapshot replaced the log.
+    pub(crate) fn on_snapshot(&mut self, local: &mut Local, ledger: Ledger) -> bool {
+        let last = ledger.last();
+        let needed = last.index > local.log.commit() && !local.log.holds(last);
+        if needed {
+            local.disk.install(ledger.clone(), local.log.commit());
+            local.log = Log::after(ledger);
+        } else {
+            local.log.commit_to(last.index);
+        }
+        self.held = self.held.max(last.index);
+        self.owes_answer = true;
+        self.review_standing(local);
+        needed
+    }
+
+    pub(crate) fn on_flushed(&mut self) {
+        self.owes_answer = true;
+    }
+
+    pub(crate) fn poll_answer(&mut self, local: &Local, now: Time) -> Option<Message> {
+        let leader = self.leader.filter(|_| std::mem::take(&mut self.owes_answer))?;
+        let outcome = Outcome::Matched { held: self.held, flushed: self.held.min(local.disk.flushed()) };
+        let answer = Answer { stamp: self.stamp, starting: local.is_starting(now), outcome };
+        Some(local.message(leader, Body::Answer(answer)))
+    }
+
+    /// Whether it holds all that its leader had committed when last heard.
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.leader.is_some() && self.held >= self.leaders_commit
+    }
+
+    fn review_standing(&self, local: &mut Local) {
+        let holds_admission = local.admission_in(local.log.roster()).is_some();
+        // A group's first commit needs every member. Counting them all as mended by then means that a crash just after
+        // it cannot be taken for a majority that has lost its data.
+        let holds_settle = local.log.position(self.held).is_some_and(|held| held.term == local.term());
+        if holds_admission || (holds_settle && self.leaders_commit == Index(0)) {
+            local.mend();
+        }
+        local.try_prove();
+    }
+}
+
+/// Puts `entries` after `previous`, dropping a tail only where it contradicts them. Returns the index of their last.
+fn extend(local: &mut Local, previous: Index, entries: Vec<Entry>) -> Index {
+    let mut index = previous;
+    for entry in entries {
+        index = index + 1;
+        if index <= local.log.commit() || local.log.holds(Position { term: entry.term, index }) {
+            continue;
+        }
+        if index <= local.log.last().index {
+            local.truncate(index.previous());
+        }
+        local.log.append(entry);
+    }
+    index
+}

@@ -1,0 +1,115 @@
+//! The numbers of the protocol, each with a type of its own.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// Names a member of a group. It outlasts the member's disks and machines.
+    NodeId(u32)
+}
+number! {
+    /// Counts elections. A term has at most one leader.
+    Term(u64)
+}
+number! {
+    /// A place in the log. The first entry is at 1.
+    Index(u64)
+}
+number! {
+    /// A random name for one unbroken memory of a member. It changes whenever the member's disk may be out of date.
+    Incarnation(u64)
+}
+number! {
+    /// A random name given to a group's log at its birth. A group that is wiped and founded again has another.
+    History(u64)
+}
+number! {
+    /// A reading of the host's clock, in nanoseconds from any origin.
+    Time(u64)
+}
+
+impl Term {
+    /// The term after this one.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl Add<u64> for Index {
+    type Output = Self;
+
+    fn add(self, entries: u64) -> Self {
+        Self(self.0.saturating_add(entries))
+    }
+}
+
+impl Index {
+    /// The index before this one, or zero.
+    pub fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+
+    /// How many entries lie after `earlier`, up to and including this one.
+    pub fn since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+impl Time {
+    /// The clock's origin.
+    pub const ZERO: Self = Self(0);
+    /// Later than any reading.
+    pub const NEVER: Self = Self(u64::MAX);
+
+    /// The next multiple of `period`. Groups that share a clock reach it together, so their heartbeats share a packet.
+    pub fn next_multiple_of(self, period: Duration) -> Self {
+        let period = nanos(period).max(1);
+        Self((self.0 / period).saturating_add(1).saturating_mul(period))
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(nanos(span)))
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+fn nanos(span: Duration) -> u64 {
+    u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)
+}
+
+/// Names one entry. Ordered as Raft orders logs by their last entries: by term, and then by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The term of the leader that appended the entry.
+    pub term: Term,
+    /// The entry's place in the log.
+    pub index: Index,
+}

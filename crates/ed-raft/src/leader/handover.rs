@@ -1,0 +1,61 @@
+//! Ending a term so that nothing is lost.
+//!
+//! The leader stops serving and *releases* its term. It goes on replicating, and the release follows the last entry
+//! down the same pipe. The successor campaigns as soon as it has both, with no pre-vote and no lease to wait out, and
+//! can then record that the epoch ended whole. The pause is about two and a half round trips.
+
+use super::Leader;
+use crate::local::Local;
+use crate::{Body, ChangeError, Message, NodeId, Release, Time};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Handover {
+    successor: NodeId,
+    pub(super) began: Time,
+}
+
+impl Leader {
+    /// The voters that could take over at once, the best placed first.
+    pub(crate) fn successors(&self, local: &Local, now: Time) -> Vec<NodeId> {
+        let roster = local.log.roster();
+        if self.serving(local, now).is_err() || !self.has_fit_majority(local, now, roster) {
+            return Vec::new();
+        }
+        let fit = roster.voters().filter(|member| member.id != local.id && self.is_fit(local, now, member));
+        let mut successors: Vec<NodeId> = fit.map(|member| member.id).collect();
+        successors.sort_by_key(|&id| self.lag(local, id));
+        successors
+    }
+
+    pub(crate) fn hand_over(&mut self, local: &mut Local, now: Time, successor: NodeId) -> Result<(), ChangeError> {
+        self.serving(local, now)?;
+        if successor == local.id || !local.log.roster().is_voter(successor) {
+            return Err(ChangeError::Inapplicable);
+        }
+        if !self.successors(local, now).contains(&successor) {
+            return Err(ChangeError::NotReady);
+        }
+        self.handover = Some(Handover { successor, began: now });
+        self.round_wanted = true;
+        local.learn(Some(Release(local.log.last())));
+        Ok(())
+    }
+
+    pub(crate) fn is_handing_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    /// The release for the successor, once every entry has been sent to it. It is repeated with every round.
+    pub(super) fn release_message(&self, local: &Local) -> Option<Message> {
+        let (successor, last) = (self.handover?.successor, local.log.last());
+        let body = Body::Release { release: Release(last), successor: Some(successor) };
+        (self.followers.get(&successor)?.sent >= last.index).then(|| local.message(successor, body))
+    }
+
+    /// Tells the followers that it is giving up, so that any that can still hear it need not wait out their promises.
+    pub(crate) fn abdicate(&self, local: &mut Local) {
+        for &id in self.followers.keys() {
+            local.send(id, Body::Release { release: Release(local.log.last()), successor: None });
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! A leader settles, and then serves for as long as a quorum keeps answering it.
+//!
+//! This file holds what clients see: the lease, the window and barriers. [`replication`] sends the log, using a
+//! [`progress`] for each follower. [`membership`] changes the roster, and [`handover`] ends the term in good order.
+
+mod handover;
+mod membership;
+mod progress;
+mod replication;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use self::handover::Handover;
+pub use self::membership::{Change, ChangeError};
+use self::progress::Progress;
+use crate::local::{Interregnum, Local};
+use crate::{Data, Ending, History, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time};
+
+/// Why a replica will not answer a client just now. Nothing has been changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Refusal {
+    /// It does not lead. It names the leader if it knows one.
+    #[error("this replica does not lead")]
+    NotLeader(Option<NodeId>),
+    /// Its settle entry has not committed yet.
+    #[error("the new leader is settling")]
+    Settling,
+    /// It has released its term, and its successor has not yet taken over.
+    #[error("the leader is handing over")]
+    HandingOver,
+    /// No quorum has answered it lately.
+    #[error("the leader has not heard from a majority")]
+    NoLease,
+    /// Its uncommitted tail is at a bound.
+    #[error("the window of unreplicated writes is full")]
+    WindowFull,
+}
+
+/// A point that a sync waits for: the log as it was is committed, and a quorum has since shown that its leader led.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Barrier {
+    term: Term,
+    index: Index,
+    round: u64,
+}
+
+/// How a [`Barrier`] stands. Those of one term pass in the order in which they were set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Passage {
+    /// Not yet.
+    Waiting,
+    /// The ledger now holds the fate of all that any leader acknowledged before the barrier was set.
+    Passed,
+    /// Its term is over, and its index may come to hold other entries. Ask the next leader.
+    Void,
+}
+
+/// The size of a leader's uncommitted tail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tail {
+    /// The age of its oldest write.
+    pub age: Duration,
+    /// Its entries.
+    pub entries: u64,
+    /// Their size.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Leader {
+    /// One for every other member of the latest roster.
+    followers: BTreeMap<NodeId, Progress>,
+    /// The round last sent. Rounds count from 1.
+    round: u64,
+    /// The latest stamp that a quorum has answered.
+    confirmed: Option<Stamp>,
+    elected_at: Time,
+    /// Whether every follower must be sent something in the next round, entries or not.
+    round_wanted: bool,
+    heartbeat_at: Time,
+    /// When each uncommitted write was acknowledged, oldest first.
+    speculation: VecDeque<(Index, Time)>,
+    /// Once set, the leader appends nothing and serves nobody.
+    handover: Option<Handover>,
+}
+
+impl Leader {
+    pub(crate) fn start(local: &mut Local, now: Time) -> Self {
+        let mut leader = Self {
+            followers: BTreeMap::new(),
+            round: 0,
+            confirmed: None,
+            elected_at: now,
+            round_wanted: true,
+            heartbeat_at: now.next_multiple_of(local.config.heartbeat),
+            speculation: VecDeque::new(),
+            handover: None,
+        };
+        leader.track_members(local);
+
+        // Only its own leader can say where an epoch ended, and only a log that ends just there has all of it.
+        let previous = if local.release == Some(Release(local.log.last())) { Ending::Whole } else { Ending::Cut };
+        let history = local.log.history().unwrap_or_else(|| History(local.random()));
+        local.append(Payload::Settle { history, previous });
+
+        local.interregnum = Interregnum::default();
+        local.mend();
+        leader.admit(local, local.id, local.standing().incarnation);
+        leader
+    }
+
+    /// A receipt for the committed state, if this is the term's epoch and it is not over.
+    fn settled(&self, local: &Local) -> Result<Receipt, Refusal> {
+        if self.handover.is_some() {
+            return Err(Refusal::HandingOver);
+        }
+        local.log.ledger().receipt().filter(|receipt| receipt.epoch == local.term()).ok_or(Refusal::Settling)
+    }
+
+    pub(crate) fn serving(&self, local: &Local, now: Time) -> Result<Receipt, Refusal> {
+        let receipt = self.settled(local)?;
+        let has_lease = self.confirmed.is_some_and(|stamp| now < stamp.sent + local.config.serving_lease());
+        if has_lease { Ok(receipt) } else { Err(Refusal::NoLease) }
+    }
+
+    pub(crate) fn tail(&self, local: &Local, now: Time) -> Tail {
+        let (commit, last) = (local.log.commit(), local.log.last().index);
+        let age = self.speculation.front().map_or(Duration::ZERO, |&(_, acknowledged)| now - acknowledged);
+        Tail { age, entries: last.since(commit), bytes: local.log.bytes(commit, last) }
+    }
+
+    pub(crate) fn has_room(&self, local: &Local, now: Time) -> bool {
+        let (tail, window) = (self.tail(local, now), local.config.window);
+        // The followers can commit without this replica's own disk, which must not fall behind without limit.
+        let unflushed = local.log.bytes(local.disk.flushed(), local.log.last().index);
+        tail.age < window.age && tail.entries < window.entries && tail.bytes.max(unflushed) < window.bytes
+    }
+
+    pub(crate) fn propose(&mut self, local: &mut Local, now: Time, data: Data) -> Result<Receipt, Refusal> {
+        let receipt = self.serving(local, now)?;
+        if !self.has_room(local, now) {
+            return Err(Refusal::WindowFull);
+        }
+        let index = local.append(Payload::Data(data));
+        self.speculation.push_back((index, now));
+        Ok(Receipt { index, ..receipt })
+    }
+
+    pub(crate) fn barrier(&mut self, local: &Local) -> Result<Barrier, Refusal> {
+        self.settled(local)?;
+        self.round_wanted = true;
+        Ok(Barrier { term: local.term(), index: local.log.last().index, round: self.round + 1 })
+    }
+
+    pub(crate) fn passage(&self, local: &Local, barrier: Barrier) -> Passage {
+        let still_led = self.confirmed.is_some_and(|stamp| stamp.round >= barrier.round);
+        if barrier.term != local.term() {
+            Passage::Void
+        } else if still_led && local.log.commit() >= barrier.index {
+            Passage::Passed
+        } else {
+            Passage::Waiting
+        }
+    }
+
+    /// When it will step down, unless a quorum answers or its successor takes over first.
+    pub(crate) fn step_down_at(&self, local: &Local) -> Time {
+        let last_contact = self.confirmed.map_or(self.elected_at, |stamp| stamp.sent);
+        let waiting_since = self.handover.map_or(last_contact, |handover| handover.began.min(last_contact));
+        waiting_since + local.config.patience()
+    }
+
+    pub(crate) fn heartbeat_at(&self) -> Time {
+        self.heartbeat_at
+    }
+
+    /// What a quorum has reached, given this replica's own value and a way to read each follower's.
+    fn agreed<T: Copy + Ord>(&self, local: &Local, own: T, theirs: impl Fn(&Progress) -> Option<T>) -> Option<T> {
+        let word = |id| -> Option<(Standing, T)> {
+            if id == local.id {
+                return Some((local.standing(), own));
+            }
+            let progress = self.followers.get(&id)?;
+            progress.standing.zip(theirs(progress))
+        };
+        local.log.roster().agreed(word)
+    }
+}

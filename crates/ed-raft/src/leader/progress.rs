@@ -1,0 +1,116 @@
+//! What a leader knows of one follower.
+//!
+//! The leader streams entries without waiting for answers. If the follower says that it lacks what came
+//! before, the leader *rewinds*. If that takes it past the entries in memory, the follower needs a snapshot.
+
+use std::collections::VecDeque;
+
+use crate::local::Local;
+use crate::log::Log;
+use crate::{Index, Position, Stamp, Standing, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Progress {
+    /// What it last said of itself. Everything else here is about that incarnation.
+    pub(super) standing: Option<Standing>,
+    /// The latest stamp that it has answered.
+    pub(super) answered: Option<Stamp>,
+    /// See [`Answer::starting`](crate::Answer::starting).
+    pub(super) starting: bool,
+    /// Its disk holds the leader's log up to here.
+    pub(super) flushed: Index,
+    /// The log up to here has been sent, though it may not have arrived.
+    pub(super) sent: Index,
+    /// The last index and the size of each append that it has not yet flushed.
+    in_flight: VecDeque<(Index, u64)>,
+    in_flight_bytes: u64,
+    /// Answers to this round and earlier ones may come from an incarnation that has been replaced since.
+    pub(super) met_in_round: u64,
+    /// Complaints about this round and earlier ones have been dealt with.
+    rewound_in_round: u64,
+    /// The snapshot that it is getting, or is catching up from.
+    pub(super) transfer: Option<Transfer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Transfer {
+    pub(super) last: Index,
+    pub(super) bytes: u64,
+    pub(super) arrived: bool,
+}
+
+impl Progress {
+    /// Hopes that the follower holds the log up to `sent`.
+    pub(super) fn new(sent: Index, met_in_round: u64) -> Self {
+        Self {
+            standing: None,
+            answered: None,
+            starting: true,
+            flushed: Index(0),
+            sent,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            met_in_round,
+            rewound_in_round: 0,
+            transfer: None,
+        }
+    }
+
+    /// Whether it has answered a message that was sent within half a lease.
+    pub(super) fn is_alive(&self, local: &Local, now: Time) -> bool {
+        self.answered.is_some_and(|stamp| now - stamp.sent < local.config.lease / 2)
+    }
+
+    /// Whether the next entries that it needs are no longer in memory.
+    pub(super) fn is_stranded(&self, log: &Log) -> bool {
+        self.sent < log.base().index
+    }
+
+    pub(super) fn is_awaiting_snapshot(&self) -> bool {
+        self.transfer.is_some_and(|transfer| !transfer.arrived)
+    }
+
+    pub(super) fn has_credit(&self, in_flight_bytes: u64) -> bool {
+        self.in_flight_bytes < in_flight_bytes
+    }
+
+    pub(super) fn on_sent(&mut self, last: Index, bytes: u64) {
+        self.sent = last;
+        self.in_flight.push_back((last, bytes));
+        self.in_flight_bytes += bytes;
+    }
+
+    pub(super) fn on_matched(&mut self, log: &Log, held: Index, flushed: Index) {
+        let last = log.last().index;
+        self.sent = self.sent.max(held.min(last));
+        self.flushed = self.flushed.max(flushed.min(held).min(last));
+        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(last, _)| *last <= self.flushed) {
+            self.in_flight_bytes -= bytes;
+        }
+        if let Some(transfer) = &mut self.transfer {
+            transfer.arrived |= held >= transfer.last;
+        }
+        self.transfer.take_if(|transfer| transfer.arrived && self.flushed >= log.commit());
+    }
+
+    /// The follower could not use an append of round `rejected`; the current round is `round`.
+    pub(super) fn on_missing(&mut self, log: &Log, theirs: Position, rejected: u64, round: u64) {
+        if rejected > self.rewound_in_round {
+            self.sent = log.meeting_point(theirs).index.max(self.flushed);
+            self.in_flight.clear();
+            self.in_flight_bytes = 0;
+            self.rewound_in_round = round;
+        }
+    }
+
+    /// The index after which the log is worth keeping for this follower, if it is near enough to catch up from memory.
+    pub(super) fn floor(&self, log: &Log, buffer_bytes: u64) -> Option<Index> {
+        let (floor, allowance) = match self.transfer {
+            // Up to the snapshot's own size, keeping the log is cheaper than sending another snapshot.
+            Some(transfer) => (transfer.last.max(self.flushed), buffer_bytes + transfer.bytes),
+            None if self.is_stranded(log) => return None,
+            None => (self.flushed, buffer_bytes),
+        };
+        (log.bytes(floor, log.commit()) <= allowance).then_some(floor)
+    }
+}

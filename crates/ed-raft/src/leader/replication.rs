@@ -1,0 +1,133 @@
+//! Sending the log, and drawing conclusions from the answers.
+
+use super::Leader;
+use super::progress::{Progress, Transfer};
+use crate::local::Local;
+use crate::{Answer, Append, Body, Entry, Header, Index, Message, NodeId, Offer, Outcome, Stamp, Time};
+
+impl Leader {
+    /// Sends a round: new entries to each follower that can take them, and heartbeats if they are due or wanted.
+    pub(crate) fn poll_messages(&mut self, local: &mut Local, now: Time, out: &mut Vec<Message>) {
+        let beat = now >= self.heartbeat_at;
+        if beat {
+            self.heartbeat_at = now.next_multiple_of(local.config.heartbeat);
+        }
+        let wanted = std::mem::take(&mut self.round_wanted);
+        let stamp = Stamp { round: self.round + 1, sent: now };
+        let (floor, before) = (self.floor(local), out.len());
+
+        for (&id, progress) in &mut self.followers {
+            let mut send = |after: Index, entries: Vec<Entry>| {
+                let previous = local.log.position(after).unwrap_or(local.log.base());
+                let append = Append { stamp, previous, entries, commit: local.log.commit(), floor };
+                out.push(local.message(id, Body::Append(append)));
+            };
+            let sent_entries = stream(local, id, progress, &mut send);
+            // Entries are answered only once they are flushed, and the lease must not depend on anybody's disk.
+            if beat || (wanted && !sent_entries) {
+                send(progress.sent, Vec::new());
+            }
+        }
+
+        if beat || wanted || out.len() > before {
+            self.round = stamp.round;
+            self.confirm(local, stamp);
+            out.extend(self.release_message(local));
+        }
+    }
+
+    pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, from: Header, answer: Answer) {
+        let Some(progress) = self.followers.get_mut(&from.from) else { return };
+        let incarnation = from.standing.incarnation;
+        if progress.standing.is_none_or(|known| known.incarnation != incarnation) {
+            if answer.stamp.round <= progress.met_in_round {
+                return;
+            }
+            // Nothing that another incarnation said holds for this one.
+            if progress.standing.is_some() {
+                *progress = Progress::new(local.log.last().index, self.round);
+            }
+        }
+        if Some(answer.stamp) >= progress.answered {
+            progress.standing = Some(from.standing);
+            progress.answered = Some(answer.stamp);
+            progress.starting = answer.starting;
+        }
+        match answer.outcome {
+            Outcome::Matched { held, flushed } => progress.on_matched(&local.log, held, flushed),
+            Outcome::Missing(theirs) => progress.on_missing(&local.log, theirs, answer.stamp.round, self.round),
+        }
+        self.admit(local, from.from, incarnation);
+        self.advance_commit(local);
+        self.confirm(local, Stamp { round: self.round, sent: now });
+    }
+
+    /// Commits what a quorum has flushed. This replica too counts only for what it has flushed.
+    pub(crate) fn advance_commit(&mut self, local: &mut Local) {
+        let flushed = self.agreed(local, local.disk.flushed(), |progress| Some(progress.flushed));
+        // An entry of an earlier term can be on a quorum and still be replaced, so it commits only behind one of ours.
+        let ours = flushed.and_then(|index| local.log.position(index)).filter(|entry| entry.term == local.term());
+        if let Some(entry) = ours {
+            // Tell the followers at once that the epoch has begun: the previous leader's clients are waiting to know.
+            self.round_wanted |= local.log.ledger().last().term != local.term();
+            local.log.commit_to(entry.index);
+            while self.speculation.pop_front_if(|(index, _)| *index <= entry.index).is_some() {}
+        }
+        local.try_prove();
+    }
+
+    /// Renews the lease, and lets barriers through. This replica agrees with itself up to `own`.
+    fn confirm(&mut self, local: &Local, own: Stamp) {
+        self.confirmed = self.confirmed.max(self.agreed(local, own, |progress| progress.answered));
+    }
+
+    /// The index after which entries must stay in memory for some follower.
+    pub(crate) fn floor(&self, local: &Local) -> Index {
+        let floors =
+            self.followers.values().filter_map(|follower| follower.floor(&local.log, local.config.buffer_bytes));
+        floors.fold(local.log.commit(), Index::min)
+    }
+
+    /// How many committed entries a follower has yet to flush.
+    pub(crate) fn lag(&self, local: &Local, id: NodeId) -> Option<u64> {
+        self.followers.get(&id).map(|progress| local.log.commit().since(progress.flushed))
+    }
+
+    pub(crate) fn snapshot_wanted(&self, local: &Local, now: Time) -> Option<NodeId> {
+        let wants = |progress: &Progress| {
+            progress.is_stranded(&local.log) && !progress.is_awaiting_snapshot() && progress.is_alive(local, now)
+        };
+        self.followers.iter().find(|(_, progress)| wants(progress)).map(|(&id, _)| id)
+    }
+
+    pub(crate) fn offer_snapshot(&mut self, local: &Local, to: NodeId, bytes: u64) -> Option<Offer> {
+        self.followers.get_mut(&to)?.transfer = Some(Transfer { last: local.log.commit(), bytes, arrived: false });
+        Some(Offer { header: local.header(), ledger: local.log.ledger().clone() })
+    }
+
+    pub(crate) fn is_awaiting_snapshot(&self, id: NodeId) -> bool {
+        self.followers.get(&id).is_some_and(Progress::is_awaiting_snapshot)
+    }
+
+    pub(crate) fn abandon_snapshot(&mut self, id: NodeId) {
+        if let Some(progress) = self.followers.get_mut(&id) {
+            progress.transfer = None;
+        }
+    }
+}
+
+/// Sends one follower as many entries as it has credit for. Returns whether there were any.
+fn stream(local: &Local, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Vec<Entry>)) -> bool {
+    // A learner cannot campaign, so it must never hold the best log: an election that needs every vote would be stuck.
+    let end = if local.log.roster().is_voter(id) { local.log.last().index } else { local.log.commit() };
+    let start = progress.sent;
+    while progress.sent < end && !progress.is_stranded(&local.log) && progress.has_credit(local.config.in_flight_bytes)
+    {
+        let after = progress.sent;
+        let entries = local.log.batch(after, end, local.config.batch_bytes);
+        let last = after + entries.len() as u64;
+        progress.on_sent(last, local.log.bytes(after, last));
+        send(after, entries);
+    }
+    progress.sent > start
+}

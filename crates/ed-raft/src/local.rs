@@ -1,0 +1,209 @@
+//! The state that a replica has in every role: its log, its disk, its promises and its outbox.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::disk::Disk;
+use crate::log::Log;
+use crate::{
+    Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Message, NodeId, Payload, Release,
+    Roster, Standing, Status, Stored, Term, Time, WriteId,
+};
+
+/// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
+const MAX_OUTBOX: usize = 64;
+/// A campaign's time limit doubles with each one in a row that fails, so many times at most.
+const MAX_BACKOFF: u32 = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Local {
+    pub(crate) id: NodeId,
+    pub(crate) config: Config,
+    pub(crate) hard: HardState,
+    pub(crate) log: Log,
+    pub(crate) disk: Disk,
+    /// The latest release that this replica knows of.
+    pub(crate) release: Option<Release>,
+    /// When to start the next campaign, unless this replica leads.
+    pub(crate) campaign_at: Time,
+    /// What has happened since a leader was last known.
+    pub(crate) interregnum: Interregnum,
+    /// It promised the leader of this term not to vote or campaign until this time.
+    promise: (Term, Time),
+    /// It may have made a promise before it started, to a term that it never stored. No release can void that one.
+    starting_until: Time,
+    /// Messages, each with the write that must be on disk before it goes.
+    outbox: VecDeque<(WriteId, Message)>,
+    seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Interregnum {
+    /// The terms that this replica has campaigned for.
+    pub(crate) campaigns: u32,
+    /// Whether it has stood back for another's pre-vote. It does so once only: that other may be unable to hear.
+    pub(crate) stood_back: bool,
+    /// Whether it would have won, but for the disks that have lost their data.
+    pub(crate) data_lost: bool,
+}
+
+impl Local {
+    pub(crate) fn start(id: NodeId, config: Config, stored: Stored, boot: Boot, now: Time) -> Self {
+        let mut rng = fastrand::Rng::with_seed(boot.seed);
+        let stored_hard = stored.hard;
+        let log = Log::restore(stored);
+        let mut local = Self {
+            id,
+            hard: HardState::at_start(stored_hard, boot, Incarnation(rng.u64(..))),
+            disk: Disk::holding(stored_hard, log.last().index),
+            log,
+            release: None,
+            campaign_at: Time::NEVER,
+            interregnum: Interregnum::default(),
+            promise: (Term(0), Time::ZERO),
+            starting_until: now + config.lease,
+            outbox: VecDeque::new(),
+            seed: rng.u64(..),
+            config,
+        };
+        local.campaign_after(local.starting_until);
+        local
+    }
+
+    pub(crate) fn term(&self) -> Term {
+        self.hard.term
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        self.hard.standing
+    }
+
+    pub(crate) fn enter_term(&mut self, term: Term) {
+        (self.hard.term, self.hard.vote) = (term, None);
+    }
+
+    // Promises and timers.
+
+    /// Promises the leader of the current term not to vote or campaign for a lease.
+    pub(crate) fn promise(&mut self, now: Time) {
+        self.promise = (self.term(), now + self.config.lease);
+        self.interregnum = Interregnum::default();
+        self.campaign_after(self.promise.1);
+    }
+
+    pub(crate) fn is_starting(&self, now: Time) -> bool {
+        now < self.starting_until
+    }
+
+    /// Whether a promise forbids voting and campaigning.
+    pub(crate) fn is_bound(&self, now: Time) -> bool {
+        let (term, until) = self.promise;
+        let released = self.release.is_some_and(|Release(end)| end.term >= term);
+        self.is_starting(now) || (now < until && !released)
+    }
+
+    pub(crate) fn learn(&mut self, release: Option<Release>) {
+        self.release = self.release.max(release);
+    }
+
+    /// Sets the next campaign a little after `free`, so that replicas that are freed together seldom clash.
+    pub(crate) fn campaign_after(&mut self, free: Time) {
+        let quarter = self.config.spread / 4;
+        let delay = if self.config.favoured { self.up_to(quarter / 4) } else { quarter + self.up_to(quarter * 3) };
+        self.campaign_at = free + delay;
+    }
+
+    /// Leaves time for a campaign, this replica's or another's, to finish.
+    pub(crate) fn await_campaign(&mut self, now: Time) {
+        let limit = self.config.spread * (1 << self.interregnum.campaigns.min(MAX_BACKOFF));
+        self.campaign_at = now + limit + self.up_to(limit);
+    }
+
+    pub(crate) fn random(&mut self) -> u64 {
+        let mut rng = fastrand::Rng::with_seed(self.seed);
+        let number = rng.u64(..);
+        self.seed = rng.get_seed();
+        number
+    }
+
+    fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_nanos(self.random() % (most.as_nanos() as u64).max(1))
+    }
+
+    // The log.
+
+    /// Appends an entry of the current term.
+    pub(crate) fn append(&mut self, payload: Payload) -> Index {
+        self.log.append(Entry { term: self.term(), payload });
+        self.log.last().index
+    }
+
+    pub(crate) fn truncate(&mut self, last: Index) {
+        self.log.truncate(last);
+        self.disk.truncate(last);
+    }
+
+    // Standing.
+
+    /// The index at which `roster` admits this incarnation.
+    pub(crate) fn admission_in(&self, roster: &Roster) -> Option<Index> {
+        roster.member(self.id)?.admitted_at(self.standing().incarnation)
+    }
+
+    /// Notes that the log again holds whatever an earlier incarnation could have vouched for. That is not proof.
+    pub(crate) fn mend(&mut self) {
+        if self.hard.standing.status.has_forgotten() {
+            self.hard.standing.status = Status::Unproved;
+        }
+    }
+
+    /// Becomes proved if its admission is both committed and flushed. Having caught up would not be enough: votes and
+    /// answers of the earlier incarnation may still be on their way, and only a committed admission defeats them.
+    pub(crate) fn try_prove(&mut self) {
+        let admission = self.admission_in(self.log.ledger().roster());
+        if let Some(index) = admission.filter(|&index| index <= self.disk.flushed()) {
+            self.hard.standing.status = Status::Proved(index);
+        }
+    }
+
+    // Messages.
+
+    /// The header for a leader's or a candidate's message.
+    pub(crate) fn header(&self) -> Header {
+        self.header_with(self.log.history())
+    }
+
+    fn header_with(&self, history: Option<History>) -> Header {
+        Header { from: self.id, term: self.term(), standing: self.standing(), history }
+    }
+
+    pub(crate) fn message(&self, to: NodeId, body: Body) -> Message {
+        let header = match body {
+            Body::Append(_) | Body::Canvass(_) | Body::Release { .. } => self.header(),
+            Body::Answer(_) | Body::Vote { .. } | Body::Outdated => self.header_with(self.log.ledger().history()),
+        };
+        Message { to, header, body }
+    }
+
+    /// Queues a message. One that casts or seeks a real vote waits until the term and the vote are on disk.
+    pub(crate) fn send(&mut self, to: NodeId, body: Body) {
+        let needs = match &body {
+            Body::Vote { pre: false, .. } => self.disk.write_for(&self.hard),
+            Body::Canvass(canvass) if !canvass.pre => self.disk.write_for(&self.hard),
+            _ => WriteId(0),
+        };
+        if self.outbox.len() < MAX_OUTBOX {
+            self.outbox.push_back((needs, self.message(to, body)));
+        }
+    }
+
+    /// Moves the queued messages that no longer wait for the disk to `out`.
+    pub(crate) fn drain_outbox(&mut self, out: &mut Vec<Message>) {
+        for _ in 0..self.outbox.len() {
+            match self.outbox.pop_front() {
+                Some((needs, message)) if self.disk.has_completed(needs) => out.push(message),
+                waiting => self.outbox.extend(waiting),
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The log in memory, and how much of it is committed and applied.
+//!
+//! ```text
+//!            base          applied   commit                last
+//!  ...........|---------------|--------|--------------------|
+//!   forgotten  kept for others          speculative
+//! ```
+//!
+//! The [disk](crate::disk) lags on its own: a follower may know an entry to be committed before it has flushed it.
+
+use std::collections::VecDeque;
+
+use crate::{Data, Entry, History, Index, Ledger, Payload, Position, Roster, Stored, Term};
+
+/// The most entries forgotten in one call beyond twice those just applied, so that no call takes long.
+const FORGET_AT_ONCE: u64 = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Log {
+    /// The entry just before the first in memory. Always applied.
+    base: Position,
+    slots: VecDeque<Slot>,
+    /// The running total of sizes at `base`.
+    base_bytes: u64,
+    /// The state at the commit index.
+    ledger: Ledger,
+    /// The latest roster in the log, committed or not.
+    roster: Roster,
+    applied: Index,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Slot {
+    entry: Entry,
+    /// The running total of sizes, this entry's included.
+    bytes: u64,
+}
+
+impl Log {
+    /// A log with nothing after `ledger`, whose data the host already has.
+    pub(crate) fn after(ledger: Ledger) -> Self {
+        let (base, roster) = (ledger.last(), ledger.roster().clone());
+        Self { base, slots: VecDeque::new(), base_bytes: 0, ledger, roster, applied: base.index }
+    }
+
+    pub(crate) fn restore(stored: Stored) -> Self {
+        let mut log = Self::after(stored.ledger);
+        stored.entries.into_iter().for_each(|entry| log.append(entry));
+        log.commit_to(stored.commit.min(log.last().index));
+        log
+    }
+
+    pub(crate) fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub(crate) fn base(&self) -> Position {
+        self.base
+    }
+
+    pub(crate) fn commit(&self) -> Index {
+        self.ledger.last().index
+    }
+
+    pub(crate) fn is_applied(&self) -> bool {
+        self.applied == self.commit()
+    }
+
+    pub(crate) fn last(&self) -> Position {
+        let index = self.base.index + self.slots.len() as u64;
+        self.slots.back().map_or(self.base, |slot| Position { term: slot.entry.term, index })
+    }
+
+    /// The log's history, committed or not.
+    pub(crate) fn history(&self) -> Option<History> {
+        self.ledger.history().or_else(|| match self.slots.front()?.entry.payload {
+            Payload::Settle { history, .. } => Some(history),
+            _ => None,
+        })
+    }
+
+    /// The entry at `index`, if it is in memory or is the base.
+    pub(crate) fn position(&self, index: Index) -> Option<Position> {
+        if index == self.base.index {
+            return Some(self.base);
+        }
+        self.slot(index).map(|slot| Position { term: slot.entry.term, index })
+    }
+
+    pub(crate) fn holds(&self, position: Position) -> bool {
+        self.position(position.index) == Some(position)
+    }
+
+    /// The last entry at which this log could agree with another that holds `theirs`, looking no further than that.
+    /// If that lies before the base, only its index is known.
+    pub(crate) fn meeting_point(&self, theirs: Position) -> Position {
+        let not_later = self.slots.partition_point(|slot| slot.entry.term <= theirs.term);
+        let index = (self.base.index + not_later as u64).min(theirs.index);
+        match self.position(index) {
+            Some(position) if position.term <= theirs.term => position,
+            _ => Position { term: Term(0), index: index.min(self.base.index.previous()) },
+        }
+    }
+
+    /// The size of the entries after `after` and up to `through`, as far as they are in memory.
+    pub(crate) fn bytes(&self, after: Index, through: Index) -> u64 {
+        let total = |index| self.slot(index).map_or(self.base_bytes, |slot| slot.bytes);
+        total(through).saturating_sub(total(after.min(through)))
+    }
+
+    /// The entries after `after` and up to `through`: as many as fit in `max_bytes`, but at least one.
+    pub(crate) fn batch(&self, after: Index, through: Index, max_bytes: u64) -> Vec<Entry> {
+        let (start, end) = (self.count_to(after), self.count_to(through.max(after)));
+        let limit = self.slot(after).map_or(self.base_bytes, |slot| slot.bytes).saturating_add(max_bytes);
+        let fitting = match self.slot(through) {
+            Some(slot) if slot.bytes > limit => self.slots.partition_point(|slot| slot.bytes <= limit),
+            _ => end,
+        };
+        self.slots.range(start..fitting.max(start + 1).min(end)).map(|slot| slot.entry.clone()).collect()
+    }
+
+    pub(crate) fn append(&mut self, entry: Entry) {
+        if let Payload::Roster(roster) = &entry.payload {
+            self.roster.clone_from(roster);
+        }
+        let bytes = self.slots.back().map_or(self.base_bytes, |slot| slot.bytes) + entry.size();
+        self.slots.push_back(Slot { entry, bytes });
+    }
+
+    /// Drops every entry after `last`, and with them any roster that they held.
+    pub(crate) fn truncate(&mut self, last: Index) {
+        assert!(last >= self.commit(), "a committed entry is being replaced");
+        self.slots.truncate(self.count_to(last));
+        let latest =
+            self.slots.range(self.count_to(self.commit())..).rev().find_map(|slot| match &slot.entry.payload {
+                Payload::Roster(roster) => Some(&**roster),
+                _ => None,
+            });
+        self.roster = latest.unwrap_or(self.ledger.roster()).clone();
+    }
+
+    pub(crate) fn commit_to(&mut self, index: Index) {
+        let (start, end) = (self.count_to(self.commit()), self.count_to(index));
+        self.slots.range(start..end.max(start)).for_each(|slot| self.ledger.commit(&slot.entry));
+    }
+
+    /// Hands newly committed data to `apply`, and then forgets what is applied and lies no later than `floor`.
+    pub(crate) fn apply(&mut self, floor: Index, mut apply: impl FnMut(Index, &Data)) {
+        let most = FORGET_AT_ONCE + 2 * self.commit().since(self.applied);
+        for slot in self.slots.range(self.count_to(self.applied)..self.count_to(self.commit())) {
+            self.applied = self.applied + 1;
+            if let Payload::Data(data) = &slot.entry.payload {
+                apply(self.applied, data);
+            }
+        }
+        let forgotten = self.count_to(floor.min(self.applied).min(self.base.index + most));
+        for slot in self.slots.drain(..forgotten) {
+            self.base = Position { term: slot.entry.term, index: self.base.index + 1 };
+            self.base_bytes = slot.bytes;
+        }
+    }
+
+    /// How many entries in memory lie at or before `index`.
+    fn count_to(&self, index: Index) -> usize {
+        index.since(self.base.index) as usize
+    }
+
+    fn slot(&self, index: Index) -> Option<&Slot> {
+        self.slots.get(self.count_to(index).checked_sub(1)?)
+    }
+}

@@ -1,0 +1,131 @@
+//! What replicas say to each other. Any message may be lost, repeated, delayed or overtaken.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, History, Incarnation, Index, Ledger, NodeId, Position, Standing, Term, Time};
+
+/// One message from a replica to another of its group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message {
+    /// Who should get it.
+    pub to: NodeId,
+    /// Who sent it.
+    pub header: Header,
+    /// What it says.
+    pub body: Body,
+}
+
+/// What every message says about its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Header {
+    /// The sender.
+    pub from: NodeId,
+    /// Its current term, in a pre-vote too.
+    pub term: Term,
+    /// Its incarnation and status.
+    pub standing: Standing,
+    /// The history of its log when it leads or canvasses. In a reply, only a history that it knows to be committed.
+    pub history: Option<History>,
+}
+
+/// What a message says.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Body {
+    /// From a leader: entries, or just a heartbeat.
+    Append(Append),
+    /// From a follower: how its log compares with the leader's.
+    Answer(Answer),
+    /// From a candidate.
+    Canvass(Canvass),
+    /// Grants a vote or a pre-vote. Refusals are not sent.
+    Vote {
+        /// Whether this answers a pre-vote.
+        pre: bool,
+        /// The incarnation that asked. Its successor may have a shorter log, and must not inherit the vote.
+        candidate: Incarnation,
+    },
+    /// From a leader that has stopped serving.
+    Release {
+        /// Where its term ended.
+        release: Release,
+        /// Who should campaign at once. Without one, anybody may.
+        successor: Option<NodeId>,
+    },
+    /// Tells the sender of an outdated message what the term is now.
+    Outdated,
+}
+
+/// A leader's word that it will never again serve in its term, and that the term ended with this entry.
+///
+/// It is a fact for ever, and whoever learns it is free of every promise made to that term and to earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Release(pub Position);
+
+/// When a leader sent a message. Followers echo the latest that they have seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Counts the leader's rounds of sending in this term. Barriers rest on this alone.
+    pub round: u64,
+    /// The leader's clock. Leases rest on this.
+    pub sent: Time,
+}
+
+/// Extends a follower's log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Append {
+    /// When it was sent.
+    pub stamp: Stamp,
+    /// The entry that comes before `entries`. The follower must hold it.
+    pub previous: Position,
+    /// The entries. An append without any is a heartbeat, and is answered without waiting for the disk.
+    pub entries: Vec<Entry>,
+    /// The leader's commit index.
+    pub commit: Index,
+    /// Entries after this are still needed by someone, so whoever leads next should have them in memory.
+    pub floor: Index,
+}
+
+/// A follower's reply to the appends that it has had so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Answer {
+    /// The stamp of the latest of them.
+    pub stamp: Stamp,
+    /// Whether the follower has just started and cannot vote yet, which makes this a bad moment for a handover.
+    pub starting: bool,
+    /// How they fitted.
+    pub outcome: Outcome,
+}
+
+/// How an append fitted a follower's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It fitted.
+    Matched {
+        /// The logs are the same up to here.
+        held: Index,
+        /// And so much of that is on the follower's disk.
+        flushed: Index,
+    },
+    /// The follower lacks the previous entry. The logs cannot be the same beyond this one of its own.
+    Missing(Position),
+}
+
+/// Asks for a vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Canvass {
+    /// Whether this only asks if the voter *would* vote in the next term.
+    pub pre: bool,
+    /// The end of the candidate's log.
+    pub last: Position,
+    /// The latest release that the candidate knows of.
+    pub release: Option<Release>,
+}
+
+/// The protocol's part of a snapshot on its way to a follower. The host carries it, together with its own data.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Offer {
+    /// The leader that made it.
+    pub header: Header,
+    /// The committed state that the data belongs to.
+    pub ledger: Ledger,
+}

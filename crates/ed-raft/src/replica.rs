@@ -1,0 +1,314 @@
+//! The public face of a replica. The work is done by its [role](crate::role).
+
+use crate::follower::Follower;
+use crate::leader::Leader;
+use crate::local::Local;
+use crate::role::Role;
+use crate::{
+    Barrier, Boot, Change, ChangeError, Config, Data, Index, Ledger, Message, NodeId, Offer, Passage, Position,
+    Receipt, Refusal, Roster, Standing, Stored, Tail, Term, Time, Write, WriteId,
+};
+
+/// One member of one group. The [crate's introduction](crate) says how to host it.
+///
+/// # Panics
+///
+/// A replica panics on finding that the protocol has been broken, for instance by two leaders in one term.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    local: Local,
+    role: Role,
+}
+
+/// What a replica is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RoleName {
+    /// It follows a leader, or waits for one.
+    Follower,
+    /// It asks for pre-votes.
+    PreCandidate,
+    /// It asks for votes.
+    Candidate,
+    /// It has won its term. It need not be serving.
+    Leader,
+}
+
+/// Starting, input and output.
+impl Replica {
+    /// Starts a replica from what it stored, all of which must be flushed. The host's state machine must be at
+    /// `stored.ledger`; the first [`apply_committed`](Self::apply_committed) takes it on from there.
+    pub fn start(id: NodeId, config: Config, stored: Stored, boot: Boot, now: Time) -> Self {
+        Self { local: Local::start(id, config, stored, boot, now), role: Role::Follower(Follower::default()) }
+    }
+
+    /// Takes in a message from another member.
+    pub fn step(&mut self, now: Time, message: Message) {
+        self.role.step(&mut self.local, now, message);
+    }
+
+    /// Acts on the passing of time. Step the messages that have arrived first.
+    pub fn tick(&mut self, now: Time) {
+        self.role.tick(&mut self.local, now);
+    }
+
+    /// When [`tick`](Self::tick) and [`poll_messages`](Self::poll_messages) should next be called, if nothing happens.
+    pub fn deadline(&self) -> Time {
+        self.role.deadline(&self.local)
+    }
+
+    /// The next thing to store. Call it until there is nothing.
+    pub fn poll_write(&mut self) -> Option<(WriteId, Write)> {
+        let Local { disk, hard, log, config, .. } = &mut self.local;
+        disk.next_write(hard, log, config.batch_bytes)
+    }
+
+    /// Learns that every write up to `id` is on disk. The news may come late, and after the log has changed.
+    pub fn flushed(&mut self, now: Time, id: WriteId) {
+        self.local.disk.complete(id);
+        self.role.on_flushed(&mut self.local, now);
+    }
+
+    /// Adds to `out` what should be sent now. None of it needs to wait for the disk.
+    pub fn poll_messages(&mut self, now: Time, out: &mut Vec<Message>) {
+        self.local.drain_outbox(out);
+        match &mut self.role {
+            Role::Follower(follower) => out.extend(follower.poll_answer(&self.local, now)),
+            Role::Candidate(_) => {}
+            Role::Leader(leader) => leader.poll_messages(&mut self.local, now, out),
+        }
+    }
+
+    /// Hands each newly committed write to `apply`, in order, and frees the entries that nobody needs any more.
+    pub fn apply_committed(&mut self, apply: impl FnMut(Index, &Data)) {
+        let floor = match &self.role {
+            Role::Follower(follower) => follower.floor,
+            Role::Candidate(_) => Index(0),
+            Role::Leader(leader) => leader.floor(&self.local),
+        };
+        self.local.log.apply(floor.min(self.local.disk.flushed()), apply);
+    }
+
+    /// Replaces the settings. The lease must stay the same.
+    pub fn configure(&mut self, config: Config) {
+        assert_eq!(config.lease, self.local.config.lease, "promises already made rest on the lease");
+        self.local.config = config;
+    }
+}
+
+/// Serving clients.
+impl Replica {
+    /// Whether the host may answer a client from its speculative state, `now` having been read after the request was.
+    /// If so, the receipt for an answer that depends on committed state only. For one that depends on a speculative
+    /// write, raise its index to that write's.
+    pub fn serving(&self, now: Time) -> Result<Receipt, Refusal> {
+        self.as_leader()?.serving(&self.local, now)
+    }
+
+    /// Whether the window has room for a write.
+    pub fn has_room(&self, now: Time) -> bool {
+        self.as_leader().is_ok_and(|leader| leader.has_room(&self.local, now))
+    }
+
+    /// Appends a write after [`last`](Self::last). It may be acknowledged at once.
+    pub fn propose(&mut self, now: Time, data: Data) -> Result<Receipt, Refusal> {
+        let (leader, local) = self.as_leader_mut()?;
+        leader.propose(local, now, data)
+    }
+
+    /// Sets a barrier, for a sync or a fate that has just arrived. It adds no entry, and any number share one round.
+    pub fn barrier(&mut self) -> Result<Barrier, Refusal> {
+        let (leader, local) = self.as_leader_mut()?;
+        leader.barrier(local)
+    }
+
+    /// How a barrier stands. Once it has passed, [`Ledger::sync`] and [`Ledger::fate`] give the verdict.
+    pub fn passage(&self, barrier: Barrier) -> Passage {
+        self.as_leader().map_or(Passage::Void, |leader| leader.passage(&self.local, barrier))
+    }
+
+    /// The term that this replica leads. Speculative state belongs to one such term, and must go when it does.
+    pub fn leading(&self) -> Option<Term> {
+        self.as_leader().ok().map(|_| self.term())
+    }
+
+    fn as_leader(&self) -> Result<&Leader, Refusal> {
+        match &self.role {
+            Role::Leader(leader) => Ok(leader),
+            _ => Err(Refusal::NotLeader(self.leader())),
+        }
+    }
+
+    fn as_leader_mut(&mut self) -> Result<(&mut Leader, &mut Local), Refusal> {
+        let known = self.leader();
+        match &mut self.role {
+            Role::Leader(leader) => Ok((leader, &mut self.local)),
+            _ => Err(Refusal::NotLeader(known)),
+        }
+    }
+}
+
+/// Handing over, and changing the members.
+impl Replica {
+    /// The members that [`hand_over`](Self::hand_over) would accept now, the best placed first.
+    pub fn successors(&self, now: Time) -> Vec<NodeId> {
+        self.as_leader().map(|leader| leader.successors(&self.local, now)).unwrap_or_default()
+    }
+
+    /// Stops serving this term for good, and has `successor` take over. If it does not, there is an election.
+    pub fn hand_over(&mut self, now: Time, successor: NodeId) -> Result<(), ChangeError> {
+        let (leader, local) = self.as_leader_mut()?;
+        leader.hand_over(local, now, successor)
+    }
+
+    /// Begins a change of members. It is done when the [`ledger`](Self::ledger)'s roster shows it. A member that has
+    /// been removed is not told: its host must stop it.
+    pub fn change(&mut self, now: Time, change: Change) -> Result<(), ChangeError> {
+        let (leader, local) = self.as_leader_mut()?;
+        leader.change(local, now, change)
+    }
+}
+
+/// Snapshots.
+impl Replica {
+    /// All that this replica has stored, as if the host had a snapshot at the commit index. Together with that
+    /// snapshot, it can take the place of every write so far.
+    ///
+    /// # Panics
+    ///
+    /// If there is a write to poll, or a committed entry to apply.
+    pub fn image(&self) -> Stored {
+        let Local { disk, hard, log, .. } = &self.local;
+        assert!(log.is_applied() && !disk.is_behind(hard, log), "the host has not collected everything");
+        let entries = log.batch(log.commit(), log.last().index, u64::MAX);
+        Stored { hard: Some(*hard), ledger: log.ledger().clone(), entries, commit: log.commit() }
+    }
+
+    /// A follower that can only catch up from a snapshot, and is not being sent one.
+    pub fn snapshot_wanted(&self, now: Time) -> Option<NodeId> {
+        self.as_leader().ok()?.snapshot_wanted(&self.local, now)
+    }
+
+    /// Begins a transfer. The host brings the offer to the follower's [`install`](Self::install), together with its
+    /// committed state as it is now, which is about `bytes` large.
+    ///
+    /// # Panics
+    ///
+    /// If there is a committed entry to apply.
+    pub fn offer_snapshot(&mut self, to: NodeId, bytes: u64) -> Option<Offer> {
+        assert!(self.local.log.is_applied(), "the host's state is behind the ledger");
+        let (leader, local) = self.as_leader_mut().ok()?;
+        leader.offer_snapshot(local, to, bytes)
+    }
+
+    /// Whether the transfer to `id` is still of use.
+    pub fn is_awaiting_snapshot(&self, id: NodeId) -> bool {
+        self.as_leader().is_ok_and(|leader| leader.is_awaiting_snapshot(id))
+    }
+
+    /// Gives up the transfer to `id`. Another will be wanted.
+    pub fn abandon_snapshot(&mut self, id: NodeId) {
+        if let Ok((leader, _)) = self.as_leader_mut() {
+            leader.abandon_snapshot(id);
+        }
+    }
+
+    /// Takes in a snapshot that has arrived whole. If this returns true, the host replaces its state machine with the
+    /// snapshot's, and stores that no later than the next write. Otherwise it discards it.
+    #[must_use]
+    pub fn install(&mut self, now: Time, offer: Offer) -> bool {
+        self.role.install(&mut self.local, now, offer)
+    }
+}
+
+/// Looking on.
+impl Replica {
+    /// This member's name.
+    pub fn id(&self) -> NodeId {
+        self.local.id
+    }
+
+    /// Its settings.
+    pub fn config(&self) -> &Config {
+        &self.local.config
+    }
+
+    /// Its current term.
+    pub fn term(&self) -> Term {
+        self.local.term()
+    }
+
+    /// What it is doing.
+    pub fn role(&self) -> RoleName {
+        match &self.role {
+            Role::Follower(_) => RoleName::Follower,
+            Role::Candidate(candidate) if candidate.pre => RoleName::PreCandidate,
+            Role::Candidate(_) => RoleName::Candidate,
+            Role::Leader(_) => RoleName::Leader,
+        }
+    }
+
+    /// The leader of the current term, if it has been heard from lately.
+    pub fn leader(&self) -> Option<NodeId> {
+        match &self.role {
+            Role::Follower(follower) => follower.leader,
+            Role::Candidate(_) => None,
+            Role::Leader(_) => Some(self.id()),
+        }
+    }
+
+    /// The committed state, as far as this replica knows.
+    pub fn ledger(&self) -> &Ledger {
+        self.local.log.ledger()
+    }
+
+    /// The latest roster in its log, which is the one in force.
+    pub fn roster(&self) -> &Roster {
+        self.local.log.roster()
+    }
+
+    /// The end of its log.
+    pub fn last(&self) -> Position {
+        self.local.log.last()
+    }
+
+    /// Its incarnation and status.
+    pub fn standing(&self) -> Standing {
+        self.local.standing()
+    }
+
+    /// Whether its word counts towards a majority, by its own roster.
+    pub fn is_proved(&self) -> bool {
+        self.roster().member(self.id()).is_some_and(|member| member.is_proved_by(self.standing()))
+    }
+
+    /// Whether the group could do without another member: this one is proved, caught up, and able to vote.
+    pub fn is_ready(&self, now: Time) -> bool {
+        let is_current = match &self.role {
+            Role::Follower(follower) => follower.is_caught_up() && !self.local.is_starting(now),
+            Role::Candidate(_) => false,
+            Role::Leader(_) => self.serving(now).is_ok(),
+        };
+        is_current && self.is_proved()
+    }
+
+    /// Whether it declined to lead because half of the group's disks have lost their data. Durable writes may be gone,
+    /// and only an operator can decide to go on.
+    pub fn suspects_data_loss(&self) -> bool {
+        self.local.interregnum.data_lost
+    }
+
+    /// As a leader, its uncommitted tail.
+    pub fn tail(&self, now: Time) -> Option<Tail> {
+        self.as_leader().ok().map(|leader| leader.tail(&self.local, now))
+    }
+
+    /// As a leader, how many committed entries the follower `id` has yet to flush.
+    pub fn lag(&self, id: NodeId) -> Option<u64> {
+        self.as_leader().ok()?.lag(&self.local, id)
+    }
+
+    /// The size of the entries that it holds in memory.
+    pub fn log_bytes(&self) -> u64 {
+        self.local.log.bytes(Index(0), self.last().index)
+    }
+}

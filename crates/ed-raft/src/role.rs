@@ -1,0 +1,187 @@
+//! The three roles, and everything that takes a replica from one to another.
+//!
+//! ```text
+//!             promise ends           quorum of pre-votes         quorum of votes
+//!  Follower ---------------> Candidate (pre) ---------> Candidate ---------------> Leader
+//!     ^  `------------------------------------------------^                          |
+//!     |                   named in a release                                         |
+//!     `------------------------------------------------------------------------------'
+//!                     a later term, no quorum, or no successor in time
+//! ```
+
+use crate::candidate::{self, Candidate};
+use crate::follower::Follower;
+use crate::leader::Leader;
+use crate::local::Local;
+use crate::{Body, Canvass, Header, Index, Message, NodeId, Offer, Release, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Role {
+    Follower(Follower),
+    Candidate(Candidate),
+    Leader(Leader),
+}
+
+impl Role {
+    pub(crate) fn step(&mut self, local: &mut Local, now: Time, Message { to, header, body }: Message) {
+        let leaders_commit = if let Body::Append(append) = &body { Some(append.commit) } else { None };
+        if to != local.id || !self.shares_history(local, now, header, leaders_commit) {
+            return;
+        }
+        if let Body::Canvass(canvass) = &body {
+            local.learn(canvass.release);
+            // A promise covers the candidate's term too: taking it up would depose the leader.
+            let leads = matches!(self, Self::Leader(leader) if !leader.is_handing_over());
+            if leads || local.is_bound(now) {
+                return;
+            }
+        }
+        if !self.shares_term(local, now, header) {
+            if matches!(body, Body::Append(_) | Body::Canvass(_)) {
+                local.send(header.from, Body::Outdated);
+            }
+            return;
+        }
+
+        match (body, &mut *self) {
+            (Body::Append(append), _) => self.follow(local, now, header).on_append(local, now, header.from, append),
+            (Body::Answer(answer), Self::Leader(leader)) => leader.on_answer(local, now, header, answer),
+            (Body::Canvass(canvass), _) => self.on_canvass(local, now, header, canvass),
+            (Body::Vote { pre, candidate: named }, Self::Candidate(candidate))
+                if pre == candidate.pre && named == local.standing().incarnation =>
+            {
+                candidate.on_vote(header);
+                self.tally(local, now);
+            }
+            (Body::Release { release, successor }, Self::Follower(_)) => {
+                self.on_release(local, now, release, successor)
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn install(&mut self, local: &mut Local, now: Time, Offer { header, ledger }: Offer) -> bool {
+        self.shares_history(local, now, header, Some(ledger.last().index))
+            && self.shares_term(local, now, header)
+            && self.follow(local, now, header).on_snapshot(local, ledger)
+    }
+
+    pub(crate) fn tick(&mut self, local: &mut Local, now: Time) {
+        match self {
+            Self::Leader(leader) if now >= leader.step_down_at(local) => {
+                leader.abdicate(local);
+                self.stand_down(local, now);
+                local.campaign_after(now);
+            }
+            Self::Leader(_) => {}
+            _ if now >= local.campaign_at => self.campaign(local, now, true),
+            Self::Candidate(candidate) if now >= candidate.canvass_at => candidate.canvass(local, now),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn deadline(&self, local: &Local) -> Time {
+        match self {
+            Self::Follower(_) => local.campaign_at,
+            Self::Candidate(candidate) => local.campaign_at.min(candidate.canvass_at),
+            Self::Leader(leader) => leader.heartbeat_at().min(leader.step_down_at(local)),
+        }
+    }
+
+    pub(crate) fn on_flushed(&mut self, local: &mut Local, now: Time) {
+        local.try_prove();
+        match self {
+            Self::Follower(follower) => follower.on_flushed(),
+            Self::Candidate(_) => self.tally(local, now),
+            Self::Leader(leader) => leader.advance_commit(local),
+        }
+    }
+
+    /// Whether a message belongs to this replica's history. A committed history ignores any other, terms and all.
+    /// One that never committed here is a founding that failed, and gives way to a leader that has done better.
+    fn shares_history(&mut self, local: &mut Local, now: Time, header: Header, leaders_commit: Option<Index>) -> bool {
+        if header.history.zip(local.log.history()).is_none_or(|(theirs, ours)| theirs == ours) {
+            return true;
+        }
+        if local.log.ledger().history().is_some() {
+            return false;
+        }
+        if leaders_commit.is_some_and(|commit| commit > Index(0) || header.term >= local.term()) {
+            self.stand_down(local, now);
+            local.truncate(Index(0));
+            local.release = None;
+        }
+        true
+    }
+
+    /// Whether a message is of the current term, after moving on to its term if that is later.
+    fn shares_term(&mut self, local: &mut Local, now: Time, header: Header) -> bool {
+        if header.term > local.term() {
+            self.stand_down(local, now);
+            local.enter_term(header.term);
+        }
+        header.term == local.term()
+    }
+
+    /// Becomes a follower of nobody. A leader thereby releases its term, if only to itself: should it win the next
+    /// one, its epoch will have ended whole.
+    fn stand_down(&mut self, local: &mut Local, now: Time) {
+        if let Self::Leader(_) = self {
+            local.learn(Some(Release(local.log.last())));
+            local.await_campaign(now);
+        }
+        *self = Self::Follower(Follower::default());
+    }
+
+    fn follow(&mut self, local: &mut Local, now: Time, leader: Header) -> &mut Follower {
+        if let Self::Candidate(_) = self {
+            self.stand_down(local, now);
+        }
+        let Self::Follower(follower) = self else { panic!("two leaders in term {}", leader.term) };
+        follower.hear(local, now, leader.from);
+        follower
+    }
+
+    fn on_canvass(&mut self, local: &mut Local, now: Time, from: Header, canvass: Canvass) {
+        if !candidate::consider(local, from, canvass) {
+            return;
+        }
+        // Stand back and let it finish. But of two whose pre-votes cross, the one with the better claim goes on.
+        let has_better_claim = (canvass.last, local.id) < (local.log.last(), from.from);
+        match self {
+            Self::Follower(_) => local.await_campaign(now),
+            Self::Candidate(own) if own.pre && !(canvass.pre && has_better_claim) => {
+                self.stand_down(local, now);
+                local.await_campaign(now);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_release(&mut self, local: &mut Local, now: Time, release: Release, successor: Option<NodeId>) {
+        local.learn(Some(release));
+        match successor {
+            Some(id) if id == local.id && release == Release(local.log.last()) => self.campaign(local, now, false),
+            Some(_) => {}
+            None => local.campaign_after(now),
+        }
+    }
+
+    fn campaign(&mut self, local: &mut Local, now: Time, pre: bool) {
+        if local.is_bound(now) || !local.log.roster().is_voter(local.id) {
+            *self = Self::Follower(Follower::default());
+            return local.await_campaign(now);
+        }
+        *self = Self::Candidate(Candidate::start(local, now, pre));
+        self.tally(local, now);
+    }
+
+    fn tally(&mut self, local: &mut Local, now: Time) {
+        match self {
+            Self::Candidate(candidate) if !candidate.has_won(local) => {}
+            Self::Candidate(candidate) if candidate.pre => self.campaign(local, now, false),
+            Self::Candidate(_) => *self = Self::Leader(Leader::start(local, now)),
+            _ => {}
+        }
+    }
+}

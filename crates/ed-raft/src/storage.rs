@@ -1,0 +1,109 @@
+//! What a replica asks its host to keep, and what it must be told when it starts again.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Incarnation, Index, Ledger, NodeId, Roster, Standing, Status, Term};
+
+/// What the host knows about its disk at a start. A disk cannot vouch for itself, so the host needs evidence that is
+/// kept somewhere else, such as a file in memory that every flush updates.
+#[derive(Clone, Copy, Debug)]
+pub struct Boot {
+    /// Names an unbroken life of the disk. It may be the same as at the last start **only** if the disk provably holds
+    /// everything that was ever reported flushed. Otherwise it is a new random number, and the replica is unproved.
+    pub run: u64,
+    /// Names the latest occasion on which this disk was *known* to have lost data, however long ago.
+    pub loss: Option<u64>,
+    /// The source of all the replica's randomness. It must be new at every start.
+    pub seed: u64,
+}
+
+/// The state beside the log that must survive a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HardState {
+    /// The latest term that the replica has seen.
+    pub term: Term,
+    /// Whom it voted for in that term. Another incarnation of the same member is another candidate.
+    pub vote: Option<(NodeId, Incarnation)>,
+    /// Its incarnation and status.
+    pub standing: Standing,
+    /// The [`Boot::run`] in which it took that incarnation.
+    pub run: u64,
+    /// The [`Boot::loss`] that its status already allows for.
+    pub loss: Option<u64>,
+}
+
+impl HardState {
+    /// The state in which to start. A run that matches preserves the standing, and never improves it.
+    pub(crate) fn at_start(stored: Option<Self>, boot: Boot, fresh: Incarnation) -> Self {
+        let status = match stored {
+            Some(stored) if stored.run == boot.run => return stored,
+            _ if boot.loss.is_some() && boot.loss != stored.and_then(|stored| stored.loss) => Status::Damaged,
+            Some(stored) if stored.standing.status.has_forgotten() => stored.standing.status,
+            Some(_) => Status::Unproved,
+            None => Status::Empty,
+        };
+        let (term, vote) = stored.map_or((Term(0), None), |stored| (stored.term, stored.vote));
+        Self { term, vote, standing: Standing { incarnation: fresh, status }, run: boot.run, loss: boot.loss }
+    }
+}
+
+/// Counts a replica's writes since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WriteId(pub u64);
+
+/// One change to what is stored. It must reach the disk whole or not at all, and after every earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Write {
+    /// The hard state, if it changed.
+    pub hard: Option<HardState>,
+    /// Replaces the whole log. The host's data from the same [`Offer`](crate::Offer) must be stored no later.
+    pub snapshot: Option<Ledger>,
+    /// The entries that stay. Any stored beyond this index are dropped.
+    pub after: Index,
+    /// The entries that follow them.
+    pub entries: Vec<Entry>,
+    /// An index that is known to be committed.
+    pub commit: Index,
+}
+
+/// All that a replica has stored: the sum of its writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stored {
+    /// The last hard state written.
+    pub hard: Option<HardState>,
+    /// The committed state that the host's snapshot holds, if it has one.
+    pub ledger: Ledger,
+    /// The log after the ledger's last entry.
+    pub entries: Vec<Entry>,
+    /// An index that is known to be committed.
+    pub commit: Index,
+}
+
+/// A write does not continue what is stored, so an earlier one is missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a write that follows index {0} does not continue the stored log")]
+pub struct Gap(pub Index);
+
+impl Stored {
+    /// The empty disk of one of a group's first members. One that joins later starts from [`Stored::default`].
+    pub fn founding(voters: impl IntoIterator<Item = NodeId>) -> Self {
+        Self { ledger: Ledger::founding(Roster::founding(voters)), ..Self::default() }
+    }
+
+    /// Adds the next write.
+    pub fn apply(&mut self, write: Write) -> Result<(), Gap> {
+        if let Some(ledger) = write.snapshot {
+            *self = Self { hard: self.hard, commit: ledger.last().index, ledger, entries: Vec::new() };
+        }
+        let base = self.ledger.last().index;
+        let end = write.after + write.entries.len() as u64;
+        if write.after < self.commit.max(base) || write.after > base + self.entries.len() as u64 || write.commit > end {
+            return Err(Gap(write.after));
+        }
+        self.hard = write.hard.or(self.hard);
+        self.entries.truncate(write.after.since(base) as usize);
+        self.entries.extend(write.entries);
+        self.commit = self.commit.max(write.commit);
+        Ok(())
+    }
+}
