@@ -6,3 +6,4 @@
 
 pub mod check;
 pub mod record;
+pub mod report;

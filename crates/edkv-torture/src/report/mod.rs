@@ -1,0 +1,141 @@
+//! Tells the result of a run: as text for the terminal, and as a page with a timeline.
+
+mod chart;
+mod page;
+mod timeline;
+
+use std::fmt;
+
+use crate::check::{Findings, Loss, check};
+use crate::record::{Caller, Nanos, Op, Outcome, Record, seconds};
+
+/// A record, and what became of every claim about it.
+pub struct Report {
+    /// What the clients saw.
+    pub record: Record,
+    /// What the checker made of that.
+    pub findings: Findings,
+    /// What was expected of this run in particular.
+    pub expectations: Vec<Line>,
+}
+
+/// One line of a report.
+#[derive(Clone, Debug)]
+pub struct Line {
+    /// What should be so.
+    pub claim: String,
+    /// Whether it was.
+    pub held: bool,
+    /// The figures behind that.
+    pub basis: String,
+    /// If it was not, the operations that show it.
+    pub counterexample: Option<String>,
+}
+
+impl Line {
+    /// A line with no counterexample.
+    pub fn new(claim: impl Into<String>, held: bool, basis: impl Into<String>) -> Self {
+        Self { claim: claim.into(), held, basis: basis.into(), counterexample: None }
+    }
+
+    fn word(&self) -> &'static str {
+        if self.held { "kept" } else { "BROKEN" }
+    }
+}
+
+impl Report {
+    /// Checks a record.
+    pub fn of(record: Record) -> Self {
+        Self { findings: check(&record), record, expectations: Vec::new() }
+    }
+
+    /// Whether every promise was kept and every expectation met.
+    pub fn passed(&self) -> bool {
+        self.lines().iter().all(|line| line.held)
+    }
+
+    /// How many operations satisfy `test`.
+    pub fn count(&self, test: impl Fn(&Op) -> bool) -> usize {
+        self.record.ops().filter(|op| test(op)).count()
+    }
+
+    /// How many syncs, fates and durable puts were answered `LOST`.
+    pub fn lost_errors(&self) -> usize {
+        self.count(|op| matches!(op.outcome, Outcome::Lost(_)))
+    }
+
+    /// The longest span of acknowledgements that one failure erased from one shard.
+    pub fn longest_loss(&self) -> Nanos {
+        self.findings.losses.iter().map(Loss::span).max().unwrap_or(0)
+    }
+
+    /// A page that needs no other file: the verdicts, and a timeline of latency, faults and losses.
+    pub fn page(&self) -> String {
+        page::render(self)
+    }
+
+    fn lines(&self) -> Vec<Line> {
+        let verdicts = self.findings.verdicts.iter().map(|(claim, verdict)| {
+            let (claim, cases) = claim.words();
+            let violations =
+                if verdict.violations > 0 { format!("{} violations; ", verdict.violations) } else { String::new() };
+            Line {
+                counterexample: verdict.counterexample.as_ref().map(ToString::to_string),
+                ..Line::new(claim, verdict.violations == 0, format!("{violations}{} {cases}", verdict.cases))
+            }
+        });
+        verdicts.chain(self.expectations.iter().cloned()).collect()
+    }
+
+    fn summary(&self) -> String {
+        format!(
+            "{} operations in {:.1} s, with {} faults. {} acknowledged writes were lost, over at most {:.0} ms in one \
+             shard and failure (the window is {:.0} ms). {} answers said LOST.",
+            self.count(|op| op.caller != Caller::ReadBack),
+            seconds(self.record.load_ended),
+            self.record.faults.len(),
+            self.findings.lost_writes(),
+            seconds(self.longest_loss()) * 1e3,
+            seconds(self.record.window_age) * 1e3,
+            self.lost_errors(),
+        )
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n{}\n", self.record.title, self.summary())?;
+        for line in self.lines() {
+            writeln!(f, "  {:<7} {:<52} {}", line.word(), line.claim, line.basis)?;
+            for text in line.counterexample.iter().flat_map(|example| example.lines()) {
+                writeln!(f, "            {text}")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Call, Fault, Found, Key};
+
+    #[test]
+    fn a_broken_promise_is_told_with_its_counterexample_in_text_and_on_the_page() {
+        let op = |id: u32, call, found| {
+            let sent = u64::from(id) * 1_000_000;
+            Op { id, caller: Caller::Tracker, sent, replied: sent + 500, call, outcome: Outcome::Done(found, None) }
+        };
+        let ops =
+            vec![op(1, Call::DurablePut(Key::Trip(1)), Found::Unasked), op(9, Call::Get(Key::Trip(1)), Found::Absent)];
+        let faults = vec![Fault { what: "kill <a0>".into(), from: 2_000_000, until: 3_000_000, stranded: vec![] }];
+        let report =
+            Report::of(Record { load_ended: 5_000_000, faults, shards: vec![vec![], ops], ..Record::default() });
+
+        assert!(!report.passed());
+        for told in [report.to_string(), report.page()] {
+            assert!(told.contains("BROKEN") && told.contains("In shard 1") && told.contains("get trip:1"), "{told}");
+        }
+        assert!(report.page().contains("kill &lt;a0&gt;"));
+    }
+}
