@@ -8,6 +8,7 @@ use std::fmt;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,8 @@ pub struct Record {
     pub window_age: Nanos,
     /// The cluster's bound on the number of such entries in a shard.
     pub window_entries: u64,
+    /// When the load began, by the calendar: the time since 1970. It places faults that others injected.
+    pub began: Duration,
     /// When the load ended, and the reading back of every key began.
     pub load_ended: Nanos,
     /// What was done to the cluster.
@@ -48,18 +51,40 @@ pub struct Fault {
     /// A time before its repair began.
     pub until: Nanos,
     /// The clients that it left with no way to a majority of any shard.
-    pub stranded: Vec<Caller>,
+    pub stranded: Stranded,
 }
 
-/// Which client made a call.
+/// A set of clients.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stranded {
+    /// None of them.
+    Nobody,
+    /// Just these.
+    These(Vec<Caller>),
+    /// All of them.
+    Everybody,
+}
+
+impl Stranded {
+    /// Whether `caller` is in the set.
+    pub fn includes(&self, caller: Caller) -> bool {
+        match self {
+            Self::Nobody => false,
+            Self::These(callers) => callers.contains(&caller),
+            Self::Everybody => true,
+        }
+    }
+}
+
+/// Which client made a call. Each zone has its own services, and they carry its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Caller {
     /// The service that writes and reads at full rate, following each shard's leader.
-    Tracker,
-    /// The service that reads what the tracker wrote, syncs, and then charges. All charges share one client.
-    Billing,
+    Tracker(u16),
+    /// The service that reads what the tracker wrote, syncs, and then charges. Its charges share one client.
+    Billing(u16),
     /// Marks shards, syncs from the marks, and asks for the fate of puts.
-    Auditor,
+    Auditor(u16),
     /// Talks to the node with this number and no other, as a client does that is cut off along with it.
     Pinned(u16),
     /// Reads every key once the load has ended.
@@ -122,8 +147,10 @@ pub enum Outcome {
     Lost(Place),
     /// Certainly not applied, because the shard's window was full.
     Backpressure,
-    /// Certainly not applied, for another reason.
+    /// Certainly not applied, for want of a leader.
     Refused,
+    /// Certainly not applied, because the store took the request for a bad one.
+    Rejected,
     /// No verdict: the request may take effect at any later time, or never.
     Unknown,
 }
@@ -166,8 +193,10 @@ impl Op {
 
     /// The key that this operation wrote, or may have written. A delete that found nothing wrote nothing.
     pub fn written_key(&self) -> Option<Key> {
-        let unapplied =
-            matches!(self.outcome, Outcome::Refused | Outcome::Backpressure | Outcome::Done(Found::Absent, _));
+        let unapplied = matches!(
+            self.outcome,
+            Outcome::Backpressure | Outcome::Refused | Outcome::Rejected | Outcome::Done(Found::Absent, _)
+        );
         match self.call {
             Call::Put(key) | Call::DurablePut(key) | Call::Delete(key) if !unapplied => Some(key),
             _ => None,
@@ -212,6 +241,11 @@ impl Record {
         };
         read().with_context(|| format!("cannot read the record in {}", path.display()))
     }
+}
+
+/// A span as the record keeps it.
+pub fn nanos(span: Duration) -> Nanos {
+    span.as_nanos() as Nanos
 }
 
 /// A time or a span, in seconds.
@@ -266,6 +300,7 @@ impl fmt::Display for Outcome {
             Self::Lost(Place { epoch, index }) => write!(f, "LOST (epoch {epoch} was cut after index {index})"),
             Self::Backpressure => write!(f, "refused: the window is full"),
             Self::Refused => write!(f, "refused"),
+            Self::Rejected => write!(f, "rejected as a bad request"),
             Self::Unknown => write!(f, "unknown"),
         }
     }

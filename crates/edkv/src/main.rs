@@ -6,6 +6,7 @@ mod keys;
 mod receipts;
 mod remote;
 mod status;
+mod torture;
 
 use std::process::ExitCode;
 
@@ -28,6 +29,8 @@ enum Command {
     Dev(dev::Args),
     /// Measure a cluster under Kestrel's traffic, checking every answer
     Bench(Box<bench::Args>),
+    /// Inject faults under load, and check what the clients saw against each promise
+    Torture(torture::Args),
     /// Store a value, and print its receipt
     Put(keys::PutArgs),
     /// Print a value
@@ -46,6 +49,7 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => bench::run(*args).map(|()| ExitCode::SUCCESS),
+        Command::Torture(args) => torture::run(args),
         Command::Put(args) => keys::put(args),
         Command::Get(args) => keys::get(args),
         Command::Del(args) => keys::del(args),

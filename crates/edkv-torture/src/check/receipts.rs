@@ -42,6 +42,9 @@ pub(super) fn check_fates(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdic
     let cut_of = |place: Place| cuts.get(&place.epoch).map(|&(cut, last)| (cut, place.index <= last));
 
     for op in ops {
+        if let (Call::Sync(_) | Call::Fate(_), Outcome::Rejected) = (op.call, op.outcome) {
+            verdicts.refute(Claim::FatesAreTrue, &[("The store disowned a receipt that it had issued", op)]);
+        }
         let Call::Fate(put) = op.call else { continue };
         let Some(write) = evidence.write(put) else { continue };
         let cut = write.op.place().and_then(cut_of);

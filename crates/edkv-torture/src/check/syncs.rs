@@ -81,7 +81,7 @@ fn earliest_from_each<'a>(syncs: &[Sync<'a>], start: impl Fn(&Sync<'a>) -> u64) 
 /// A sync covers the very value that its starting operation wrote or read. Billing charges on the strength of that.
 fn check_own_start(sync: &Sync, evidence: &Evidence, verdicts: &mut Verdicts) {
     let Some(write) = sync.start.and_then(|start| evidence.sighted_by(start)) else { return };
-    let is_charge = sync.op.caller == Caller::Billing;
+    let is_charge = matches!(sync.op.caller, Caller::Billing(_));
     verdicts.count(Claim::NoChargeForVanished, usize::from(is_charge));
     let Some(miss) = write.missed_by else { return };
     sync.refute(sync.promise(miss), write, miss, verdicts);

@@ -7,7 +7,7 @@ mod timeline;
 use std::fmt;
 
 use crate::check::{Findings, Loss, check};
-use crate::record::{Caller, Nanos, Op, Outcome, Record, seconds};
+use crate::record::{Call, Caller, Nanos, Op, Outcome, Record, seconds};
 
 /// A record, and what became of every claim about it.
 pub struct Report {
@@ -46,7 +46,13 @@ impl Line {
 impl Report {
     /// Checks a record.
     pub fn of(record: Record) -> Self {
-        Self { findings: check(&record), record, expectations: Vec::new() }
+        let mut report = Self { findings: check(&record), record, expectations: Vec::new() };
+        // A cluster that answers nothing breaks no promise.
+        let puts = report.count(|op| matches!(op.call, Call::Put(_)) && op.succeeded());
+        let syncs = report.count(|op| matches!(op.call, Call::Sync(_)) && op.succeeded());
+        let basis = format!("{puts} puts and {syncs} syncs succeeded");
+        report.expectations.push(Line::new("The cluster did some work", puts > 0 && syncs > 0, basis));
+        report
     }
 
     /// Whether every promise was kept and every expectation met.
@@ -88,16 +94,20 @@ impl Report {
     }
 
     fn summary(&self) -> String {
+        let duration = seconds(self.record.load_ended);
+        let rate = |test: fn(&Op) -> bool| self.count(|op| op.caller != Caller::ReadBack && test(op)) as f64 / duration;
         format!(
-            "{} operations in {:.1} s, with {} faults. {} acknowledged writes were lost, over at most {:.0} ms in one \
-             shard and failure (the window is {:.0} ms). {} answers said LOST.",
-            self.count(|op| op.caller != Caller::ReadBack),
-            seconds(self.record.load_ended),
+            "{duration:.1} s of {:.0} puts, {:.0} gets and {:.0} syncs a second, with {} faults.\n\
+             {} acknowledged writes were lost, and {} answers said LOST. \
+             The longest loss spans {:.0} ms, of a window of {:.0} ms.",
+            rate(|op| matches!(op.call, Call::Put(_) | Call::DurablePut(_))),
+            rate(|op| matches!(op.call, Call::Get(_))),
+            rate(|op| matches!(op.call, Call::Sync(_))),
             self.record.faults.len(),
             self.findings.lost_writes(),
+            self.lost_errors(),
             seconds(self.longest_loss()) * 1e3,
             seconds(self.record.window_age) * 1e3,
-            self.lost_errors(),
         )
     }
 }
@@ -118,17 +128,18 @@ impl fmt::Display for Report {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::{Call, Fault, Found, Key};
+    use crate::record::{Fault, Found, Key, Stranded};
 
     #[test]
     fn a_broken_promise_is_told_with_its_counterexample_in_text_and_on_the_page() {
         let op = |id: u32, call, found| {
             let sent = u64::from(id) * 1_000_000;
-            Op { id, caller: Caller::Tracker, sent, replied: sent + 500, call, outcome: Outcome::Done(found, None) }
+            Op { id, caller: Caller::Tracker(0), sent, replied: sent + 500, call, outcome: Outcome::Done(found, None) }
         };
         let ops =
             vec![op(1, Call::DurablePut(Key::Trip(1)), Found::Unasked), op(9, Call::Get(Key::Trip(1)), Found::Absent)];
-        let faults = vec![Fault { what: "kill <a0>".into(), from: 2_000_000, until: 3_000_000, stranded: vec![] }];
+        let faults =
+            vec![Fault { what: "kill <a0>".into(), from: 2_000_000, until: 3_000_000, stranded: Stranded::Nobody }];
         let report =
             Report::of(Record { load_ended: 5_000_000, faults, shards: vec![vec![], ops], ..Record::default() });
 

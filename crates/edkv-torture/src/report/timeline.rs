@@ -45,10 +45,10 @@ impl Timeline {
             let slice = &mut slices[position(op.sent)];
             match (op.caller, op.call, op.outcome) {
                 (_, _, Outcome::Lost(_)) => slice.lost_errors += 1,
-                (Caller::Billing, Call::Sync(_), Outcome::Done(..)) => slice.syncs += op.replied - op.sent,
-                (Caller::Tracker, Call::Put(_), Outcome::Done(..)) => slice.puts += op.replied - op.sent,
-                (Caller::Tracker, Call::Put(_), Outcome::Unknown) => slice.unknown_puts += 1,
-                (Caller::Tracker, Call::Put(_), _) => slice.refused_puts += 1,
+                (Caller::Billing(_), Call::Sync(_), Outcome::Done(..)) => slice.syncs += op.replied - op.sent,
+                (Caller::Tracker(_), Call::Put(_), Outcome::Done(..)) => slice.puts += op.replied - op.sent,
+                (Caller::Tracker(_), Call::Put(_), Outcome::Unknown) => slice.unknown_puts += 1,
+                (Caller::Tracker(_), Call::Put(_), _) => slice.refused_puts += 1,
                 _ => {}
             }
         }

@@ -108,11 +108,16 @@ fn history(seed: u64, flaw: Flaw) -> Record {
         let (call, outcome) = store.step(id, now, &record.shards[0]);
         let (sent, replied) = (now - rng.u64(..blur), now + rng.u64(..blur));
         let op = match rng.u8(..100) {
-            0 => {
-                Op { id, caller: Caller::Billing, sent: now - 900, replied: now - 800, call, outcome: Outcome::Unknown }
-            }
-            1 => Op { id, caller: Caller::Billing, sent, replied: now + 3_000, call, outcome },
-            _ => Op { id, caller: Caller::Billing, sent, replied, call, outcome },
+            0 => Op {
+                id,
+                caller: Caller::Billing(0),
+                sent: now - 900,
+                replied: now - 800,
+                call,
+                outcome: Outcome::Unknown,
+            },
+            1 => Op { id, caller: Caller::Billing(0), sent, replied: now + 3_000, call, outcome },
+            _ => Op { id, caller: Caller::Billing(0), sent, replied, call, outcome },
         };
         record.shards[0].push(op);
     }

@@ -3,7 +3,7 @@
 use super::{WINDOW_AGE, blank, broken};
 use crate::check::Claim::*;
 use crate::check::{Claim, check};
-use crate::record::{Call, Caller, Fault, Found, Key, Nanos, Op, OpId, Outcome, Place, Record};
+use crate::record::{Call, Caller, Fault, Found, Key, Nanos, Op, OpId, Outcome, Place, Record, Stranded};
 
 const A: Key = Key::Driver(0);
 const B: Key = Key::Driver(1);
@@ -19,7 +19,7 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
-        Self { record: blank(), now: 0, epoch: None, caller: Caller::Tracker }
+        Self { record: blank(), now: 0, epoch: None, caller: Caller::Tracker(0) }
     }
 
     fn in_epoch(epoch: u64) -> Self {
@@ -68,7 +68,7 @@ impl Story {
             what: String::new(),
             from: self.now + 6,
             until: Nanos::MAX,
-            stranded: vec![caller],
+            stranded: Stranded::These(vec![caller]),
         });
     }
 
@@ -283,7 +283,7 @@ fn promise_5_a_stranded_client_has_a_sync_confirmed() {
 #[test]
 fn promise_5_a_stranded_client_has_puts_taken_beyond_the_window() {
     let mut story = Story::new();
-    story.strand(Caller::Tracker);
+    story.strand(Caller::Tracker(0));
     story.put(A);
     story.now += WINDOW_AGE - 10;
     story.put(B);
@@ -300,7 +300,7 @@ fn promise_5_a_stranded_client_has_puts_taken_beyond_the_window() {
 fn billing_charges_for_a_trip_that_vanishes() {
     let mut story = Story::new();
     let put = story.put(A);
-    story.caller = Caller::Billing;
+    story.caller = Caller::Billing(0);
     let get = story.get(A, Some(put));
     story.ok(Call::Sync(Some(get)));
     story.get(A, None);
@@ -319,7 +319,8 @@ fn a_fate_is_false_or_changes() {
     };
     ending(|story, put| _ = (story.call(Call::Fate(put), lost(1, 0)), story.get(A, None))).is_fine();
     ending(|story, put| _ = (story.ok(Call::Fate(put)), story.get(A, Some(put)))).is_fine();
-    let lies: [fn(&mut Story, OpId); 6] = [
+    let lies: [fn(&mut Story, OpId); 7] = [
+        |story, put| _ = story.call(Call::Fate(put), Outcome::Rejected),
         |story, put| _ = (story.ok(Call::Fate(put)), story.get(A, None)),
         |story, put| _ = (story.call(Call::Fate(put), lost(1, 0)), story.get(A, Some(put))),
         |story, put| _ = (story.ok(Call::Fate(put)), story.call(Call::Fate(put), lost(1, 0))),

@@ -1,0 +1,51 @@
+//! Faults that somebody else injected, as they wrote them down.
+//!
+//! Each line is `FROM UNTIL [no-majority] WORDS`, with times in seconds since 1970 on the clock of the machine that ran
+//! the load, as `date +%s.%N` prints them. `no-majority` asserts that no shard had a majority at any moment between the
+//! two, and so puts promise 5 to the test. Empty lines, and lines that begin with `#`, are skipped.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::record::{Fault, Stranded, nanos};
+
+/// Reads a list of faults, for a record that [`began`](crate::record::Record::began) then.
+pub fn parse(text: &str, began: Duration) -> Result<Vec<Fault>> {
+    let lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let fault =
+        |line| parse_line(line, began).with_context(|| format!("`{line}` is not FROM UNTIL [no-majority] WORDS"));
+    lines.map(fault).collect()
+}
+
+fn parse_line(line: &str, began: Duration) -> Result<Fault> {
+    let mut words = line.split_whitespace().peekable();
+    let mut time = || anyhow::Ok(Duration::try_from_secs_f64(words.next().context("a time is missing")?.parse()?)?);
+    let (from, until) = (time()?, time()?);
+    ensure!(from <= until, "it ends before it begins");
+    ensure!(began <= until, "it ends before the load began");
+    let stranded = if words.peek() == Some(&"no-majority") { Stranded::Everybody } else { Stranded::Nobody };
+    let what = words.collect::<Vec<_>>().join(" ");
+    Ok(Fault { what, from: nanos(from.saturating_sub(began)), until: nanos(until - began), stranded })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faults_are_placed_on_the_records_clock_and_nonsense_is_refused() {
+        let began = Duration::from_secs(100);
+        let faults = parse("# a note\n101.5 102 a0 loses power\n\n103 104 no-majority all do", began).unwrap();
+        let first = Fault {
+            what: "a0 loses power".into(),
+            from: 1_500_000_000,
+            until: 2_000_000_000,
+            stranded: Stranded::Nobody,
+        };
+        assert_eq!((&faults[0], &faults[1].stranded), (&first, &Stranded::Everybody));
+        for line in ["101", "soon 102 x", "102 101 x", "1 2 x"] {
+            assert!(parse(line, began).is_err(), "{line}");
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! One thread's clerk: it makes up calls, times them, and writes them down.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use edkv_client::{Answer, Cause, Error};
+use edkv_wire::{ErrorReply, Loss, Receipt};
+use tokio::task::spawn_local;
+
+use super::board::Answered;
+use super::{Seat, Shared};
+use crate::record::{Call, Caller, Found, Key, Op, OpId, Outcome, Place};
+
+/// A thread that falls further behind its schedule than this skips calls. The report shows the rate that was reached.
+const MAX_LAG: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_millis(1);
+
+/// A success, or the outcome that came instead.
+pub(super) type Heard = Result<(Found, Option<Receipt>), Outcome>;
+
+pub(super) struct Desk {
+    pub(super) shared: Arc<Shared>,
+    pub(super) seat: Seat,
+    /// The finished operations of each shard.
+    ops: RefCell<Vec<Vec<Op>>>,
+}
+
+/// An operation whose clock is running. It must be taken before the request is made, and given to [`Desk::close`].
+#[must_use]
+pub(super) struct Ticket {
+    pub(super) shard: u32,
+    pub(super) op: Op,
+}
+
+impl Desk {
+    pub(super) fn new(shared: Arc<Shared>, seat: Seat) -> Self {
+        Self { ops: RefCell::new(vec![Vec::new(); shared.file.shards as usize]), shared, seat }
+    }
+
+    pub(super) fn take_ops(&self) -> Vec<Vec<Op>> {
+        self.ops.take()
+    }
+
+    pub(super) fn pick_shard(&self) -> u32 {
+        self.shared.keys.pick_shard(self.seat.zone)
+    }
+
+    pub(super) fn open(&self, caller: Caller, shard: u32, call: Call) -> Ticket {
+        self.open_with(caller, shard, |_| call)
+    }
+
+    /// For a call that depends on its own id.
+    pub(super) fn open_with(&self, caller: Caller, shard: u32, call: impl FnOnce(OpId) -> Call) -> Ticket {
+        let id = self.shared.next_id.fetch_add(1, Ordering::Relaxed);
+        let sent = self.shared.now();
+        Ticket { shard, op: Op { id, caller, sent, replied: sent, call: call(id), outcome: Outcome::Unknown } }
+    }
+
+    /// A write from the usual mix. Half are of fresh keys, so that no loss can hide behind a later put.
+    pub(super) fn open_write(&self, caller: Caller, shard: u32) -> Ticket {
+        let keys = &self.shared.keys;
+        self.open_with(caller, shard, |id| match fastrand::u16(..1000) {
+            0..2 => Call::DurablePut(Key::Trip(id)),
+            2..500 => Call::Put(Key::Trip(id)),
+            500..940 => Call::Put(keys.pick_driver()),
+            940..990 => Call::Put(keys.pick_hot()),
+            _ => Call::Delete(keys.pick_hot()),
+        })
+    }
+
+    /// A get from the usual mix.
+    pub(super) fn open_read(&self, caller: Caller, shard: u32) -> Ticket {
+        let Shared { keys, board, .. } = &*self.shared;
+        let key = match fastrand::u8(..100) {
+            0..55 => board.pick_recent(shard).map(|put| Key::Trip(put.id)),
+            55..60 => board.pick_vanished(shard).map(Key::Trip),
+            60..70 => Some(keys.pick_hot()),
+            _ => None,
+        };
+        self.open(caller, shard, Call::Get(key.unwrap_or_else(|| keys.pick_driver())))
+    }
+
+    /// Stops an operation's clock, and writes it down.
+    pub(super) fn close(&self, Ticket { shard, op }: Ticket, heard: Heard) {
+        let outcome = match heard {
+            Ok((found, receipt)) => {
+                Outcome::Done(found, receipt.map(|Receipt { epoch, index, .. }| Place { epoch, index }))
+            }
+            Err(outcome) => outcome,
+        };
+        self.ops.borrow_mut()[shard as usize].push(Op { replied: self.shared.now(), outcome, ..op });
+        match (op.call, heard) {
+            _ if op.caller == Caller::ReadBack => {}
+            (Call::Put(Key::Trip(id)), Ok((_, Some(receipt)))) => {
+                self.shared.board.note_acknowledged(shard, Answered { id, receipt });
+            }
+            (Call::Get(Key::Trip(put)), Ok((Found::Absent, _))) => self.shared.board.note_vanished(shard, put),
+            _ => {}
+        }
+    }
+
+    pub(super) fn heard_value(&self, answer: Result<Answer<Option<Vec<u8>>>, Error>) -> Heard {
+        heard(answer, |value| self.shared.keys.recognise(value.as_deref()))
+    }
+
+    /// Calls `act` so many times a second, until the load stops.
+    pub(super) fn repeat(self: &Rc<Self>, rate: f64, mut act: impl FnMut(&Rc<Self>) + 'static) {
+        let desk = self.clone();
+        spawn_local(async move {
+            let (mut last, mut due) = (Instant::now(), 0.0);
+            while rate > 0.0 && !desk.shared.is_stopped() {
+                tokio::time::sleep(TICK).await;
+                let now = Instant::now();
+                due += rate * MAX_LAG.min(now - std::mem::replace(&mut last, now)).as_secs_f64();
+                (0..due as u64).for_each(|_| act(&desk));
+                due = due.fract();
+            }
+        });
+    }
+}
+
+pub(super) fn heard<T>(answer: Result<Answer<T>, Error>, found: impl FnOnce(T) -> Found) -> Heard {
+    answer.map(|answer| (found(answer.value), Some(answer.receipt))).map_err(failure)
+}
+
+pub(super) fn found_by_delete(existed: bool) -> Found {
+    if existed { Found::Unasked } else { Found::Absent }
+}
+
+/// What an error of the client library tells its caller.
+pub(super) fn failure(error: Error) -> Outcome {
+    match error {
+        Error::Unavailable { cause: Cause::Node(reply), .. } if reply.is_refusal() => error_reply(&reply),
+        Error::Unavailable { .. } | Error::Connect(_) => Outcome::Refused,
+        Error::Unknown { .. } => Outcome::Unknown,
+        Error::Lost(lost) => loss(lost.losses[0]),
+        Error::Rejected(_) => Outcome::Rejected,
+    }
+}
+
+/// What an error on the wire tells a client.
+pub(super) fn error_reply(reply: &ErrorReply) -> Outcome {
+    match reply {
+        ErrorReply::TryAgain(why) if why.contains("window") => Outcome::Backpressure,
+        ErrorReply::TryAgain(_) | ErrorReply::Moved { .. } | ErrorReply::ClusterDown(_) => Outcome::Refused,
+        ErrorReply::Timeout(_) | ErrorReply::Unknown(_) => Outcome::Unknown,
+        ErrorReply::Lost(cut) => loss(*cut),
+        ErrorReply::Err(_) | ErrorReply::Other(_) => Outcome::Rejected,
+    }
+}
+
+pub(super) fn loss(loss: Loss) -> Outcome {
+    Outcome::Lost(Place { epoch: loss.epoch, index: loss.last_index })
+}

@@ -1,0 +1,105 @@
+//! Which shards and keys the clients choose, and the bytes of keys and values.
+
+use edkv_cluster::{ClusterFile, Placement};
+use edkv_wire::key_for_shard;
+use fastrand::Rng;
+
+use crate::record::{Found, Key, OpId};
+
+/// One shard in this many is quiet: it gets a few puts a second and no syncs, so nothing hurries its replication.
+const QUIET_ONE_IN: u32 = 8;
+/// One call in this many goes to any busy shard, not to one that is at home in the caller's zone.
+const FAR_ONE_IN: u8 = 10;
+const HOT_KEYS_PER_SHARD: u32 = 2;
+const VALUE_BYTES: std::ops::RangeInclusive<usize> = 64..=256;
+
+pub(super) struct Keys {
+    /// Makes the keys and values of this run unlike those of any other.
+    run: u32,
+    /// For each shard, a hash tag that routes to it.
+    tags: Vec<String>,
+    /// The shards below this number are busy, and the rest quiet.
+    busy: u32,
+    /// For each zone, the shards that are at home there.
+    homes: Vec<Vec<u32>>,
+    drivers_per_shard: u32,
+}
+
+impl Keys {
+    pub(super) fn new(file: &ClusterFile, placement: &Placement, drivers: u32) -> Self {
+        let busy = file.shards - file.shards / QUIET_ONE_IN;
+        let at_home = |zone| (0..file.shards).filter(|&shard| placement.home_node(shard).zone == zone).collect();
+        Self {
+            run: fastrand::u32(..),
+            tags: (0..file.shards).map(|shard| key_for_shard(shard, file.shards)).collect(),
+            busy,
+            homes: file.zones().into_iter().map(at_home).collect(),
+            drivers_per_shard: drivers.div_ceil(busy).max(1),
+        }
+    }
+
+    /// The busy shards that are at home in `zone`, and the quiet ones.
+    pub(super) fn at_home(&self, zone: usize) -> (&[u32], &[u32]) {
+        let shards = &self.homes[zone];
+        shards.split_at(shards.partition_point(|&shard| shard < self.busy))
+    }
+
+    pub(super) fn busy_share(&self, zone: usize) -> f64 {
+        self.at_home(zone).0.len() as f64 / f64::from(self.busy)
+    }
+
+    /// A busy shard for a client of `zone`.
+    pub(super) fn pick_shard(&self, zone: usize) -> u32 {
+        let near = fastrand::choice(self.at_home(zone).0).filter(|_| fastrand::u8(..FAR_ONE_IN) != 0);
+        near.copied().unwrap_or_else(|| fastrand::u32(..self.busy))
+    }
+
+    pub(super) fn pick_driver(&self) -> Key {
+        Key::Driver(fastrand::u32(..self.drivers_per_shard))
+    }
+
+    pub(super) fn pick_hot(&self) -> Key {
+        Key::Hot(fastrand::u32(..HOT_KEYS_PER_SHARD))
+    }
+
+    /// A key that routes a call about the whole shard.
+    pub(super) fn tag(&self, shard: u32) -> &str {
+        &self.tags[shard as usize]
+    }
+
+    pub(super) fn name(&self, shard: u32, key: Key) -> String {
+        format!("torture-{:x}{{{}}}{key}", self.run, self.tag(shard))
+    }
+
+    /// The value of a put: its id, and then noise that the id determines.
+    pub(super) fn value(&self, put: OpId) -> Vec<u8> {
+        let mut noise = Rng::with_seed(u64::from(self.run) << 32 | u64::from(put));
+        let mut value = vec![0; noise.usize(VALUE_BYTES)];
+        noise.fill(&mut value);
+        value[..size_of::<OpId>()].copy_from_slice(&put.to_le_bytes());
+        value
+    }
+
+    /// What a get's answer amounts to.
+    pub(super) fn recognise(&self, value: Option<&[u8]>) -> Found {
+        let Some(value) = value else { return Found::Absent };
+        let put = value.first_chunk().map(|&id| OpId::from_le_bytes(id));
+        put.filter(|&put| self.value(put) == value).map_or(Found::Garbage, Found::Value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_names_its_put_only_if_it_is_whole_and_of_this_run() {
+        let of_run = |run| Keys { run, tags: Vec::new(), busy: 0, homes: Vec::new(), drivers_per_shard: 0 };
+        let (keys, mut value) = (of_run(1), of_run(1).value(7));
+        assert_eq!(keys.recognise(Some(&value)), Found::Value(7));
+        assert_eq!(of_run(2).recognise(Some(&value)), Found::Garbage);
+        assert_eq!(keys.recognise(Some(&value[..40])), Found::Garbage);
+        value[40] ^= 1;
+        assert_eq!(keys.recognise(Some(&value)), Found::Garbage);
+    }
+}

@@ -1,0 +1,214 @@
+//! The clients: they load a cluster, and record what they send and get back.
+//!
+//! Each zone has a thread or more, and on each run the [`services`] that use the real client library, and a
+//! [`pinned`] client for each of the zone's nodes. Every call goes through the thread's [`desk`], which times it and
+//! writes it down. The threads share a clock and a [`board`] of what was lately written, so that one client reads what
+//! another wrote. When the load ends, [`read_back`] reads every key that was ever written.
+//!
+//! The load is open: calls are made on schedule, whether or not earlier ones have been answered.
+
+mod board;
+mod desk;
+mod keys;
+mod pinned;
+mod read_back;
+mod services;
+
+use std::collections::HashMap;
+use std::panic::resume_unwind;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use edkv_client::Client;
+use edkv_cluster::{ClusterFile, Placement};
+use tokio::task::LocalSet;
+
+use self::board::Board;
+use self::desk::Desk;
+use self::keys::Keys;
+use crate::record::{Nanos, Op, Record, nanos};
+
+/// As many puts a second as one thread makes with ease, together with their gets.
+const PUTS_PER_THREAD: u32 = 30_000;
+
+/// How long to wait before asking again a cluster that has said no.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// How much the clients do.
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    /// Puts a second. There are as many gets.
+    pub puts: u32,
+    /// How many times a second billing reads a trip and syncs.
+    pub charges: u32,
+    /// How many keys are overwritten now and then.
+    pub drivers: u32,
+    /// Billing waits for up to this long between its get and its sync.
+    pub billing_pause: Duration,
+    /// How long the cluster may stay silent, at the start or while keys are read back, before the clients give up.
+    pub patience: Duration,
+}
+
+impl Workload {
+    /// Kestrel's full load.
+    pub const FULL: Self = Self {
+        puts: 150_000,
+        charges: 3_000,
+        drivers: 400_000,
+        billing_pause: Duration::ZERO,
+        patience: Duration::from_secs(90),
+    };
+
+    /// A load for a small or busy machine.
+    pub const LIGHT: Self = Self { puts: 2_000, charges: 200, drivers: 2_000, ..Self::FULL };
+}
+
+/// Where the clients of each zone dial, for each client address that they cannot dial as it stands.
+pub type Routes = Vec<HashMap<String, String>>;
+
+/// Clients at work. Dropping it stops them.
+pub struct Load {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<Result<Vec<Vec<Op>>>>>,
+}
+
+/// What all threads share.
+struct Shared {
+    file: ClusterFile,
+    placement: Placement,
+    routes: Routes,
+    workload: Workload,
+    keys: Keys,
+    board: Board,
+    /// The origin of the record's times.
+    began: Instant,
+    next_id: AtomicU32,
+    stopped: AtomicBool,
+}
+
+/// One thread's place among the others.
+#[derive(Clone, Copy)]
+struct Seat {
+    /// The position of its zone in [`ClusterFile::zones`].
+    zone: usize,
+    /// Whether it is its zone's first thread, which does the work that is not shared out.
+    is_first: bool,
+    /// Its part of the whole load.
+    share: f64,
+}
+
+impl Load {
+    /// Starts the clients. They use keys of their own, which no other run or application has.
+    pub fn start(file: &ClusterFile, routes: Routes, workload: Workload) -> Self {
+        let placement = Placement::founding(file);
+        let shared = Arc::new(Shared {
+            keys: Keys::new(file, &placement, workload.drivers),
+            board: Board::new(file.shards),
+            file: file.clone(),
+            placement,
+            routes,
+            workload,
+            began: Instant::now(),
+            next_id: AtomicU32::new(0),
+            stopped: AtomicBool::new(false),
+        });
+        let spawn = |seat| {
+            let shared = shared.clone();
+            thread::spawn(move || work_at(shared, seat, serve))
+        };
+        Self { threads: shared.seats().into_iter().map(spawn).collect(), shared }
+    }
+
+    /// The time on the record's clock.
+    pub fn now(&self) -> Nanos {
+        self.shared.now()
+    }
+
+    /// Stops the load, waits for the calls under way, and reads every key back.
+    pub fn finish(mut self, title: String) -> Result<Record> {
+        let shared = self.shared.clone();
+        shared.stopped.store(true, Ordering::Relaxed);
+        let mut record = Record {
+            title,
+            window_age: nanos(shared.file.window.age),
+            window_entries: shared.file.window.entries,
+            began: UNIX_EPOCH.elapsed()? - shared.began.elapsed(),
+            load_ended: shared.now(),
+            faults: Vec::new(),
+            shards: vec![Vec::new(); shared.file.shards as usize],
+        };
+        for thread in self.threads.drain(..) {
+            append(&mut record, thread.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+        }
+        for reads in read_back::everything(&shared, &record.shards) {
+            append(&mut record, reads?);
+        }
+        Ok(record)
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.shared.stopped.store(true, Ordering::Relaxed);
+    }
+}
+
+fn append(record: &mut Record, shards: Vec<Vec<Op>>) {
+    record.shards.iter_mut().zip(shards).for_each(|(all, more)| all.extend(more));
+}
+
+/// Runs `work`, and all the tasks that it spawns, on this thread. Returns the calls that they made of each shard.
+fn work_at(shared: Arc<Shared>, seat: Seat, work: impl AsyncFnOnce(Rc<Desk>) -> Result<()>) -> Result<Vec<Vec<Op>>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (desk, tasks) = (Rc::new(Desk::new(shared, seat)), LocalSet::new());
+    tasks.block_on(&runtime, work(desk.clone()))?;
+    runtime.block_on(tasks);
+    Ok(desk.take_ops())
+}
+
+async fn serve(desk: Rc<Desk>) -> Result<()> {
+    services::start(&desk).await?;
+    if desk.seat.is_first {
+        pinned::start(&desk);
+    }
+    Ok(())
+}
+
+impl Shared {
+    fn now(&self) -> Nanos {
+        nanos(self.began.elapsed())
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.stopped.load(Ordering::Relaxed)
+    }
+
+    /// The load is shared among the zones as the busy shards are, for clients work near their shards' home.
+    fn seats(&self) -> Vec<Seat> {
+        let seats_of = |zone| {
+            let share = self.keys.busy_share(zone);
+            let threads = (share * f64::from(self.workload.puts) / f64::from(PUTS_PER_THREAD)).ceil().max(1.0);
+            (0..threads as usize).map(move |thread| Seat { zone, is_first: thread == 0, share: share / threads })
+        };
+        (0..self.file.zones().len()).flat_map(seats_of).collect()
+    }
+
+    /// A new client in `zone`. It waits for a cluster that is down.
+    async fn connect(&self, zone: usize) -> Result<Client> {
+        let routes = self.routes.get(zone).cloned().unwrap_or_default();
+        let dial = Arc::new(move |address: &str| routes.get(address).map_or(address, String::as_str).to_owned());
+        let seeds: Vec<String> = self.file.nodes.iter().map(|node| dial(&node.client)).collect();
+        let options = edkv_client::Options { dial, ..Default::default() };
+        let deadline = Instant::now() + self.workload.patience;
+        loop {
+            match Client::connect_with(&seeds, options.clone()).await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_PAUSE).await,
+                result => return result.context("the clients gave up"),
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Clients that talk to one node only, whatever it tells them and however long it is silent.
+//!
+//! The client library soon leaves a node that is paused or cut off, and would never see it serve what is stale. These
+//! go on sending. They speak RESP themselves, and so they also see each refusal that the library would wait out.
+
+use std::cell::RefCell;
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use edkv_cluster::Node;
+use edkv_wire::Receipt;
+use edkv_wire::resp::{Reply, encode_request};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::spawn_local;
+use tokio::time::{interval, sleep, timeout};
+
+use super::RETRY_PAUSE;
+use super::board::Answered;
+use super::desk::{Desk, Heard, Ticket, error_reply, found_by_delete};
+use crate::record::{Call, Caller, Found, Outcome, nanos};
+
+/// The time between two calls on one connection.
+const PROMPT_GAP: Duration = Duration::from_millis(4);
+const WAITING_GAP: Duration = Duration::from_millis(20);
+/// A connection is given up when a call has waited this long. That also bounds the calls that wait on it.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Replies come in order, so calls that wait for a quorum have a connection of their own.
+#[derive(Clone, Copy)]
+enum Lane {
+    Prompt,
+    Waiting,
+}
+
+struct Pinned {
+    desk: Rc<Desk>,
+    caller: Caller,
+    address: String,
+    /// The node's latest answer about each shard: where the next sync starts.
+    latest: RefCell<HashMap<u32, Answered>>,
+}
+
+/// Starts a pinned client for each node of the desk's zone.
+pub(super) fn start(desk: &Rc<Desk>) {
+    let zone = desk.shared.file.zones()[desk.seat.zone];
+    for Node { number, client, .. } in desk.shared.placement.nodes.iter().filter(|node| node.zone == zone) {
+        let caller = Caller::Pinned(*number as u16);
+        let pinned =
+            Rc::new(Pinned { desk: desk.clone(), caller, address: client.clone(), latest: RefCell::default() });
+        spawn_local(pinned.clone().keep_calling(Lane::Prompt));
+        spawn_local(pinned.keep_calling(Lane::Waiting));
+    }
+}
+
+impl Pinned {
+    async fn keep_calling(self: Rc<Self>, lane: Lane) {
+        while !self.desk.shared.is_stopped() {
+            let mut unanswered = VecDeque::new();
+            // However the connection ends, the record's account of it is the same: these calls have no verdict.
+            let _ = self.converse(lane, &mut unanswered).await;
+            unanswered.into_iter().for_each(|ticket| self.desk.close(ticket, Err(Outcome::Unknown)));
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn converse(&self, lane: Lane, unanswered: &mut VecDeque<Ticket>) -> io::Result<()> {
+        let shared = &self.desk.shared;
+        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
+        stream.set_nodelay(true)?;
+        let (mut reader, mut writer) = stream.split();
+        let (mut inbox, mut outbox) = (Vec::new(), Vec::new());
+        encode_request(&mut outbox, &["ED.HOLD", "0"]);
+        let mut greeted = false;
+        let mut ticks = interval(if matches!(lane, Lane::Prompt) { PROMPT_GAP } else { WAITING_GAP });
+
+        while !shared.is_stopped() {
+            tokio::select! {
+                _ = ticks.tick() => unanswered.extend(self.call(lane, &mut outbox)),
+                written = writer.write(&outbox), if !outbox.is_empty() => drop(outbox.drain(..written?)),
+                read = reader.read_buf(&mut inbox) => if read? == 0 { break },
+            }
+            while let Some((reply, length)) = Reply::parse(&inbox).map_err(io::Error::other)? {
+                inbox.drain(..length);
+                if std::mem::replace(&mut greeted, true) {
+                    self.conclude(unanswered.pop_front().ok_or(io::ErrorKind::InvalidData)?, &reply);
+                }
+            }
+            if unanswered.front().is_some_and(|oldest| shared.now() - oldest.op.sent > nanos(REPLY_TIMEOUT)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes up a call, and puts its request in `outbox`.
+    fn call(&self, lane: Lane, outbox: &mut Vec<u8>) -> Option<Ticket> {
+        let (desk, keys, shard) = (&self.desk, &self.desk.shared.keys, self.desk.pick_shard());
+        if let Lane::Waiting = lane {
+            let start = *self.latest.borrow().get(&shard)?;
+            encode_request(outbox, &["ED.SYNC", keys.tag(shard), &start.receipt.to_string()]);
+            return Some(desk.open(self.caller, shard, Call::Sync(Some(start.id))));
+        }
+        let mut ticket =
+            if fastrand::bool() { desk.open_write(self.caller, shard) } else { desk.open_read(self.caller, shard) };
+        match ticket.op.call {
+            Call::Put(key) | Call::DurablePut(key) => {
+                ticket.op.call = Call::Put(key); // A durable one would hold up this lane.
+                encode_request(outbox, &[&b"ED.SET"[..], keys.name(shard, key).as_bytes(), &keys.value(ticket.op.id)]);
+            }
+            Call::Delete(key) => encode_request(outbox, &["ED.DEL", &keys.name(shard, key)]),
+            Call::Get(key) => encode_request(outbox, &["ED.GET", &keys.name(shard, key)]),
+            Call::Mark | Call::Sync(_) | Call::Fate(_) => unreachable!("the usual mix has only writes and reads"),
+        }
+        Some(ticket)
+    }
+
+    fn conclude(&self, ticket: Ticket, reply: &Reply) {
+        let heard = self.understand(ticket.op.call, reply);
+        if let Ok((_, Some(receipt))) = heard {
+            self.latest.borrow_mut().insert(ticket.shard, Answered { id: ticket.op.id, receipt });
+        }
+        self.desk.close(ticket, heard);
+    }
+
+    fn understand(&self, call: Call, reply: &Reply) -> Heard {
+        let (value, receipt) = match (reply, reply.as_array()) {
+            (Reply::Error(error), _) => return Err(error_reply(error)),
+            (_, Some([value, receipt])) => (value, receipt),
+            _ => (&Reply::Nil, reply),
+        };
+        let found = match call {
+            Call::Get(_) => self.desk.shared.keys.recognise(value.as_bytes()),
+            Call::Delete(_) => found_by_delete(*value == Reply::Int(1)),
+            _ => Found::Unasked,
+        };
+        Ok((found, receipt.as_str().and_then(|text| text.parse::<Receipt>().ok())))
+    }
+}

@@ -1,0 +1,136 @@
+//! Kestrel's services, written as an application would write them, with the client library. So the record puts the
+//! library to the test too: its retries, and its scopes.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use edkv_client::{Client, Fate, Put, Scope};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use super::RETRY_PAUSE;
+use super::board::Answered;
+use super::desk::{Desk, Heard, Ticket, failure, found_by_delete, heard, loss};
+use crate::record::{Call, Caller, Found, Key, Outcome};
+
+/// The puts a second that a quiet shard gets: fewer than one in each default window.
+const QUIET_PUTS: f64 = 3.0;
+/// The auditor asks for one fate for every so many charges.
+const CHARGES_PER_FATE: f64 = 4.0;
+/// The longest that the auditor waits before it asks about the same put again.
+const FATE_PAUSE: Duration = Duration::from_secs(1);
+/// The longest that the auditor waits between two syncs of a shard.
+const AUDIT_PAUSE: Duration = Duration::from_millis(200);
+
+pub(super) async fn start(desk: &Rc<Desk>) -> Result<()> {
+    let (shared, seat) = (&desk.shared, desk.seat);
+    let connect = || shared.connect(seat.zone);
+    let (tracker, billing, auditor) = tokio::try_join!(connect(), connect(), connect())?;
+    let zone = seat.zone as u16;
+    let (puts, charges) =
+        (seat.share * f64::from(shared.workload.puts), seat.share * f64::from(shared.workload.charges));
+
+    if seat.is_first {
+        let (busy, quiet) = shared.keys.at_home(seat.zone);
+        for &shard in busy {
+            spawn_local(audit(desk.clone(), auditor.clone(), shard));
+        }
+        for &shard in quiet {
+            let tracker = tracker.clone();
+            desk.repeat(QUIET_PUTS, move |desk| {
+                let ticket = desk.open_with(Caller::Tracker(zone), shard, |id| Call::Put(Key::Trip(id)));
+                spawn_local(track(desk.clone(), tracker.clone(), ticket));
+            });
+        }
+    }
+    desk.repeat(puts, move |desk| {
+        let caller = Caller::Tracker(zone);
+        for ticket in [desk.open_write(caller, desk.pick_shard()), desk.open_read(caller, desk.pick_shard())] {
+            spawn_local(track(desk.clone(), tracker.clone(), ticket));
+        }
+    });
+    desk.repeat(charges, move |desk| _ = spawn_local(charge(desk.clone(), billing.scope())));
+    desk.repeat(charges / CHARGES_PER_FATE, move |desk| _ = spawn_local(follow_up(desk.clone(), auditor.clone())));
+    Ok(())
+}
+
+/// Makes one of the tracker's calls.
+async fn track(desk: Rc<Desk>, client: Client, ticket: Ticket) {
+    let keys = &desk.shared.keys;
+    let name = |key| keys.name(ticket.shard, key);
+    let put = |key, durable| client.put_with(name(key), keys.value(ticket.op.id), Put { durable, ..Put::default() });
+    let answer = match ticket.op.call {
+        Call::Put(key) => heard(put(key, false).await, |()| Found::Unasked),
+        Call::DurablePut(key) => heard(put(key, true).await, |()| Found::Unasked),
+        Call::Delete(key) => heard(client.del(name(key)).await, found_by_delete),
+        Call::Get(key) => desk.heard_value(client.get(name(key)).await),
+        Call::Mark | Call::Sync(_) | Call::Fate(_) => unreachable!("the tracker only writes and reads"),
+    };
+    desk.close(ticket, answer);
+}
+
+/// Reads a trip that another client wrote, and syncs. A successful sync is a charge.
+async fn charge(desk: Rc<Desk>, scope: Scope) {
+    let (caller, shard) = (Caller::Billing(desk.seat.zone as u16), desk.pick_shard());
+    let Some(trip) = desk.shared.board.pick_recent(shard).map(|put| Key::Trip(put.id)) else { return };
+    let get = desk.open(caller, shard, Call::Get(trip));
+    let (start, answer) = (get.op.id, desk.heard_value(scope.get(desk.shared.keys.name(shard, trip)).await));
+    desk.close(get, answer);
+    if let Ok((Found::Value(_), _)) = answer {
+        pause_up_to(desk.shared.workload.billing_pause).await;
+        let sync = desk.open(caller, shard, Call::Sync(Some(start)));
+        desk.close(sync, synced(&scope).await);
+    }
+}
+
+/// Keeps one scope on a shard for as long as it can, so that its syncs cover everybody's puts without a gap.
+async fn audit(desk: Rc<Desk>, client: Client, shard: u32) {
+    let (caller, tag) = (Caller::Auditor(desk.seat.zone as u16), desk.shared.keys.tag(shard));
+    while !desk.shared.is_stopped() {
+        let sync = desk.open(caller, shard, Call::Sync(None));
+        desk.close(sync, heard(client.sync_whole_history(tag).await, |()| Found::Unasked));
+
+        let (scope, mark) = (client.scope(), desk.open(caller, shard, Call::Mark));
+        let (start, mut answer) = (mark.op.id, heard(scope.mark(tag).await, |()| Found::Unasked));
+        desk.close(mark, answer);
+        if answer.is_err() {
+            sleep(RETRY_PAUSE).await;
+            continue;
+        }
+        while !desk.shared.is_stopped() && !matches!(answer, Err(Outcome::Lost(_))) {
+            pause_up_to(AUDIT_PAUSE).await;
+            let sync = desk.open(caller, shard, Call::Sync(Some(start)));
+            answer = synced(&scope).await;
+            desk.close(sync, answer);
+        }
+    }
+}
+
+/// Asks for the fate of a recent put, and later asks again.
+async fn follow_up(desk: Rc<Desk>, client: Client) {
+    let Some(put) = desk.shared.board.pick_recent(desk.pick_shard()) else { return };
+    let caller = Caller::Auditor(desk.seat.zone as u16);
+    ask_fate(&desk, &client, caller, put).await;
+    pause_up_to(FATE_PAUSE).await;
+    ask_fate(&desk, &client, caller, put).await;
+}
+
+pub(super) async fn ask_fate(desk: &Desk, client: &Client, caller: Caller, put: Answered) {
+    let ticket = desk.open(caller, put.receipt.shard, Call::Fate(put.id));
+    let answer = client.fate(put.receipt).await.map_err(failure).and_then(|fate| match fate.value {
+        Fate::Durable => Ok((Found::Unasked, None)),
+        Fate::Lost(cut) => Err(loss(cut)),
+    });
+    desk.close(ticket, answer);
+}
+
+async fn synced(scope: &Scope) -> Heard {
+    scope.sync().await.map(|()| (Found::Unasked, None)).map_err(failure)
+}
+
+async fn pause_up_to(longest: Duration) {
+    if !longest.is_zero() {
+        sleep(longest.mul_f64(fastrand::f64())).await;
+    }
+}

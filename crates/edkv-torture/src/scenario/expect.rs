@@ -1,0 +1,87 @@
+//! What scenarios expect beyond the promises: that their faults bite, or that they do no harm.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
+
+use crate::record::{Call, Caller, Found, Key, Nanos, Op, OpId, Outcome};
+use crate::report::{Line, Report};
+
+/// A store that lost nothing would keep every promise about losses without trying.
+pub(super) fn faults_bite(report: &Report) -> Line {
+    let (writes, errors) = (report.findings.lost_writes(), report.lost_errors());
+    Line::new(
+        "Puts are lost, and LOST is returned",
+        writes > 0 && errors > 0,
+        format!("{writes} writes, {errors} answers"),
+    )
+}
+
+pub(super) fn nothing_is_lost(report: &Report) -> Line {
+    let (writes, errors) = (report.findings.lost_writes(), report.lost_errors());
+    Line::new("Nothing is lost", writes == 0 && errors == 0, format!("{writes} writes, {errors} answers of LOST"))
+}
+
+/// A pinned client's syncs are not counted: it does not follow the leader.
+pub(super) fn no_sync_fails(report: &Report) -> Line {
+    let is_sync = |op: &Op| matches!(op.call, Call::Sync(_)) && !matches!(op.caller, Caller::Pinned(_));
+    none_of(report, "No sync fails", is_sync, |op| !op.succeeded())
+}
+
+pub(super) fn no_backpressure(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line {
+    move |report| {
+        let within = |op: &Op| is_put(op) && span.contains(&op.sent) && span.contains(&op.replied);
+        let held_back = |op: &Op| match op.caller {
+            Caller::Pinned(_) => op.outcome == Outcome::Backpressure,
+            _ => !op.succeeded(),
+        };
+        none_of(report, "One slow follower causes no backpressure", within, held_back)
+    }
+}
+
+pub(super) fn backpressure(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line {
+    move |report| {
+        let refused = report.count(|op| span.contains(&op.sent) && op.outcome == Outcome::Backpressure);
+        Line::new(
+            "A slow majority causes backpressure",
+            refused > 0,
+            format!("{refused} writes refused for the window"),
+        )
+    }
+}
+
+/// The very case that sync exists for: billing read a trip, a failover erased it, and only then was the sync sent.
+pub(super) fn a_charge_is_stopped(report: &Report) -> Line {
+    let stopped: usize = report.record.shards.iter().map(|ops| charges_stopped(ops)).sum();
+    Line::new("A loss between get and sync stops the charge", stopped > 0, format!("{stopped} charges stopped so"))
+}
+
+fn charges_stopped(ops: &[Op]) -> usize {
+    let vanished: HashSet<Key> =
+        ops.iter().filter_map(Op::reading).filter(|&(_, found)| found == Found::Absent).map(|(key, _)| key).collect();
+    let reads_vanished = |op: &&Op| op.reading().is_some_and(|(key, _)| vanished.contains(&key));
+    let doomed_gets: HashSet<OpId> = ops.iter().filter(reads_vanished).map(|get| get.id).collect();
+
+    let mut first_answers: BTreeMap<u64, Nanos> = BTreeMap::new();
+    for (op, place) in ops.iter().filter_map(|op| Some((op, op.place()?))) {
+        first_answers.entry(place.epoch).and_modify(|first| *first = op.replied.min(*first)).or_insert(op.replied);
+    }
+    let is_stopped = |op: &&Op| match (op.caller, op.call, op.outcome) {
+        (Caller::Billing(_), Call::Sync(Some(get)), Outcome::Lost(cut)) if doomed_gets.contains(&get) => {
+            first_answers.range(cut.epoch + 1..).any(|(_, &failover)| failover < op.sent)
+        }
+        _ => false,
+    };
+    ops.iter().filter(is_stopped).count()
+}
+
+fn is_put(op: &Op) -> bool {
+    matches!(op.call, Call::Put(_))
+}
+
+/// Expects that there are some `relevant` operations, and that none of them is `bad`.
+fn none_of(report: &Report, claim: &str, relevant: impl Fn(&Op) -> bool, bad: impl Fn(&Op) -> bool) -> Line {
+    let (all, failed) = (report.count(&relevant), report.count(|op| relevant(op) && bad(op)));
+    let first = report.record.ops().filter(|op| relevant(op) && bad(op)).min_by_key(|op| op.sent);
+    let line = Line::new(claim, all > 0 && failed == 0, format!("{failed} of {all} calls failed"));
+    Line { counterexample: first.map(ToString::to_string), ..line }
+}

@@ -1,0 +1,106 @@
+//! Stories of misfortune, played on a cluster of real processes on this machine.
+//!
+//! A scenario is a script that hurts the cluster through a [`Stage`], and says what it expects beyond the promises.
+//! The scripts are grouped by what they strike: [`processes`], the [`network`], and [`disks`].
+
+mod disks;
+mod expect;
+mod network;
+mod processes;
+mod stage;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use edkv_lab::Cluster;
+
+use self::stage::Stage;
+use crate::load::Workload;
+use crate::report::Report;
+
+/// One story.
+pub struct Scenario {
+    /// What the command line calls it.
+    pub name: &'static str,
+    /// What happens in it.
+    pub summary: &'static str,
+    /// Departs from the default cluster and load, where the story needs that.
+    arrange: fn(&mut Setup),
+    script: fn(&mut Stage) -> Result<()>,
+}
+
+/// Every scenario.
+pub static ALL: [Scenario; 14] = [
+    Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
+    Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
+    Scenario::new("divergent-tail", "Leaders are cut off, killed, and return with a tail", processes::divergent_tail),
+    Scenario::new("pause", "Leaders are paused past their lease", processes::pause),
+    Scenario::new("kill-all", "Every node is killed at once", processes::kill_all),
+    Scenario::new("billing", "A failover falls between billing's get and its sync", processes::billing)
+        .arranged(processes::for_billing),
+    Scenario::new("slow", "One follower is slow, then a majority, and then the leader dies", network::slow)
+        .arranged(network::for_slow),
+    Scenario::new("partitions", "One-way and partial partitions", network::partitions),
+    Scenario::new("zone-cut", "A zone is cut off along with its clients", network::zone_cut),
+    Scenario::new("no-majority", "No majority is left at all", network::no_majority),
+    Scenario::new("empty-disk", "A node returns with an empty disk", disks::empty),
+    Scenario::new("old-disk", "A node returns with an old copy of its disk", disks::old),
+    Scenario::new("damaged-log", "A node returns with a damaged log", disks::damaged),
+    Scenario::new("full-disk", "A node's disk fills up", disks::full),
+];
+
+/// The cluster, load and pace with which a scenario is played.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The cluster.
+    pub cluster: edkv_lab::Options,
+    /// The load.
+    pub workload: Workload,
+    /// How long the cluster is left to work between faults, and the unit of how long faults last.
+    pub beat: Duration,
+    /// Whether other work may stall the nodes for a second or so. Scenarios that expect *no* failover or backpressure
+    /// then lengthen the lease and the window, so that only their own faults can cause one.
+    pub busy_machine: bool,
+}
+
+impl Setup {
+    /// Kestrel's cluster and its full load. `server` is the `edkv` program that the nodes run.
+    pub fn full(server: impl Into<PathBuf>, replicas: usize) -> Self {
+        let rtt = "4-8ms".parse().expect("that is a range of round trips");
+        let cluster = edkv_lab::Options { replicas, rtt, ..edkv_lab::Options::new(server) };
+        Self { cluster, workload: Workload::FULL, beat: Duration::from_millis(1500), busy_machine: false }
+    }
+
+    /// The same faults in less time, under a load that two shared cores can carry.
+    pub fn short(server: impl Into<PathBuf>, replicas: usize) -> Self {
+        let cluster = edkv_lab::Options { shards: 16, threads: Some(2), ..Self::full(server, replicas).cluster };
+        Self { cluster, workload: Workload::LIGHT, beat: Duration::from_millis(400), busy_machine: true }
+    }
+}
+
+impl Scenario {
+    const fn new(name: &'static str, summary: &'static str, script: fn(&mut Stage) -> Result<()>) -> Self {
+        Self { name, summary, arrange: |_| {}, script }
+    }
+
+    const fn arranged(self, arrange: fn(&mut Setup)) -> Self {
+        Self { arrange, ..self }
+    }
+
+    /// The scenario with this name.
+    pub fn named(name: &str) -> Option<&'static Self> {
+        ALL.iter().find(|scenario| scenario.name == name)
+    }
+
+    /// Starts a cluster, plays the scenario on it under load, and checks what the clients saw.
+    ///
+    /// A cluster that misbehaves gives a report that has not passed. An error means that the run could not begin.
+    pub fn run(&self, mut setup: Setup) -> Result<Report> {
+        (self.arrange)(&mut setup);
+        let cluster = Cluster::start(setup.cluster.clone())?;
+        cluster.wait_ready()?;
+        let title = format!("{} ({}, {} replicas)", self.summary, self.name, setup.cluster.replicas);
+        Stage::set(&cluster, &setup)?.play(self.script, title)
+    }
+}

@@ -1,0 +1,119 @@
+//! Scripts that stop, kill and pause nodes. Every node leads some shards, so each of these strikes leaders.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use edkv_lab::Node;
+
+use super::{Setup, Stage, expect};
+use crate::record::Stranded;
+
+/// A machine that dies takes with it what had not yet left its buffers. On loopback everything has left at once, so
+/// the node is cut off this long before it is killed.
+const LAST_MOMENTS: Duration = Duration::from_millis(20);
+
+pub(super) fn for_sigterm(setup: &mut Setup) {
+    if setup.busy_machine {
+        setup.cluster.timing.lease = Duration::from_secs(3);
+    }
+}
+
+pub(super) fn sigterm(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::nothing_is_lost);
+    stage.expect(expect::no_sync_fails);
+    for node in stage.nodes() {
+        stage.note(format!("{} is sent SIGTERM, and hands over", node.id()), Stranded::Nobody, || node.stop())?;
+        stage.fail_over_and_recover(node, "is down")?;
+    }
+    Ok(())
+}
+
+pub(super) fn kill(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::faults_bite);
+    for node in stage.nodes() {
+        stage.kill(node)?;
+        stage.hold(format!("{} is killed, and started again at once", node.id()), Stranded::Nobody, Duration::ZERO)?;
+        stage.recover()?;
+
+        stage.cut_off_and_kill(node, LAST_MOMENTS)?;
+        stage.fail_over_and_recover(node, "is killed")?;
+    }
+    Ok(())
+}
+
+/// A leader that is cut off flushes puts that will be lost. When it returns they are in its log, and must stay lost
+/// even though leadership comes home to it.
+pub(super) fn divergent_tail(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::faults_bite);
+    for node in stage.nodes() {
+        stage.cut_off_and_kill(node, stage.lease)?;
+        stage.fail_over_and_recover(node, "is killed, with a tail on its disk")?;
+    }
+    Ok(())
+}
+
+pub(super) fn pause(stage: &mut Stage) -> Result<()> {
+    for node in stage.nodes() {
+        // It wakes to a queue of requests that were sent after its successor had begun.
+        node.pause();
+        stage.hold_through_failover(
+            format!("{} is paused until it is replaced", node.id()),
+            Stranded::Nobody,
+            &[node],
+        )?;
+        node.resume();
+        stage.heal()?;
+
+        // It wakes in the middle of the election.
+        node.pause();
+        stage.hold(
+            format!("{} is paused for a little over its lease", node.id()),
+            Stranded::Nobody,
+            stage.lease * 5 / 4,
+        )?;
+        node.resume();
+        stage.heal()?;
+    }
+    Ok(())
+}
+
+pub(super) fn kill_all(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::faults_bite);
+    let kill_everyone = |stage: &mut Stage, what: &str| {
+        stage.cluster.check_none_exited()?;
+        stage.cluster.kill_all();
+        stage.hold(what.to_owned(), Stranded::Everybody, stage.beat)
+    };
+    kill_everyone(stage, "Every node is killed")?;
+    stage.recover()?;
+
+    kill_everyone(stage, "Every node is killed, and loses its witness as in a reboot")?;
+    stage.nodes().iter().try_for_each(Node::forget_witness)?;
+    stage.recover()?;
+
+    // A kill spares what was written to a file, so puts are lost only if their leader is not there to be elected.
+    for node in &stage.nodes()[..2] {
+        stage.cut_off(&[node]);
+        stage.hold(format!("{} is cut off", node.id()), stage.pinned_to(&[node]), stage.lease / 2)?;
+        kill_everyone(stage, "Every node is killed")?;
+        stage.nodes().iter().filter(|other| other.id() != node.id()).try_for_each(Node::start)?;
+        stage.fail_over_and_recover(node, "is the last to return")?;
+    }
+    Ok(())
+}
+
+/// Billing dawdles for long enough that a whole failover fits between its get and its sync.
+pub(super) fn for_billing(setup: &mut Setup) {
+    setup.workload.billing_pause = setup.cluster.timing.lease * 15;
+    setup.workload.charges = setup.workload.charges.max(1_000);
+}
+
+pub(super) fn billing(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::faults_bite);
+    stage.expect(expect::a_charge_is_stopped);
+    for node in stage.nodes() {
+        stage.cut_off_and_kill(node, stage.lease / 2)?;
+        stage.fail_over_and_recover(node, "is killed, after billing has read what only it holds")?;
+    }
+    Ok(())
+}

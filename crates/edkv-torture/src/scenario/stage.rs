@@ -1,0 +1,186 @@
+//! What a script works with: a cluster under load, a list of the faults so far, and the steps that scripts share.
+
+use std::ops::Range;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use edkv_lab::{Cluster, Node, wait_for};
+
+use super::Setup;
+use crate::load::Load;
+use crate::record::{Caller, Fault, Nanos, Record, Stranded};
+use crate::report::{Line, Report};
+
+/// Judges something about a run once its record has been checked.
+type Expectation = Box<dyn FnOnce(&Report) -> Line>;
+
+pub(super) struct Stage<'a> {
+    pub(super) cluster: &'a Cluster,
+    pub(super) beat: Duration,
+    pub(super) lease: Duration,
+    load: Load,
+    faults: Vec<Fault>,
+    expectations: Vec<Expectation>,
+}
+
+impl<'a> Stage<'a> {
+    pub(super) fn set(cluster: &'a Cluster, setup: &Setup) -> Result<Self> {
+        let routes_of = |zone| {
+            let routes = cluster.client_routes(zone)?;
+            Ok(routes.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
+        };
+        let routes = cluster.file().zones().into_iter().map(routes_of).collect::<Result<_>>()?;
+        Ok(Self {
+            cluster,
+            beat: setup.beat,
+            lease: setup.cluster.timing.lease,
+            load: Load::start(cluster.file(), routes, setup.workload),
+            faults: Vec::new(),
+            expectations: Vec::new(),
+        })
+    }
+
+    pub(super) fn play(mut self, script: fn(&mut Stage) -> Result<()>, title: String) -> Result<Report> {
+        thread::sleep(self.beat);
+        let played = script(&mut self);
+        let record = Record { faults: self.faults, ..self.load.finish(title)? };
+        let trouble = played.and_then(|()| self.cluster.check_none_exited()).err().map(|error| format!("{error:#}"));
+        let faults = format!("{} faults", record.faults.len());
+        let mended = Line::new("The cluster mends itself, and no node dies unasked", trouble.is_none(), faults);
+
+        let mut report = Report::of(record);
+        report.expectations.push(Line { counterexample: trouble, ..mended });
+        for expectation in self.expectations {
+            report.expectations.push(expectation(&report));
+        }
+        Ok(report)
+    }
+
+    pub(super) fn expect(&mut self, expectation: impl FnOnce(&Report) -> Line + 'static) {
+        self.expectations.push(Box::new(expectation));
+    }
+
+    /// The nodes. Each has a zone to itself, and a replica of every shard.
+    pub(super) fn nodes(&self) -> &'a [Node] {
+        self.cluster.nodes()
+    }
+
+    /// The number of nodes that may fail.
+    pub(super) fn minority(&self) -> usize {
+        self.nodes().len() / 2
+    }
+
+    /// Enters in the record a fault that has just been applied, and leaves it in force until `hold` returns.
+    pub(super) fn note(
+        &mut self,
+        what: String,
+        stranded: Stranded,
+        hold: impl FnOnce() -> Result<()>,
+    ) -> Result<Range<Nanos>> {
+        let from = self.load.now();
+        let held = hold();
+        let until = self.load.now();
+        self.faults.push(Fault { what, from, until, stranded });
+        held.map(|()| from..until)
+    }
+
+    /// Leaves a fault in force for a given time.
+    pub(super) fn hold(&mut self, what: String, stranded: Stranded, time: Duration) -> Result<Range<Nanos>> {
+        self.note(what, stranded, || {
+            thread::sleep(time);
+            Ok(())
+        })
+    }
+
+    /// Leaves a fault in force until the nodes that are not `away` serve every shard, and then for a beat.
+    pub(super) fn hold_through_failover(&mut self, what: String, stranded: Stranded, away: &[&Node]) -> Result<()> {
+        let others: Vec<&Node> = self.nodes().iter().filter(|node| !ids(away).contains(&node.id())).collect();
+        let (shards, beat) = (self.cluster.file().shards as usize, self.beat);
+        let serving = |node: &&Node| Ok(node.status()?.replicas.iter().filter(|replica| replica.serving).count());
+        let hold = || {
+            wait_for("the other nodes to serve every shard", || {
+                let served = others.iter().map(serving).sum::<Result<usize>>()?;
+                ensure!(served >= shards, "they serve {served} of {shards}");
+                Ok(())
+            })?;
+            thread::sleep(beat);
+            Ok(())
+        };
+        self.note(what, stranded, hold).map(drop)
+    }
+
+    /// `kill -9`. A node that is dead already has a bug, which must not pass for our doing.
+    pub(super) fn kill(&self, node: &Node) -> Result<()> {
+        ensure!(node.pid().is_some(), "{} died unasked ({:?}):\n{}", node.id(), node.state(), node.log_tail());
+        node.kill();
+        Ok(())
+    }
+
+    /// Silences `nodes` towards all other nodes. Clients of their own zones still reach them.
+    pub(super) fn cut_off(&self, nodes: &[&Node]) {
+        self.cluster.change_network(|network| network.cut_off(&ids(nodes)));
+    }
+
+    /// Cuts a node off, lets it acknowledge puts for `time` that nobody else will hear of, and kills it.
+    pub(super) fn cut_off_and_kill(&mut self, node: &Node, time: Duration) -> Result<()> {
+        self.cut_off(&[node]);
+        self.hold(format!("{} is cut off", node.id()), self.pinned_to(&[node]), time)?;
+        self.kill(node)
+    }
+
+    /// Leaves a node that is down so until the others have taken over, and then brings it back.
+    pub(super) fn fail_over_and_recover(&mut self, node: &Node, how: &str) -> Result<()> {
+        self.hold_through_failover(format!("{} {how}", node.id()), Stranded::Nobody, &[node])?;
+        self.recover()
+    }
+
+    /// Ends every cut, starts every node that is down, and lets the cluster work for a beat once it is whole.
+    pub(super) fn recover(&self) -> Result<()> {
+        self.cluster.heal();
+        self.nodes().iter().try_for_each(Node::start)?;
+        self.wait_until_whole()
+    }
+
+    /// The same for a fault that should have ended no process.
+    pub(super) fn heal(&self) -> Result<()> {
+        self.cluster.heal();
+        self.wait_until_whole()
+    }
+
+    fn wait_until_whole(&self) -> Result<()> {
+        self.cluster.wait_ready()?;
+        thread::sleep(self.beat);
+        self.cluster.check_none_exited()
+    }
+
+    /// The clients that talk to these nodes only.
+    pub(super) fn pinned_to(&self, nodes: &[&Node]) -> Stranded {
+        Stranded::These(nodes.iter().map(|node| self.pinned_client(node)).collect())
+    }
+
+    /// Every client in this node's zone.
+    pub(super) fn clients_beside(&self, node: &Node) -> Stranded {
+        let zones = self.cluster.file().zones();
+        let zone = zones.partition_point(|&zone| zone < node.zone()) as u16;
+        Stranded::These(vec![
+            self.pinned_client(node),
+            Caller::Tracker(zone),
+            Caller::Billing(zone),
+            Caller::Auditor(zone),
+        ])
+    }
+
+    fn pinned_client(&self, node: &Node) -> Caller {
+        Caller::Pinned(self.cluster.placement().node_named(node.id()).expect("the lab placed it").number as u16)
+    }
+}
+
+pub(super) fn ids<'n>(nodes: &[&'n Node]) -> Vec<&'n str> {
+    nodes.iter().map(|node| node.id()).collect()
+}
+
+/// Some nodes, as a fault's description names them.
+pub(super) fn names(nodes: &[&Node]) -> String {
+    ids(nodes).join(" and ")
+}

@@ -1,0 +1,196 @@
+//! `edkv torture`: scenarios on a local cluster, or the load and the check apart for a cluster elsewhere.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result};
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
+use edkv_cluster::ClusterFile;
+use edkv_torture::fault_list;
+use edkv_torture::load::{Load, Routes, Workload};
+use edkv_torture::record::Record;
+use edkv_torture::report::Report;
+use edkv_torture::scenario::{self, Scenario, Setup};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+/// The exit code when a run was made, and the cluster failed it.
+const FAILED: u8 = 3;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+#[command(after_help = "Exit code: 0 if all was kept, 3 if something was broken, 1 if the run could not be made.")]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    apart: Option<Apart>,
+    /// The scenarios to play on a cluster on this machine [default: all of them]
+    #[arg(value_name = "SCENARIO", value_parser = scenario_parser())]
+    scenarios: Vec<&'static Scenario>,
+    /// Play each with so many replicas
+    #[arg(long, value_delimiter = ',', default_value = "3,5", value_parser = replicas_parser())]
+    replicas: Vec<usize>,
+    /// A light load and a quick pace, for a small machine. The full load wants 16 cores or more
+    #[arg(long)]
+    short: bool,
+    #[command(flatten)]
+    rates: Rates,
+    /// The program that the nodes run [default: this one]
+    #[arg(long, value_name = "PATH")]
+    server: Option<PathBuf>,
+    /// Where to put each run's page, and a failed run's record, disks and logs
+    #[arg(long, value_name = "DIR", default_value = "torture-results")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct Rates {
+    /// Puts a second, and as many gets [default: 150000]
+    #[arg(long, value_name = "RATE")]
+    puts: Option<u32>,
+    /// Gets followed by a sync, a second [default: 3000]
+    #[arg(long, value_name = "RATE")]
+    charges: Option<u32>,
+}
+
+#[derive(clap::Subcommand)]
+enum Apart {
+    /// Load a running cluster, and record what the clients see. Its keys begin with `torture-`, and are left there
+    Load(LoadArgs),
+    /// Check a record against each promise
+    Check(CheckArgs),
+}
+
+#[derive(clap::Args)]
+struct LoadArgs {
+    /// The file to write the record to
+    record: PathBuf,
+    /// The cluster's file
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// How long to go on. Ctrl-C or SIGTERM ends the load sooner; either way every key is then read back
+    #[arg(long, default_value = "60s")]
+    duration: humantime::Duration,
+    /// How long to wait for a cluster that is down at the start, or while keys are read back
+    #[arg(long, default_value = "5m")]
+    patience: humantime::Duration,
+    #[command(flatten)]
+    rates: Rates,
+}
+
+#[derive(clap::Args)]
+struct CheckArgs {
+    /// A record that `load` or a failed scenario wrote. The page is written beside it
+    record: PathBuf,
+    /// The faults that you injected, one a line: FROM UNTIL [no-majority] WORDS, with times as from `date +%s.%N`
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+}
+
+fn scenario_parser() -> impl TypedValueParser<Value = &'static Scenario> {
+    let names = scenario::ALL.iter().map(|scenario| PossibleValue::new(scenario.name).help(scenario.summary));
+    PossibleValuesParser::new(names).map(|name| Scenario::named(&name).expect("only names get through"))
+}
+
+fn replicas_parser() -> impl TypedValueParser<Value = usize> {
+    PossibleValuesParser::new(["3", "5"]).try_map(|count| count.parse::<usize>())
+}
+
+impl Rates {
+    fn applied_to(&self, usual: Workload) -> Workload {
+        Workload { puts: self.puts.unwrap_or(usual.puts), charges: self.charges.unwrap_or(usual.charges), ..usual }
+    }
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    let passed = match &args.apart {
+        None => play_all(&args)?,
+        Some(Apart::Load(args)) => load(args).map(|()| true)?,
+        Some(Apart::Check(args)) => check(args)?,
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { FAILED.into() })
+}
+
+fn play_all(args: &Args) -> Result<bool> {
+    let scenarios = if args.scenarios.is_empty() { scenario::ALL.iter().collect() } else { args.scenarios.clone() };
+    let (runs, mut failed) = (scenarios.len() * args.replicas.len(), Vec::new());
+    let plays = scenarios.iter().flat_map(|&scenario| args.replicas.iter().map(move |&replicas| (scenario, replicas)));
+    for ((scenario, replicas), number) in plays.zip(1..) {
+        let name = format!("{}-{replicas}", scenario.name);
+        eprintln!("[{number}/{runs}] playing {name}");
+        if !play(args, scenario, replicas, &args.out.join(&name))? {
+            failed.push(name);
+        }
+    }
+    match failed.len() {
+        0 => println!("Passed: {runs} of {runs}."),
+        count => println!("FAILED: {count} of {runs}: {}.", failed.join(", ")),
+    }
+    Ok(failed.is_empty())
+}
+
+/// The run's files are `stem`, which is the cluster's directory, and `stem` with an extension.
+fn play(args: &Args, scenario: &Scenario, replicas: usize, stem: &Path) -> Result<bool> {
+    let server = args.server.clone().map_or_else(env::current_exe, Ok)?;
+    let mut setup = if args.short { Setup::short(server, replicas) } else { Setup::full(server, replicas) };
+    setup.workload = args.rates.applied_to(setup.workload);
+    setup.cluster.dir = Some(stem.to_owned());
+    if stem.join("cluster.toml").exists() {
+        fs::remove_dir_all(stem)?;
+    }
+
+    let report = scenario.run(setup)?;
+    tell(&report, stem)?;
+    if report.passed() {
+        fs::remove_dir_all(stem)?;
+    } else {
+        report.record.save(&stem.with_extension("record"))?;
+        println!("The record is beside it, and the nodes' disks and logs are in {}.\n", stem.display());
+    }
+    Ok(report.passed())
+}
+
+fn load(args: &LoadArgs) -> Result<()> {
+    let file = ClusterFile::load(&args.cluster)?;
+    // Better to learn of this before the load than after it.
+    fs::File::create(&args.record).with_context(|| format!("cannot write {}", args.record.display()))?;
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        // The first signal ends the load, and a second the program.
+        signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+
+    let workload = Workload { patience: *args.patience, ..args.rates.applied_to(Workload::FULL) };
+    let (load, end) = (Load::start(&file, Routes::new(), workload), Instant::now() + *args.duration);
+    eprintln!("loading {} for {}", file.name, args.duration);
+    while Instant::now() < end && !interrupted.load(Ordering::Relaxed) {
+        thread::sleep(Duration::from_millis(50));
+    }
+    eprintln!("reading every key back");
+    let record = load.finish(format!("Load on {} ({} replicas)", file.name, file.replicas))?;
+    record.save(&args.record)?;
+    println!("Recorded {} operations. Next: edkv torture check {}", record.ops().count(), args.record.display());
+    Ok(())
+}
+
+fn check(args: &CheckArgs) -> Result<bool> {
+    let mut record = Record::open(&args.record)?;
+    if let Some(path) = &args.faults {
+        let list = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        record.faults.extend(fault_list::parse(&list, record.began)?);
+    }
+    let report = Report::of(record);
+    tell(&report, &args.record)?;
+    Ok(report.passed())
+}
+
+fn tell(report: &Report, stem: &Path) -> Result<()> {
+    let page = stem.with_extension("html");
+    println!("{report}");
+    fs::write(&page, report.page()).with_context(|| format!("cannot write {}", page.display()))?;
+    println!("The timeline is in {}.\n", page.display());
+    Ok(())
+}
