@@ -21,6 +21,7 @@ fn main() -> Result<()> {
     network.set_round_trip(Relay::CALLER, Relay::TARGET, ROUND_TRIP);
     let relay = Relay::start(network, WORKERS)?;
 
+    println!("A thread that only sleeps for 1 ms wakes late by {:?} microseconds (p50, p99, max)\n", oversleep());
     println!("One way, beyond the delay asked for; microseconds");
     println!("{:<34}{:>8}{:>8}{:>8}{:>10}", "", "p50", "p99", "max", "bulk MB/s");
     measure("no relay, 1 connection", None, 1, 0, Duration::ZERO)?;
@@ -35,7 +36,7 @@ fn main() -> Result<()> {
 fn measure(name: &str, relay: Option<&Relay>, probes: usize, streams: usize, bulk_pause: Duration) -> Result<()> {
     let (start, is_over, bulk_bytes) = (Instant::now(), &AtomicBool::new(false), &AtomicU64::new(0));
     let asked_for = relay.map_or(Duration::ZERO, |_| ROUND_TRIP / 2);
-    let mut errors = thread::scope(|scope| {
+    let errors = thread::scope(|scope| {
         let send = |mut stream: TcpStream, pause, message: fn(Instant) -> Vec<u8>| {
             scope.spawn(move || {
                 while !is_over.load(Relaxed) && stream.write_all(&message(start)).is_ok() {
@@ -61,11 +62,25 @@ fn measure(name: &str, relay: Option<&Relay>, probes: usize, streams: usize, bul
         anyhow::Ok(readers.into_iter().flat_map(|reader| reader.join().unwrap()).collect::<Vec<_>>())
     })?;
 
-    errors.sort_unstable();
-    let [p50, p99, max] = [50, 99, 100].map(|percent| errors[(errors.len() - 1) * percent / 100]);
+    let [p50, p99, max] = percentiles(errors);
     let rate = bulk_bytes.load(Relaxed) as f64 / 1e6 / start.elapsed().as_secs_f64();
     println!("{name:<34}{p50:>8}{p99:>8}{max:>8}{rate:>10.0}");
     Ok(())
+}
+
+/// The machine's own noise, which no relay can beat.
+fn oversleep() -> [u128; 3] {
+    let nap = |_| {
+        let start = Instant::now();
+        thread::sleep(Duration::from_millis(1));
+        start.elapsed().as_micros() - 1000
+    };
+    percentiles((0..RUN.as_millis()).map(nap).collect())
+}
+
+fn percentiles(mut samples: Vec<u128>) -> [u128; 3] {
+    samples.sort_unstable();
+    [50, 99, 100].map(|percent| samples[(samples.len() - 1) * percent / 100])
 }
 
 /// By how many microseconds each time that arrives is behind the time since `origin`.
