@@ -162,7 +162,8 @@ impl Lane {
 
     fn first_due(&self) -> Option<Instant> {
         let first = self.chunks.front().filter(|_| self.is_moving())?;
-        Some(self.busy_until.max(first.sent + self.conditions.delay))
+        let arrives = first.sent + self.conditions.delay;
+        Some(if self.is_congested() { arrives.max(self.busy_until) } else { arrives })
     }
 
     fn can_receive(&self) -> bool {
