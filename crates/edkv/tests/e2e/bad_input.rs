@@ -1,0 +1,143 @@
+//! Whatever a client or a stranger sends, it gets a clear error, and the node and its data are unharmed.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use edkv_lab::{Options, PATIENCE, wait_for};
+use edkv_wire::resp::{Reply, encode_request};
+use edkv_wire::{ErrorReply, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use crate::support::{Records, Router, bulk, ok, single, small, start};
+
+fn error_text(reply: Reply) -> String {
+    match reply {
+        Reply::Error(error) => error.to_string(),
+        other => panic!("expected an error, but got {:.80}", format!("{other:?}")),
+    }
+}
+
+#[test]
+fn malformed_or_huge_resp_ends_only_its_own_connection() -> Result<()> {
+    let cluster = start(single())?;
+    let node = cluster.node("a0");
+    let mut bystander = node.connect()?;
+    let requests: [&[u8]; 7] = [
+        b"*abc\r\n",
+        b"*99999999999\r\n",
+        b"*1\r\n$-5\r\n",
+        b"*1\r\n*1\r\n*1\r\n",
+        b"*1\r\n$4\r\nPINGPONG\r\n",
+        b"*3\r\n$3\r\nSET\r\n$4\r\nkept\r\n$2000000000\r\n",
+        b"SET kept \"unfinished\r\n",
+    ];
+    for request in requests {
+        let mut client = node.connect()?;
+        client.send_raw(&[b"SET kept yes\r\n", request].concat())?;
+        assert_eq!(client.receive()?, ok());
+        assert!(error_text(client.receive()?).starts_with("ERR Protocol error"));
+        assert!(client.receive().is_err_and(|error| error.to_string().contains("closed")));
+        assert_eq!(bystander.call(&["GET", "kept"])?, bulk("yes"));
+    }
+    Ok(())
+}
+
+#[test]
+fn keys_and_values_are_taken_up_to_their_limits_and_no_further() -> Result<()> {
+    let cluster = start(small())?;
+    let mut router = Router::new(&cluster);
+    let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
+    let marks = router.mark_all()?;
+    assert_eq!(router.call(&["SET", &key, &value])?, ok());
+    router.sync_from(&marks)?;
+
+    assert!(error_text(router.call(&["SET", &format!("{key}k"), "v"])?).contains("key"));
+    assert!(error_text(router.call(&["SET", &key, &format!("{value}v")])?).starts_with("ERR"));
+    assert!(router.call(&["GET", &key])? == bulk(&value));
+    Ok(())
+}
+
+#[test]
+fn a_wrong_command_changes_nothing_and_keeps_the_connection() -> Result<()> {
+    let cluster = start(single())?;
+    let mut client = cluster.node("a0").connect()?;
+    assert_eq!(client.call(&["SET", "kept", "yes"])?, ok());
+    let wrong =
+        ["FLY", "SET kept", "SET kept no EX soon", "INCR kept", "ED.SYNC kept nonsense", "ED.FATE kept 1-2-3-4"];
+    for command in wrong {
+        let reply = client.call(&command.split(' ').collect::<Vec<_>>())?;
+        assert!(matches!(reply, Reply::Error(ErrorReply::Err(_))), "{command}: {reply:?}");
+    }
+    assert!(error_text(client.call(&["WAIT", "1", "0"])?).contains("ED.SYNC"));
+    assert_eq!(client.call(&["GET", "kept"])?, bulk("yes"));
+    Ok(())
+}
+
+#[test]
+fn a_client_that_never_reads_costs_bounded_memory_and_blocks_nobody() -> Result<()> {
+    let cluster = start(Options { threads: Some(1), ..single() })?;
+    let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
+    assert_eq!(router.call(&["SET", "large", &"x".repeat(1 << 20)])?, ok());
+    let before = node.usage()?.rss_bytes;
+
+    // Each write asks for a gigabyte. The node must stop reading, or hang up, long before the last.
+    let mut gets = Vec::new();
+    (0..1000).for_each(|_| encode_request(&mut gets, &["GET", "large"]));
+    let mut glutton = TcpStream::connect(node.addresses().client)?;
+    glutton.set_write_timeout(Some(Duration::from_secs(1)))?;
+    let mut writes = 0;
+    while glutton.write_all(&gets).is_ok() {
+        let grown = node.usage()?.rss_bytes.saturating_sub(before) >> 20;
+        writes += 1;
+        assert!(grown < 256 && writes < 10_000, "{grown} MiB more after {writes} writes");
+    }
+    router.save(&Records::small(0..100))?;
+    assert!(node.usage()?.rss_bytes < before + (256 << 20));
+    Ok(())
+}
+
+#[test]
+fn nonsense_on_the_peer_port_is_turned_away() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    let marks = router.mark_all()?;
+    router.save(&records)?;
+    for nonsense in [&b"GET / HTTP/1.0\r\n\r\n"[..], b"edkv-peer 999 lab b0 a0\n", &[0xff; 4096]] {
+        let mut stranger = TcpStream::connect(cluster.node("a0").addresses().peer)?;
+        stranger.write_all(nonsense)?;
+        stranger.set_read_timeout(Some(PATIENCE))?;
+        stranger.read_to_end(&mut Vec::new())?;
+    }
+    router.sync_from(&marks)?;
+    router.check(&records)
+}
+
+#[test]
+fn at_the_memory_limit_only_writes_that_would_grow_the_data_are_refused() -> Result<()> {
+    let cluster = start(Options { max_memory: Some(8 << 20), ..single() })?;
+    let mut router = Router::new(&cluster);
+    let mut stored = 0;
+    for (key, value) in Records::large(0).pairs() {
+        match router.call(&["SET", &key, &value])? {
+            reply if reply == ok() => stored += 1,
+            reply => {
+                assert!(error_text(reply).starts_with("OOM"));
+                assert_eq!(router.call(&["GET", &key])?, Reply::Nil);
+                break;
+            }
+        }
+    }
+    assert!((64..256).contains(&stored), "{stored} values of 64 KiB were taken");
+    router.check(&Records { numbers: 0..stored, ..Records::large(0) })?;
+
+    assert_eq!(router.call(&["SET", "record:0", "smaller"])?, ok());
+    for (key, _) in Records::large(0).pairs().take(stored) {
+        assert_eq!(router.call(&["DEL", &key])?, Reply::Int(1));
+    }
+    wait_for("the memory to be given back", || {
+        let reply = router.call(&["SET", "room", "again"])?;
+        ensure!(reply == ok(), "{reply:?}");
+        Ok(())
+    })
+}

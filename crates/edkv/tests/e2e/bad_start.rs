@@ -1,0 +1,95 @@
+//! A node that is started wrongly says what is wrong, and harms nothing.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::{Result, ensure};
+use edkv_cluster::ClusterFile;
+use edkv_lab::{Cluster, wait_for};
+
+use crate::support::{EDKV, Process, Records, Router, complaint, single, small, start};
+
+/// Flags that keep a second process off the first one's ports.
+const ANY_PORTS: [&str; 6] =
+    ["--listen-client", "127.0.0.1:0", "--listen-peer", "127.0.0.1:0", "--listen-http", "127.0.0.1:0"];
+
+/// `edkv serve` with `text` for a cluster file, and with its witness in the directory of `cluster`.
+fn serve(cluster: &Cluster, text: &str, node: &str, data: &Path) -> Result<Command> {
+    let file = cluster.dir().join("other.toml");
+    fs::write(&file, text)?;
+    let mut command = Command::new(EDKV);
+    command.args(["serve", "--threads", "1", "--node", node]).arg("--cluster").arg(file).arg("--data").arg(data);
+    command.arg("--witness").arg(cluster.node("a0").witness_dir().with_file_name("other"));
+    Ok(command)
+}
+
+fn assert_says(complaint: &str, expected: &str) {
+    assert!(complaint.contains(expected), "no {expected:?} in: {complaint}");
+}
+
+#[test]
+fn a_wrong_cluster_file_is_refused_by_the_name_of_the_field() -> Result<()> {
+    let cluster = Cluster::prepare(small())?;
+    let (text, data) = (cluster.file().to_toml(), cluster.node("a0").data_dir());
+    let refusal = |text: &str, node| complaint(&mut serve(&cluster, text, node, &data)?);
+    assert_says(&refusal(&text.replace("replicas = 3", "replicas = 4"), "a0")?, "`replicas`");
+    assert_says(&refusal(&text.replace("lease", "leash"), "a0")?, "`leash`");
+    assert_says(&refusal(&text, "z9")?, "z9");
+    assert!(!data.exists());
+    Ok(())
+}
+
+#[test]
+fn a_port_in_use_is_named() -> Result<()> {
+    let cluster = Cluster::prepare(single())?;
+    let (node, addresses) = (cluster.node("a0"), cluster.node("a0").addresses());
+    for address in [addresses.client, addresses.listen_peer, addresses.http] {
+        let _squatter = TcpListener::bind(address)?;
+        node.start()?;
+        assert!(!node.wait_for_exit()?.success());
+        assert_says(node.log().lines().last().unwrap_or_default(), &address.to_string());
+    }
+    node.start()?;
+    cluster.wait_ready()
+}
+
+#[test]
+fn a_data_directory_takes_one_process_of_one_node_of_one_cluster() -> Result<()> {
+    let cluster = start(small())?;
+    let (owner, mut router, records) = (cluster.node("a0"), Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    let refusal = |file: &ClusterFile, node| {
+        complaint(serve(&cluster, &file.to_toml(), node, &owner.data_dir())?.args(ANY_PORTS))
+    };
+
+    assert_says(&refusal(cluster.file(), "a0")?, "locked");
+    owner.stop()?;
+    assert_says(&refusal(cluster.file(), "b0")?, "belongs to");
+    assert_says(&refusal(&ClusterFile { name: "other".to_owned(), ..cluster.file().clone() }, "a0")?, "belongs to");
+    assert_says(&refusal(&ClusterFile { shards: 7, ..cluster.file().clone() }, "a0")?, "shards");
+
+    owner.start()?;
+    cluster.wait_ready()?;
+    router.check(&records)
+}
+
+#[test]
+fn a_peer_from_another_cluster_is_refused_by_name() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    let marks = router.mark_all()?;
+
+    let foreign = ClusterFile { name: "falcon".to_owned(), ..cluster.file().clone() };
+    let mut command = serve(&cluster, &foreign.to_toml(), "b0", &cluster.dir().join("impostor"))?;
+    let _impostor = Process(command.args(ANY_PORTS).stderr(Stdio::null()).spawn()?);
+    wait_for("a0 to complain", || {
+        ensure!(cluster.node("a0").log().contains("falcon"), "its log does not name the other cluster");
+        Ok(())
+    })?;
+
+    router.save(&records)?;
+    router.sync_from(&marks)?;
+    router.check(&records)
+}

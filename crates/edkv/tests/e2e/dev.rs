@@ -1,0 +1,160 @@
+//! `edkv dev`, driven as a user or a script would.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::process::{ChildStdout, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Connection, PATIENCE, wait_for};
+use edkv_wire::resp::Reply;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::support::{EDKV, Process, bulk, complaint, is_refusal, ok};
+
+/// `edkv dev` uses ports in four blocks of a hundred.
+const PORTS_PER_CLUSTER: u16 = 400;
+
+/// A directory and a range of ports that are this test's alone.
+struct Site {
+    dir: TempDir,
+    port: u16,
+    /// The last port of the range, which no small cluster gets to. Holding it keeps other tests out.
+    _claim: TcpListener,
+}
+
+type Output = Lines<BufReader<ChildStdout>>;
+
+impl Site {
+    fn new() -> Result<Self> {
+        let bind = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let claim = |port: u16| {
+            let claim = bind(port + PORTS_PER_CLUSTER - 1)?;
+            (port..port + PORTS_PER_CLUSTER - 1).all(|port| bind(port).is_some()).then_some((port, claim))
+        };
+        let (port, _claim) = (20_000..32_000).step_by(PORTS_PER_CLUSTER.into()).find_map(claim).context("no ports")?;
+        Ok(Self { dir: TempDir::new()?, port, _claim })
+    }
+
+    fn dev(&self, words: &str) -> Command {
+        let mut command = Command::new(EDKV);
+        command.args(["dev", "--port", &self.port.to_string(), "--data"]).arg(self.dir.path()).args(words.split(' '));
+        command
+    }
+
+    /// Starts a cluster whose shards are all at home on `a0`, and returns once it has printed `ready`.
+    fn start(&self, stdin: Stdio) -> Result<(Process, Output)> {
+        let mut command = self.dev("--shards 4 --leader-zones a --threads 1 --rtt 4-8ms");
+        let mut process = Process(command.stdin(stdin).stdout(Stdio::piped()).spawn()?);
+        let mut output = BufReader::new(process.0.stdout.take().context("it was asked for")?).lines();
+        read_until(&mut output, "ready")?;
+        Ok((process, output))
+    }
+
+    fn order(&self, words: &str) -> Result<String> {
+        let output = self.dev(words).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+    }
+
+    fn call_a0(&self, command: &[&str]) -> Result<Reply> {
+        wait_for("a0 to answer", || {
+            let reply = Connection::open((Ipv4Addr::LOCALHOST, self.port).into(), PATIENCE)?.call(command)?;
+            ensure!(!is_refusal(&reply), "{reply:?}");
+            Ok(reply)
+        })
+    }
+
+    /// The `/proc` entries that hold the command lines of the nodes.
+    fn node_commands(&self) -> Result<Vec<String>> {
+        let nodes = self.order("nodes")?;
+        let pids = nodes.lines().skip(1).filter_map(|row| row.split_whitespace().nth(2));
+        Ok(pids.map(|pid| format!("/proc/{pid}/cmdline")).collect())
+    }
+}
+
+fn read_until(output: &mut Output, start: &str) -> Result<String> {
+    output.map_while(Result::ok).find(|line| line.starts_with(start)).with_context(|| format!("no line of {start:?}"))
+}
+
+/// A process that has died but has not been reaped has no command line.
+fn is_alive(command_path: &str) -> bool {
+    fs::read(command_path).is_ok_and(|command| !command.is_empty())
+}
+
+#[test]
+fn it_runs_without_input_and_keeps_its_data_from_one_run_to_the_next() -> Result<()> {
+    let site = Site::new()?;
+    let (mut dev, output) = site.start(Stdio::null())?;
+    drop(output);
+    assert!(site.dir.path().join("cluster.toml").exists());
+    let nodes = site.node_commands()?;
+    assert_eq!(nodes.iter().filter(|node| is_alive(node)).count(), 3);
+    assert!(complaint(&mut site.dev("--shards 4"))?.contains("another cluster is running"));
+
+    assert_eq!(site.call_a0(&["SET", "driver:17", "52.37,4.90"])?, ok());
+    kill_process(Pid::from_child(&dev.0), Signal::INT)?;
+    assert!(dev.wait_for_exit()?.success());
+    assert!(!nodes.iter().any(|node| is_alive(node)));
+
+    assert!(complaint(&mut site.dev("--shards 5"))?.contains("another shape"));
+    let _dev = site.start(Stdio::null())?;
+    assert_eq!(site.call_a0(&["GET", "driver:17"])?, bulk("52.37,4.90"));
+    Ok(())
+}
+
+#[test]
+fn its_nodes_and_their_witnesses_go_with_it_even_when_it_is_killed() -> Result<()> {
+    let site = Site::new()?;
+    let dev = site.start(Stdio::null())?;
+    let nodes = site.node_commands()?;
+    let command = fs::read_to_string(&nodes[0])?;
+    let witness = Path::new(command.split('\0').find(|word| word.starts_with("/dev/shm")).context("no witness")?);
+    assert!(witness.exists());
+    site.order("pause b0")?;
+
+    drop(dev);
+    wait_for("the nodes to die", || {
+        ensure!(!nodes.iter().any(|node| is_alive(node)) && !witness.exists(), "something is left");
+        Ok(())
+    })
+}
+
+#[test]
+fn it_takes_orders_from_its_prompt_and_from_other_terminals() -> Result<()> {
+    let site = Site::new()?;
+    let (mut dev, mut output) = site.start(Stdio::piped())?;
+    let mut prompt = dev.0.stdin.take().context("it was asked for")?;
+    let wait_ready = || wait_for("the cluster to recover", || site.order("ready"));
+
+    for (fault, remedy) in
+        [("kill a0", "start a0"), ("stop a", "restart a"), ("pause a0", "resume a0"), ("cut a", "heal")]
+    {
+        site.order(fault)?;
+        wait_for("a failover", || {
+            ensure!(site.order("leader driver:17")? != "a0", "a0 still leads");
+            Ok(())
+        })?;
+        assert!(site.order("ready").is_err());
+        site.order(remedy)?;
+        wait_ready()?;
+    }
+    assert!(site.order("kill b0 z9").is_err_and(|error| error.to_string().contains("z9")));
+
+    prompt.write_all(b"dance\nslow b0\ncut b0 c --one-way\nquit\n")?;
+    assert!(read_until(&mut output, "error")?.contains("dance"));
+    read_until(&mut output, "b0 is slow")?;
+    read_until(&mut output, "c cannot hear b0")?;
+    assert!(dev.wait_for_exit()?.success());
+    Ok(())
+}
+
+#[test]
+fn a_port_in_use_is_named() -> Result<()> {
+    let site = Site::new()?;
+    let squatter = TcpListener::bind((Ipv4Addr::LOCALHOST, site.port + 1))?;
+    assert!(complaint(&mut site.dev("--shards 4"))?.contains(&squatter.local_addr()?.to_string()));
+    Ok(())
+}

@@ -1,0 +1,79 @@
+//! Disks that grow, fill up, tear a write, or rot.
+
+use anyhow::Result;
+use edkv_lab::{DiskFile, Options};
+use edkv_wire::resp::Reply;
+
+use crate::support::{Records, Router, receipt, single, small, start};
+
+#[test]
+fn disk_use_is_bounded_and_a_restart_reads_the_checkpoints() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, mut router, early) = (cluster.node("a0"), Router::new(&cluster), Records::small(1000..1200));
+    router.save(&early)?;
+    // 640 MiB are written, of which 16 MiB are live.
+    for version in 1..=40 {
+        router.save(&Records::large(version))?;
+        let mebibytes = node.disk_bytes()? >> 20;
+        assert!(mebibytes < 320, "{mebibytes} MiB on disk after {version} versions");
+    }
+    node.kill();
+    node.start()?;
+    router.check(&early)?;
+    router.check(&Records::large(40))
+}
+
+#[test]
+fn a_write_torn_by_a_full_disk_is_not_confirmed_and_is_repaired() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, mut router, records) = (cluster.node("a0"), Router::new(&cluster), Records::small(0..8));
+    router.save(&records)?;
+
+    // The log is still shorter than the limit, so the disk takes the start of this write and refuses the rest.
+    node.fill_disk()?;
+    let outcome = node.connect()?.call(&["ED.SET", "torn", &"x".repeat(1 << 20), "DURABLE"]);
+    assert!(matches!(outcome, Err(_) | Ok(Reply::Error(_))), "{outcome:?}");
+    assert!(node.wait_for_exit()?.code().is_some_and(|code| code != 0));
+    assert!(node.log_tail().contains("File too large"));
+
+    node.start()?;
+    router.check(&records)?;
+    assert_eq!(router.call(&["GET", "torn"])?, Reply::Nil);
+    router.save(&Records::small(8..16))
+}
+
+#[test]
+fn a_follower_with_a_full_disk_completes_no_majority() -> Result<()> {
+    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..200));
+    router.save(&records)?;
+    cluster.node("c0").kill();
+    cluster.node("b0").fill_disk()?;
+
+    let mut client = cluster.node("a0").connect()?;
+    let put = receipt(&client.call(&["ED.SET", "trip", &"x".repeat(1 << 20)])?)?;
+    let synced = client.call(&["ED.SYNC", "trip", &put])?;
+    assert!(matches!(synced, Reply::Error(_)), "{synced:?}");
+    assert!(!cluster.node("b0").wait_for_exit()?.success());
+
+    cluster.node("b0").start()?;
+    router.check(&records)
+}
+
+#[test]
+fn a_damaged_log_is_never_served_and_is_rebuilt_from_peers() -> Result<()> {
+    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let (victim, mut router, records) = (cluster.node("a0"), Router::new(&cluster), Records::small(0..2000));
+    router.save(&records)?;
+    for (fraction, is_reboot) in [(0.5, false), (0.0, false), (0.5, true)] {
+        victim.kill();
+        victim.damage_disk(DiskFile::Log, fraction)?;
+        if is_reboot {
+            victim.forget_witness()?;
+        }
+        victim.start()?;
+        cluster.wait_ready()?;
+        router.check(&records)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,11 @@
+//! End-to-end tests: real `edkv` processes, real sockets and real files. There is a module for each topic.
+
+mod bad_input;
+mod bad_start;
+mod catch_up;
+mod dev;
+mod disk;
+mod restarts;
+mod routing;
+mod support;
+mod window;

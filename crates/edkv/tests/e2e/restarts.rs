@@ -1,0 +1,124 @@
+//! What survives when nodes go and come back, and where leadership ends up.
+
+use std::thread;
+
+use anyhow::Result;
+use edkv_lab::{Congestion, Node, Options, Slowness};
+use edkv_wire::key_for_shard;
+use edkv_wire::resp::Reply;
+
+use crate::support::{Records, Router, bulk, is_lost, is_refusal, ok, receipt, small, start};
+
+#[test]
+fn synced_data_survives_the_death_and_then_the_reboot_of_every_node() -> Result<()> {
+    let cluster = start(small())?;
+    let mut router = Router::new(&cluster);
+    for (is_reboot, count) in [(false, 200), (true, 400)] {
+        router.save(&Records::small(count - 200..count))?;
+        cluster.kill_all();
+        if is_reboot {
+            cluster.nodes().iter().try_for_each(Node::forget_witness)?;
+        }
+        cluster.nodes().iter().try_for_each(Node::start)?;
+        cluster.wait_ready()?;
+        router.check(&Records::small(0..count))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn leaders_go_home_without_losing_anything() -> Result<()> {
+    let cluster = start(Options { leader_zones: vec!["b".to_owned()], ..small() })?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..200));
+    cluster.node("b0").kill();
+    let marks = router.mark_all()?;
+    router.save(&records)?;
+
+    cluster.node("b0").start()?;
+    cluster.wait_ready()?;
+    assert_eq!(cluster.node("b0").serving()?.len(), 6);
+    router.sync_from(&marks)?;
+    router.check(&records)
+}
+
+#[test]
+fn a_rolling_restart_under_load_loses_no_put_and_fails_no_sync() -> Result<()> {
+    for replicas in [3, 5] {
+        let cluster = start(Options { replicas, ..small() })?;
+        let mut router = Router::new(&cluster);
+        let marks = router.mark_all()?;
+        let restart = |node: &Node| node.restart().and_then(|()| cluster.wait_ready());
+        let mut written = 0;
+        thread::scope(|scope| {
+            let operator = scope.spawn(|| cluster.nodes().iter().try_for_each(restart));
+            for (key, value) in Records::small(0..usize::MAX).pairs().take_while(|_| !operator.is_finished()) {
+                assert_eq!(router.call(&["SET", &key, &value])?, ok());
+                written += 1;
+            }
+            operator.join().unwrap()
+        })?;
+        router.sync_from(&marks)?;
+        router.check(&Records::small(0..written))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_put_that_died_with_its_leader_is_reported_and_never_returns() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, key, leader) = (Router::new(&cluster), &key_for_shard(0, 6), cluster.home_node(0));
+    let kept = receipt(&router.call(&["ED.SET", key, "kept", "DURABLE"])?)?;
+
+    cluster.change_network(|network| network.cut_off(&[leader.id()]));
+    let doomed = receipt(&leader.connect()?.call(&["ED.SET", key, "doomed"])?)?;
+    // By the time that it gives up, the leader has had ample time to put the doomed entry on its disk.
+    assert!(matches!(leader.connect()?.call(&["ED.SYNC", key, &doomed, "TIMEOUT", "300"])?, Reply::Error(_)));
+    leader.kill();
+    cluster.heal();
+
+    let mut check = || {
+        assert_eq!(router.call(&["GET", key])?, bulk("kept"));
+        assert_eq!(router.call(&["ED.FATE", key, &kept])?, Reply::Simple("DURABLE".to_owned()));
+        assert!(is_lost(&router.call(&["ED.FATE", key, &doomed])?));
+        assert!(is_lost(&router.call(&["ED.SYNC", key, &doomed])?));
+        anyhow::Ok(())
+    };
+    check()?;
+    leader.start()?;
+    cluster.wait_ready()?;
+    check()
+}
+
+#[test]
+fn a_leader_that_wakes_after_its_lease_gives_no_stale_answer() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, key, leader) = (Router::new(&cluster), &key_for_shard(0, 6), cluster.home_node(0));
+    let mut sleeper = leader.connect()?;
+    receipt(&sleeper.call(&["ED.SET", key, "old", "DURABLE"])?)?;
+
+    leader.pause();
+    cluster.change_network(|network| network.cut_off(&[leader.id()]));
+    assert_eq!(router.call(&["SET", key, "new"])?, ok());
+    sleeper.send(&["GET", key])?;
+    leader.resume();
+    let reply = sleeper.receive()?;
+    assert!(is_refusal(&reply), "{reply:?}");
+    Ok(())
+}
+
+#[test]
+fn a_slow_follower_holds_up_no_sync_and_later_catches_up() -> Result<()> {
+    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let (mut router, records) = (Router::new(&cluster), Records::large(0));
+    // At this rate the records would take hours to reach it.
+    let congestion = Congestion { bytes_per_second: Some(2000), ..Congestion::default() };
+    cluster.node("c0").slow(Slowness { congestion, ..Slowness::default() })?;
+    router.save(&records)?;
+
+    cluster.node("c0").resume();
+    cluster.wait_ready()?;
+    // Now nothing commits without it.
+    cluster.node("b0").kill();
+    router.save(&Records::small(1000..1100))?;
+    router.check(&records)
+}

@@ -1,0 +1,64 @@
+//! A client can start at any node, and find any shard's leader.
+
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use edkv_lab::{Cluster, Options, wait_for};
+use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, key_for_shard, slot};
+
+use crate::support::{small, start};
+
+/// Fails unless every running node names the true leader of every shard, in `ED.SHARDS` and in `MOVED`.
+fn check_all_name_the_leaders(cluster: &Cluster) -> Result<()> {
+    let shards = cluster.file().shards;
+    let leaders = (0..shards).map(|shard| cluster.wait_for_leader(shard)).collect::<Result<Vec<_>>>()?;
+    for node in cluster.nodes().iter().filter(|node| node.pid().is_some()) {
+        let rows = node.shards()?;
+        ensure!(rows.len() == leaders.len(), "{} lists {} shards", node.id(), rows.len());
+        for (row, leader) in rows.iter().zip(&leaders) {
+            ensure!(row.leader.as_deref() == Some(leader.id()), "{} says {row:?}, not {}", node.id(), leader.id());
+            let key = key_for_shard(row.shard, shards);
+            let moved =
+                ErrorReply::Moved { slot: slot(key.as_bytes()), address: leader.addresses().client.to_string() };
+            let expected = if node.id() == leader.id() { Reply::Nil } else { Reply::Error(moved) };
+            let reply = node.connect()?.call(&["GET", &key])?;
+            ensure!(reply == expected, "{} answers {reply:?}, not {expected:?}", node.id());
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn any_node_names_any_leader_even_of_shards_that_it_has_no_part_in() -> Result<()> {
+    // These nodes fall into sets of three that share no shard with any other set, and the last set holds nothing.
+    let leader_zones = vec!["a".to_owned()];
+    let cluster = start(Options { shards: 3, nodes_per_zone: 4, leader_zones, threads: Some(1), ..small() })?;
+    let all_agree = || wait_for("every node to name the leaders", || check_all_name_the_leaders(&cluster));
+    all_agree()?;
+    cluster.node("a1").kill();
+    all_agree()?;
+    cluster.node("a1").start()?;
+    cluster.wait_ready()?;
+    all_agree()
+}
+
+#[test]
+fn redis_cli_follows_the_cluster() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, threads: Some(1), ..small() })?;
+    wait_for("every node to name the leaders", || check_all_name_the_leaders(&cluster))?;
+    let redis_cli = |node: &str, command: &[&str]| {
+        let address = cluster.node(node).addresses().client;
+        let (host, port) = (address.ip().to_string(), address.port().to_string());
+        let output = Command::new("redis-cli").args(["-c", "-h", &host, "-p", &port]).args(command).output()?;
+        anyhow::Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+    };
+    for shard in 0..6 {
+        let key = &key_for_shard(shard, 6);
+        assert_eq!(redis_cli("a0", &["set", key, "52.37,4.90"])?, "OK");
+        assert_eq!(redis_cli("b1", &["-3", "get", key])?, "52.37,4.90");
+        let mark = redis_cli("c0", &["ed.mark", key])?;
+        assert_eq!(redis_cli("c1", &["ed.fate", key, &mark])?, "DURABLE");
+    }
+    Ok(())
+}

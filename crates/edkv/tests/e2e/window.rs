@@ -1,0 +1,83 @@
+//! A leader without a majority acknowledges only a window's worth of puts, and only that shard suffers.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use edkv_cluster::{Timing, Window};
+use edkv_lab::{Cluster, Connection, Options};
+use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, key_for_shard};
+
+use crate::support::{Router, ok, receipt, small, start};
+
+/// No test gets near any of these bounds, so each can narrow just one.
+const WIDE: Window = Window { age: Duration::from_secs(600), entries: 100_000_000, bytes: 1 << 40 };
+
+/// The lease must outlast the filling of the window, or the refusal that we see would be the lease's.
+fn with_window(window: Window) -> Options {
+    Options { window, timing: Timing { lease: Duration::from_secs(4), ..small().timing }, ..small() }
+}
+
+/// When a put was sent, and when it was acknowledged.
+type Span = (Instant, Instant);
+
+/// Parts the leader of shard 0 from that shard's followers, and puts `value` there until it is refused.
+fn fill_window(cluster: &Cluster, value: &str) -> Result<(Connection, Vec<Span>)> {
+    let (leader, key) = (cluster.home_node(0), key_for_shard(0, cluster.file().shards));
+    let mut client = leader.connect()?;
+    receipt(&client.call(&["ED.SET", &key, "", "DURABLE"])?)?;
+    for follower in cluster.replicas(0).filter(|node| node.id() != leader.id()) {
+        cluster.change_network(|network| network.cut(leader.id(), follower.id()));
+    }
+    let mut acknowledged = Vec::new();
+    loop {
+        let sent = Instant::now();
+        match client.call(&["SET", &key, value])? {
+            Reply::Error(ErrorReply::TryAgain(_)) => return Ok((client, acknowledged)),
+            reply => assert_eq!(reply, ok()),
+        }
+        acknowledged.push((sent, Instant::now()));
+    }
+}
+
+#[test]
+fn the_window_is_bounded_in_age() -> Result<()> {
+    let age = Duration::from_millis(250);
+    let (_, puts) = fill_window(&start(with_window(Window { age, ..WIDE }))?, "here")?;
+    let ((_, first_acknowledged), (last_sent, _)) = (puts[0], puts[puts.len() - 1]);
+    assert!(last_sent - first_acknowledged <= age, "{:?}", last_sent - first_acknowledged);
+    Ok(())
+}
+
+#[test]
+fn the_window_is_bounded_in_bytes() -> Result<()> {
+    let (_, puts) = fill_window(&start(with_window(Window { bytes: 100_000, ..WIDE }))?, &"x".repeat(10_000))?;
+    assert!((9..=10).contains(&puts.len()), "{}", puts.len());
+    Ok(())
+}
+
+#[test]
+fn a_full_window_stalls_only_its_own_shard() -> Result<()> {
+    // This gives a0 two shards to lead on its one thread, with different followers in zone c.
+    let leader_zones = ["a", "a", "b"].map(String::from).into();
+    let options = with_window(Window { entries: 100, ..WIDE });
+    let cluster = start(Options { nodes_per_zone: 2, leader_zones, threads: Some(1), ..options })?;
+    assert_eq!([cluster.home_node(0).id(), cluster.home_node(3).id()], ["a0", "a0"]);
+    let (stalled, flowing) = (&key_for_shard(0, 6), &key_for_shard(3, 6));
+
+    let (mut held, puts) = fill_window(&cluster, "here")?;
+    assert_eq!(puts.len(), 100);
+    assert_eq!(held.call(&["ED.HOLD", "5000"])?, ok());
+    held.send(&["SET", stalled, "held"])?;
+
+    let mut client = cluster.node("a0").connect()?;
+    for _ in 0..3 {
+        for _ in 0..50 {
+            assert_eq!(client.call(&["SET", flowing, "on"])?, ok());
+        }
+        receipt(&client.call(&["ED.SYNC", flowing])?)?;
+    }
+    cluster.heal();
+    assert_eq!(Router::new(&cluster).call(&["SET", stalled, "again"])?, ok());
+    Ok(())
+}
