@@ -1,0 +1,105 @@
+"""Connections.
+
+These are redis-py's bare connections, because the layers above them send an unanswered write again. A call has its
+connection to itself, so a sync that waits holds up nobody.
+"""
+
+import os
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import redis
+
+MAX_IDLE_PER_NODE = 64
+
+Args = Sequence[bytes | str | int]
+
+
+class NotSent(Exception):
+    """No connection could be made, so the node never saw the request."""
+
+
+class Unanswered(Exception):
+    """The node may have seen the request."""
+
+
+class Pool:
+    def __init__(self, reply_timeout: float, suspect_after: float) -> None:
+        self._reply_timeout, self._suspect_after = reply_timeout, suspect_after
+        self._lock = threading.Lock()
+        self._idle: dict[str, list[redis.Connection]] = {}
+
+    def call(self, address: str, args: Args, give_up: Callable[[float], bool]) -> Any:
+        """Sends a request once. An error reply is returned, not raised.
+
+        While the node is silent, `give_up` is asked now and then, with the length of the silence.
+        """
+        try:
+            connection = self._reuse(address) or self._dial(address, give_up)
+        except redis.RedisError as error:
+            raise NotSent(f"{address}: {error}") from error
+        try:
+            reply = self._exchange(connection, args, give_up)
+        except redis.ResponseError as error:
+            reply = error
+        except redis.RedisError as error:
+            raise Unanswered(f"{address}: {error}") from error
+        with self._lock:
+            idle = self._idle.setdefault(address, [])
+            if len(idle) < MAX_IDLE_PER_NODE:
+                idle.append(connection)
+                return reply
+        connection.disconnect()
+        return reply
+
+    def close(self) -> None:
+        with self._lock:
+            idle, self._idle = self._idle, {}
+        for connections in idle.values():
+            for connection in connections:
+                connection.disconnect()
+
+    def _reuse(self, address: str) -> redis.Connection | None:
+        """An idle connection that is still open. A write on one that the node has closed would end up unknown."""
+        while True:
+            with self._lock:
+                if not self._idle.get(address):
+                    return None
+                connection = self._idle[address].pop()
+            try:
+                if connection.pid == os.getpid() and not connection.can_read():
+                    return connection
+            except redis.RedisError:
+                pass
+            connection.disconnect()
+
+    def _dial(self, address: str, give_up: Callable[[float], bool]) -> redis.Connection:
+        host, _, port = address.rpartition(":")
+        connection = redis.Connection(
+            host=host.strip("[]"),
+            port=int(port),
+            protocol=2,
+            driver_info=None,
+            socket_timeout=self._reply_timeout,
+            socket_connect_timeout=min(self._reply_timeout, 10 * self._suspect_after),
+        )
+        # No call is sent before this reply, so a node that accepts but is paused leaves no write in doubt.
+        self._exchange(connection, ("ED.HOLD", 0), give_up)
+        return connection
+
+    def _exchange(self, connection: redis.Connection, args: Args, give_up: Callable[[float], bool]) -> Any:
+        try:
+            connection.send_command(*args)
+            sent_at = time.monotonic()
+            while not connection.can_read(self._suspect_after):
+                silence = time.monotonic() - sent_at
+                if silence > self._reply_timeout or (give_up(silence) and not connection.can_read()):
+                    raise redis.TimeoutError("the node fell silent")
+            return connection.read_response()
+        except redis.ResponseError:
+            raise
+        except BaseException:
+            connection.disconnect()
+            raise

@@ -1,0 +1,63 @@
+"""Receipts, and the other values that calls return."""
+
+import re
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+T = TypeVar("T")
+
+Data = str | bytes
+"""A key or a value. Text is sent as UTF-8."""
+
+_RECEIPT = re.compile(r"([0-9a-fA-F]{1,16})-([0-9]+)-([0-9]+)-([0-9]+)")
+
+
+def encode(data: Data) -> bytes:
+    return data.encode() if isinstance(data, str) else data
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The point in a shard's log that an answer rests on. `str()` gives the text that can travel in a message."""
+
+    history: int
+    shard: int
+    epoch: int
+    index: int
+
+    @classmethod
+    def parse(cls, text: Data) -> "Receipt":
+        """Reads the text form, or raises `ValueError`."""
+        match = _RECEIPT.fullmatch(encode(text).decode())
+        if match is None:
+            raise ValueError(f"malformed receipt {text!r}: expected <history in hex>-<shard>-<epoch>-<index>")
+        return cls(int(match[1], 16), int(match[2]), int(match[3]), int(match[4]))
+
+    def __str__(self) -> str:
+        return f"{self.history:016x}-{self.shard}-{self.epoch}-{self.index}"
+
+
+@dataclass(frozen=True)
+class Answer(Generic[T]):
+    """A result, with the receipt to sync from."""
+
+    value: T
+    receipt: Receipt
+
+
+@dataclass(frozen=True)
+class Loss:
+    """A cut: all that `epoch` acknowledged after `last_index` is gone. `resume` is a receipt of the current epoch."""
+
+    epoch: int
+    last_index: int
+    resume: Receipt
+
+
+@dataclass(frozen=True)
+class Operation:
+    """A scope's read or write, or a receipt that it adopted, which has no key. `survived` is None without a verdict."""
+
+    key: bytes | None
+    receipt: Receipt
+    survived: bool | None = None
