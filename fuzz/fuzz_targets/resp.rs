@@ -1,0 +1,64 @@
+//! Any bytes, as a node and a client would read them. Neither may panic, and how the bytes are cut into packets must
+//! make no difference.
+
+#![no_main]
+
+use edkv_wire::resp::{Limits, ProtocolError, Reply, RequestParser, Tokens, encode_request};
+use edkv_wire::{ErrorReply, NodeInfo, Receipt, ShardInfo};
+
+/// Small, so that the fuzzer runs into them.
+const LIMITS: Limits = Limits { request_bytes: 512, args: 16, inline_bytes: 128 };
+
+type Args = Vec<Vec<u8>>;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Some((&packet_bytes, stream)) = input.split_first() else { return };
+    check_requests(stream, usize::from(packet_bytes % 16) + 1);
+    check_reply(stream);
+    if let Ok(receipt) = Receipt::parse(stream) {
+        assert_eq!(Receipt::parse(receipt.text().as_bytes()), Ok(receipt));
+    }
+    let error = ErrorReply::parse(stream);
+    assert_eq!(ErrorReply::parse(error.to_string().as_bytes()), error);
+});
+
+fn check_requests(stream: &[u8], packet_bytes: usize) {
+    let at_once = requests(stream, stream.len(), LIMITS);
+    assert_eq!(requests(stream, packet_bytes, LIMITS), at_once);
+
+    let mut encoded = Vec::new();
+    at_once.0.iter().for_each(|args| encode_request(&mut encoded, args));
+    assert_eq!(requests(&encoded, packet_bytes, Limits::default()), (at_once.0, None));
+}
+
+/// The requests in `stream` if it arrives `packet_bytes` at a time, and the error that ends them.
+fn requests(stream: &[u8], packet_bytes: usize, limits: Limits) -> (Vec<Args>, Option<ProtocolError>) {
+    let (mut parser, mut requests) = (RequestParser::new(limits), Vec::new());
+    let (mut used, mut arrived) = (0, 0);
+    loop {
+        match parser.parse(&stream[used..arrived]) {
+            Ok(Some(request)) => {
+                assert!(request.wire.len() <= limits.request_bytes as usize);
+                used += request.wire.len();
+                requests.push(request.args.iter().map(<[u8]>::to_vec).collect());
+            }
+            Ok(None) if arrived < stream.len() => {
+                // A length's line may straddle the limit, but nothing longer is ever waited for.
+                assert!(arrived - used <= limits.request_bytes as usize + 32);
+                arrived = stream.len().min(arrived + packet_bytes);
+            }
+            ended => return (requests, ended.err()),
+        }
+    }
+}
+
+fn check_reply(stream: &[u8]) {
+    let mut tokens = Tokens::new(stream);
+    let skipped = tokens.skip_reply().map(|()| tokens.position());
+    if let Ok(Some((reply, len))) = Reply::parse(stream) {
+        assert_eq!(skipped, Ok(len));
+        assert_eq!(Reply::parse(&stream[..len - 1]), Ok(None));
+        assert_eq!(Reply::parse(&stream[..len / 2]), Ok(None));
+        let _ = (ShardInfo::parse(&reply), NodeInfo::parse(&reply));
+    }
+}
