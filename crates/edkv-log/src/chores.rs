@@ -52,8 +52,6 @@ impl Chores {
         if matches!(name, Name::Segment(_)) && self.spare.lock().wants(size) {
             let used = Name::Draft(text.clone());
             self.disk.rename(&text, &used.to_string())?;
-            // It must never come back under its old name with new contents.
-            self.disk.sync()?;
             self.spare.lock().used.push(used);
             return Ok(());
         }

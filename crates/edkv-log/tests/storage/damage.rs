@@ -141,6 +141,51 @@ fn every_missing_file_is_a_known_loss_even_without_a_witness() {
 }
 
 #[test]
+fn a_log_that_is_gone_altogether_is_a_known_loss_even_without_a_witness() {
+    let mut rig = Rig::after(&[Step::Record(0, 5), Step::Flush]);
+    rig.reboot(0);
+    rig.disk.remove(&names(&rig, "segment")[0]).unwrap();
+    assert!(rig.open().unwrap().loss.is_some());
+}
+
+#[test]
+fn without_a_witness_one_bad_flush_at_the_end_is_a_torn_tail_and_two_are_damage() {
+    for bad in [1, 2] {
+        let mut rig = Rig::after(&[]);
+        let mut ends = Vec::new();
+        for _ in 0..3 {
+            rig.steps(&[Step::Record(0, 5), Step::Flush]);
+            ends.push(inspect(&rig.disk).unwrap().segments[0].bytes as usize);
+        }
+        rig.reboot(0);
+        let (name, mut bytes) = rig.disk.files().pop_last().unwrap();
+        ends.iter().rev().take(bad).for_each(|end| bytes[end - 1] ^= 1);
+        rig.disk.put_file(&name, bytes);
+        let recovered = rig.open().unwrap();
+        assert_eq!((replay(&recovered)[&0].len(), recovered.loss.is_some()), (3 - bad, bad == 2));
+    }
+}
+
+#[test]
+fn a_segment_of_the_same_length_from_a_copy_that_went_another_way_does_not_join() {
+    let mut rig = Rig::after(&[]);
+    let fork = rig.disk.copy();
+    let mut go_another_way = || {
+        (rig.disk, rig.tmpfs) = (fork.copy(), MemDisk::new());
+        rig.run(&[Step::Record(0, 8), Step::Flush, Step::Restart, Step::Record(0, 8), Step::Flush]).unwrap();
+        rig.disk.copy()
+    };
+    let copies: Vec<_> = (0..8).map(|_| go_another_way()).collect();
+    let name = &names(&rig, "segment")[0];
+    for pair in copies.windows(2) {
+        (rig.disk, rig.tmpfs) = (pair[0].copy(), MemDisk::new());
+        rig.disk.put_file(name, pair[1].files()[name].clone());
+        let recovered = rig.open().unwrap();
+        assert!(recovered.loss.is_some() && rig.once_had(&replay(&recovered)));
+    }
+}
+
+#[test]
 fn a_hole_in_the_log_spares_a_group_that_has_a_later_checkpoint() {
     let mut rig = long_log();
     rig.disk.remove(&names(&rig, "segment")[2]).unwrap();

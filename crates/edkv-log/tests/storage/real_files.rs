@@ -1,7 +1,7 @@
 //! The same log on the machine's own file system, with its witness in `/dev/shm`.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use edkv_log::{Batch, Error, Log, Options, Owner, RealDisk, Recovered, Result, Witness, open};
@@ -35,6 +35,27 @@ impl Machine {
     fn start(&mut self) -> Result<(Log, Recovered)> {
         self.start_as(&owner(), self.tmpfs.path().to_owned())
     }
+}
+
+/// Adds one to a byte of a file that is a single envelope, and puts its checksum right.
+fn forge(path: &Path, at: usize) -> Vec<u8> {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[at] += 1;
+    bytes.truncate(bytes.len() - 4);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    fs::write(path, &bytes).unwrap();
+    bytes
+}
+
+#[test]
+fn a_witness_from_another_boot_vouches_for_nothing() {
+    const IN_THE_BOOT_ID: usize = 20;
+    let mut machine = Machine::new();
+    let (_, first) = machine.start().unwrap();
+    forge(&fs::read_dir(&machine.tmpfs).unwrap().next().unwrap().unwrap().path(), IN_THE_BOOT_ID);
+    let (_, second) = machine.start().unwrap();
+    assert_ne!(second.incarnation, first.incarnation);
+    assert_eq!(second.loss, None);
 }
 
 #[test]
@@ -82,11 +103,7 @@ fn a_newer_format_is_refused_and_not_taken_for_damage() {
     let mut machine = Machine::new();
     machine.start().unwrap();
     let path = machine.data().join("owner");
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[8] += 1;
-    bytes.truncate(bytes.len() - 4);
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    fs::write(&path, &bytes).unwrap();
+    let bytes = forge(&path, 8);
     assert!(matches!(machine.start(), Err(Error::NewerFormat(2))));
     assert_eq!(fs::read(&path).unwrap(), bytes);
 }
