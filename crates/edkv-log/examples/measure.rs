@@ -52,7 +52,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (_, recovered) = start(entropy)?;
         let opened = began.elapsed();
         replay(&recovered);
-        println!("{cache}: open {opened:.0?}, replay on {REPLAY_THREADS} threads {:.0?}", began.elapsed() - opened);
+        println!("{cache}: open {opened:.2?}, replay on {REPLAY_THREADS} threads {:.0?}", began.elapsed() - opened);
         for file in std::fs::read_dir(&directory)? {
             rustix::fs::fadvise(std::fs::File::open(file?.path())?, 0, None, rustix::fs::Advice::DontNeed)?;
         }
