@@ -1,7 +1,7 @@
 //! The two ways of putting a request on the wire.
 //!
 //! Each generator thread has a [`Driver`] of its own. Either kind keeps billing on connections apart from those that
-//! write, as a separate service would be.
+//! write, as a separate service would be. Every call ends by itself, soon after the timeout at the latest.
 
 mod client;
 mod connection;

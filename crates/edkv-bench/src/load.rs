@@ -131,7 +131,10 @@ impl Load {
 
     /// Sends the whole workload, whose warm-up begins at `start`.
     pub(crate) fn send(self: &Arc<Self>, start: Instant) -> anyhow::Result<()> {
-        self.on_each_generator(|generator| generator.run(start))
+        self.on_each_generator(|generator| async move {
+            // As a task it queues behind the requests that it started. The runtime's main future would jump that queue.
+            tokio::task::spawn_local(generator.run(start)).await?
+        })
     }
 
     fn on_each_generator<F>(self: &Arc<Self>, work: impl Fn(Rc<Generator>) -> F + Sync) -> anyhow::Result<()>

@@ -38,6 +38,8 @@ pub struct Report {
     pub generators: usize,
     /// The cores that the benchmark's own process used, for the load and for any delay between zones.
     pub bench_cores: f64,
+    /// The cores' worth of time for which a hypervisor kept this machine waiting. Much above zero, it sets the tail.
+    pub stolen_cores: f64,
     /// The cost of the servers about once a second, if the benchmark started them.
     pub usage: Vec<Usage>,
     /// For each shard, the longest time that it answered nothing.
@@ -77,6 +79,7 @@ impl Report {
             ready_after: None,
             generators: load.generators(),
             bench_cores: 0.0,
+            stolen_cores: 0.0,
             usage: Vec::new(),
             longest_gaps: BTreeMap::new(),
             tally: Tally::default(),
@@ -100,6 +103,7 @@ impl Report {
         ensure!(same, "these are not parts of one run: their drivers or workloads differ");
         self.generators += other.generators;
         self.bench_cores += other.bench_cores;
+        self.stolen_cores += other.stolen_cores;
         for (&shard, &gap) in &other.longest_gaps {
             self.longest_gaps.entry(shard).and_modify(|ours| *ours = gap.max(*ours)).or_insert(gap);
         }
@@ -145,6 +149,7 @@ impl Report {
             ("ready_after_s", self.ready_after.map(|time| time.as_secs_f64())),
             ("lateness_p99_ms", Some(self.tally.lateness.quantile(0.99).millis())),
             ("bench_cores", Some(self.bench_cores)),
+            ("stolen_cores", Some(self.stolen_cores)),
         ];
         figures.extend(rest.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
         figures.extend(self.cost());

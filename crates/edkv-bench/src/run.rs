@@ -1,7 +1,7 @@
 //! One run, from starting the servers to the report.
 
 use std::time::{Duration, Instant, SystemTime};
-use std::{process, thread};
+use std::{fs, process, thread};
 
 use anyhow::Context;
 use edkv_lab::{Cluster, Usage};
@@ -68,7 +68,7 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
 fn watch(report: &mut Report, load: &Load, cluster: Option<&Cluster>, began: Instant, progress: &ProgressBar) {
     let (mut meter, duration) = (Meter::default(), report.workload.duration);
     sleep_until(began);
-    let cpu_before = own_cpu();
+    let (cpu_before, stolen_before) = (own_cpu(), stolen_time());
     for second in 0..=duration {
         sleep_until(began + SECOND * second);
         report.usage.extend(cluster.map(|cluster| meter.sample(cluster, load.target, began)));
@@ -81,6 +81,7 @@ fn watch(report: &mut Report, load: &Load, cluster: Option<&Cluster>, began: Ins
         }
     }
     report.bench_cores = (own_cpu() - cpu_before).div_duration_f64(began.elapsed());
+    report.stolen_cores = stolen_time().saturating_sub(stolen_before).div_duration_f64(began.elapsed());
 }
 
 fn describe(tally: &Tally, second: u32) -> String {
@@ -92,6 +93,13 @@ fn describe(tally: &Tally, second: u32) -> String {
 
 fn own_cpu() -> Duration {
     Usage::of(process::id()).unwrap_or_default().cpu
+}
+
+/// The `steal` column of the kernel's accounts, for all cores together.
+fn stolen_time() -> Duration {
+    let accounts = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks: u64 = accounts.split_whitespace().nth(8).and_then(|ticks| ticks.parse().ok()).unwrap_or_default();
+    Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
 }
 
 fn time_until(time: SystemTime) -> anyhow::Result<Duration> {

@@ -21,8 +21,8 @@ const MAX_REDIRECTS: usize = 4;
 pub(super) struct Pool {
     layout: Layout,
     connections_per_node: usize,
-    /// How long a request may wait for a connection. The rest of its timeout is kept for the wire, because giving up
-    /// there costs the connection, and an overloaded server would then be measured on accepting new ones.
+    /// How long a request may wait for a connection, and then again for its answer. One limit for both would cut off
+    /// requests that had only just been sent, and an overloaded server would be measured on accepting connections.
     patience: Duration,
     nodes: RefCell<Vec<Rc<Node>>>,
     /// For each shard, the position in `nodes` of the node to ask.
@@ -45,9 +45,13 @@ impl Pool {
         leaders.sort_unstable();
         leaders.dedup();
         let connections_per_node = clients.connections.div_ceil(load.generators() * leaders.len()).max(1);
-        let patience = workload.timeout / 2;
-        let mut pool =
-            Self { layout: layout.clone(), connections_per_node, patience, nodes: RefCell::default(), routes: vec![] };
+        let mut pool = Self {
+            layout: layout.clone(),
+            connections_per_node,
+            patience: workload.timeout,
+            nodes: RefCell::default(),
+            routes: vec![],
+        };
         pool.routes = layout.shards.iter().map(|shard| Cell::new(pool.find_or_add(&shard.address))).collect();
         for address in leaders {
             let node = pool.node(pool.find_or_add(address));
@@ -87,7 +91,8 @@ impl Pool {
             let node = self.node(position);
             let turn = timeout(self.patience, node.turns.acquire()).await;
             let _turn = turn.map_err(|_| Miss::refused("no free connection"))?;
-            match node.call(command, &follow_up).await {
+            let replies = timeout(self.patience, node.call(command, &follow_up)).await;
+            match replies.unwrap_or(Err(Miss::unknown("timed out"))) {
                 Ok((Reply::Error(ErrorReply::Moved { address, .. }), _)) => route.set(self.find_or_add(&address)),
                 Ok((Reply::Error(error), _)) => return Err(Miss::from(&error)),
                 Ok((_, Some(Reply::Error(error)))) => return Err(Miss { may_apply: true, ..Miss::from(&error) }),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use parking_lot::Mutex;
 use tokio::task::{JoinSet, spawn_local};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::sleep;
 
 use super::Load;
 use super::arrivals::Arrivals;
@@ -21,6 +21,10 @@ use crate::report::Tally;
 
 /// Beyond this many unanswered requests in one thread, new ones are counted as misses without being sent.
 const MAX_IN_FLIGHT: usize = 100_000;
+
+/// A thread that has fallen behind starts this many requests and then sees to its answers. Starting all that is due
+/// would push them out of the processor's cache, and leave it slower and further behind.
+const MAX_STARTS_PER_TURN: usize = 256;
 
 /// How many puts one thread keeps in flight while it writes every key once.
 const PRELOAD_IN_FLIGHT: usize = 128;
@@ -68,8 +72,8 @@ impl Generator {
 
     async fn insist_on_put(&self, key: &Key) -> anyhow::Result<()> {
         let deadline = Instant::now() + PRELOAD_PATIENCE;
-        while let Err(miss) = until(deadline, self.put(key, false)).await {
-            if Instant::now() + RETRY_PAUSE >= deadline {
+        while let Err(miss) = self.put(key, false).await {
+            if Instant::now() >= deadline {
                 bail!("could not write every key before the run: {}", miss.reason);
             }
             sleep(RETRY_PAUSE).await;
@@ -83,20 +87,24 @@ impl Generator {
         let mut random = fastrand::Rng::with_seed(self.load.seed(self.index));
         let arrivals = Arrivals::new(workload, keys.share / self.load.generators() as f64, random.u64(..));
         let pacer = Pacer::new()?;
-        let mut now = Instant::now();
+        let (mut now, mut starts) = (Instant::now(), 0);
         for (offset, op) in arrivals {
             let due = start + offset;
-            // All that was due at the last wake-up is started in one turn, so it can share packets.
-            if due > now {
+            // What was due at the last wake-up is started in one turn, so it can share packets.
+            if due > now || starts == MAX_STARTS_PER_TURN {
                 pacer.wait_until(due).await?;
-                now = Instant::now();
+                (now, starts) = (Instant::now(), 0);
             }
             let key = keys.pick(matches!(op, Op::LargePut | Op::LargeGet), &mut random);
             let request = Request { op, key, due, second: (offset.as_secs() as u32).checked_sub(workload.warm_up) };
-            if Rc::strong_count(&self) < MAX_IN_FLIGHT {
-                spawn_local(self.clone().perform(request, start));
+            let lateness = now.saturating_duration_since(due);
+            if lateness > workload.timeout {
+                self.record(&request, lateness, Err(Miss::refused("the generator fell behind")));
+            } else if Rc::strong_count(&self) > MAX_IN_FLIGHT {
+                self.record(&request, lateness, Err(Miss::refused("too many in flight")));
             } else {
-                self.record(&request, Duration::ZERO, Err(Miss::refused("too many in flight")));
+                starts += 1;
+                spawn_local(self.clone().perform(request, start));
             }
         }
         while Rc::strong_count(&self) > 1 {
@@ -109,14 +117,13 @@ impl Generator {
         let Load { workload, keys, gaps, .. } = &*self.load;
         let key = &keys.all[request.key];
         let lateness = request.due.elapsed();
-        let outcome = until(request.due + workload.timeout, async {
-            match request.op {
-                Op::Put | Op::LargePut => self.put(key, workload.durable).await,
-                Op::Get | Op::LargeGet => self.get(key, false).await,
-                Op::Sync | Op::BurstSync => self.get(key, true).await,
-            }
-        });
-        let latency = outcome.await.map(|()| request.due.elapsed());
+        let outcome = match request.op {
+            Op::Put | Op::LargePut => self.put(key, workload.durable).await,
+            Op::Get | Op::LargeGet => self.get(key, false).await,
+            Op::Sync | Op::BurstSync => self.get(key, true).await,
+        };
+        let took = request.due.elapsed();
+        let latency = if took > workload.timeout { Err(Miss::unknown("timed out")) } else { outcome.map(|()| took) };
         if let Ok(latency) = latency {
             let since_start = request.due - start + latency;
             gaps[usize::from(key.shard)].answered(since_start.saturating_sub(workload.warm_up_time()));
@@ -165,8 +172,4 @@ impl Generator {
     fn tally(&self) -> &Mutex<Tally> {
         &self.load.tallies[self.index]
     }
-}
-
-async fn until(deadline: Instant, request: impl Future<Output = Result<(), Miss>>) -> Result<(), Miss> {
-    timeout_at(deadline.into(), request).await.unwrap_or_else(|_| Err(Miss::unknown("timed out")))
 }

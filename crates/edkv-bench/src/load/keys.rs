@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use super::Clients;
 use super::ledger::Ledger;
@@ -39,6 +40,9 @@ impl FromStr for Part {
     }
 }
 
+/// Names are made as they are needed, on the stack.
+type Name = SmallVec<[u8; 32]>;
+
 pub(crate) struct Key {
     pub(crate) number: u32,
     pub(crate) shard: u16,
@@ -48,16 +52,19 @@ pub(crate) struct Key {
 }
 
 impl Key {
-    pub(crate) fn name(&self) -> Vec<u8> {
+    pub(crate) fn name(&self) -> Name {
         name(self.number, self.large)
     }
 }
 
 /// A large value's key shares the hash tag, and so the shard, of the small one with its number.
-fn name(number: u32, large: bool) -> Vec<u8> {
+fn name(number: u32, large: bool) -> Name {
     let mut digits = itoa::Buffer::new();
     let (before, after) = if large { (LARGE_KEY_PREFIX, "}") } else { ("driver:", "") };
-    [before, digits.format(number), after].concat().into_bytes()
+    let mut name = Name::from_slice(before.as_bytes());
+    name.extend_from_slice(digits.format(number).as_bytes());
+    name.extend_from_slice(after.as_bytes());
+    name
 }
 
 pub(crate) struct Keys {

@@ -39,7 +39,8 @@ impl Report {
         PERCENTILES
             .iter()
             .try_for_each(|&(_, fraction)| write!(f, "{:>10}", self.tally.lateness.quantile(fraction)))?;
-        writeln!(f, "   ({} generators, {:.1} cores)", self.generators, self.bench_cores)
+        let Self { generators, bench_cores, stolen_cores, .. } = self;
+        writeln!(f, "\n  {generators} generators used {bench_cores:.1} cores; a hypervisor stole {stolen_cores:.2}")
     }
 
     fn write_answers(&self, f: &mut Formatter) -> fmt::Result {
