@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bad_start;
+mod bench;
 mod catch_up;
 mod dev;
 mod disk;

@@ -1,0 +1,69 @@
+//! `edkv bench` from end to end, at a gentle rate. These check that it works, never how fast anything is.
+
+use std::collections::HashMap;
+use std::fs;
+use std::process::Command;
+
+use edkv_lab::Options;
+
+use crate::support::{EDKV, small, start};
+
+const GENTLE: &str = "--keys 2000 --puts 1000 --duration 2s --warm-up 0s --timeout 60s --connections 12";
+const SMALL_CLUSTER: &str = "--start --shards 6 --threads 1";
+
+/// Returns what it printed, if it succeeded.
+fn bench(flags: &str) -> String {
+    let output = Command::new(EDKV).arg("bench").args(flags.split(' ')).output().unwrap();
+    assert!(output.status.success(), "bench {flags}:\n{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// The figures in the last line.
+fn figures(printed: &str) -> HashMap<String, f64> {
+    let pairs = printed.lines().last().unwrap().strip_prefix("RESULT ").unwrap().split(' ');
+    pairs.map(|pair| pair.split_once('=').unwrap()).map(|(name, value)| (name.into(), value.parse().unwrap())).collect()
+}
+
+#[test]
+fn every_target_gets_the_same_requests_and_syncs_cross_zones() {
+    let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --target edkv,floor,redis --rtt 20ms --large 5")));
+    for target in ["edkv", "floor", "redis"] {
+        let figure = |name| figures[&format!("{target}.{name}")];
+        assert_eq!((figure("wrong"), figure("misses")), (0.0, 0.0), "{target}");
+        assert_eq!(figure("put_per_s"), figures["floor.put_per_s"], "{target}");
+        assert!(figure("large_get_per_s") > 0.0 && figure("rss_mib") > 0.0, "{target}");
+    }
+    assert!(figures["edkv.sync_p50_ms"] >= 20.0 && figures["redis.sync_max_ms"] >= 20.0, "{figures:?}");
+}
+
+#[test]
+fn a_restart_costs_requests_and_clients_elsewhere_pay_the_round_trip() {
+    let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --driver plain --event restart --zone b")));
+    assert!(figures["edkv.misses"] > 0.0 && figures["edkv.ready_after_s"] > 0.0, "{figures:?}");
+    assert!(figures["edkv.cross_zone_put_p50_ms"] >= 4.0, "{figures:?}");
+}
+
+#[test]
+fn parts_of_a_run_add_up_to_the_whole() {
+    let cluster = start(Options { leader_zones: Vec::new(), ..small() }).unwrap();
+    let address = cluster.node("a0").addresses().client;
+    let run_part = |zone| {
+        let file = cluster.dir().join(format!("{zone}.json"));
+        fs::write(&file, bench(&format!("{GENTLE} --addr {address} --zone {zone} --home-only --json"))).unwrap();
+        file.display().to_string()
+    };
+    let figures = figures(&bench(&format!("merge {}", ["a", "b", "c"].map(run_part).join(" "))));
+    assert!((900.0..1100.0).contains(&figures["edkv.put_per_s"]), "{figures:?}");
+    assert!(!figures.contains_key("edkv.cross_zone_put_per_s"));
+}
+
+#[test]
+fn a_sweep_draws_a_line_for_each_target() {
+    let directory = tempfile::tempdir().unwrap();
+    let svg = directory.path().join("latency.svg");
+    bench(&format!("sweep {GENTLE} {SMALL_CLUSTER} --rates 500 --svg {}", svg.display()));
+    let picture = fs::read_to_string(svg).unwrap();
+    assert!(
+        picture.contains("edkv, through") && picture.contains("edkv with durable puts") && picture.contains("<circle")
+    );
+}
