@@ -5,6 +5,7 @@
 //! puts it back, newest first. The committed state is the table with the whole undo log played back.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
@@ -20,7 +21,7 @@ pub(crate) struct Keyspace {
     undo_log: VecDeque<Speculation>,
     /// The index of the last speculative change of each key, by its hash. Should two keys ever share all 64 bits,
     /// a read of one merely waits for the other.
-    last_writes: HashTable<(u64, u64)>,
+    last_writes: HashTable<(NonZeroU64, u64)>,
     /// The index of the last flush if it is still speculative, or 0.
     last_flush: u64,
     /// The bytes that the undo log keeps alive.
@@ -39,9 +40,9 @@ pub(crate) enum Undo {
     /// The change found nothing to act on.
     Nothing,
     /// The key did not exist. The new record is here only to name it.
-    Created { hash: u64, record: Record },
+    Created { hash: NonZeroU64, record: Record },
     /// The key held this record.
-    Displaced { hash: u64, record: Record },
+    Displaced { hash: NonZeroU64, record: Record },
     /// The shard held these keys.
     Flushed(Box<Table>),
 }
@@ -83,7 +84,7 @@ impl Keyspace {
 
     /// The index of the last speculative change to `key`, or 0.
     pub(crate) fn last_write(&self, key: Key) -> u64 {
-        let write = self.last_writes.find(key.hash, |&(hash, _)| hash == key.hash);
+        let write = self.last_writes.find(key.hash.get(), |&(hash, _)| hash == key.hash);
         write.map_or(0, |&(_, index)| index).max(self.last_flush)
     }
 
@@ -100,7 +101,9 @@ impl Keyspace {
     pub(crate) fn speculate(&mut self, index: u64, undo: Undo) {
         match undo {
             Undo::Created { hash, .. } | Undo::Displaced { hash, .. } => {
-                self.last_writes.entry(hash, |write| write.0 == hash, |write| write.0).insert((hash, index));
+                self.last_writes
+                    .entry(hash.get(), |write| write.0 == hash, |write| write.0.get())
+                    .insert((hash, index));
             }
             Undo::Flushed(_) => self.last_flush = index,
             Undo::Nothing => {}
@@ -113,7 +116,7 @@ impl Keyspace {
     pub(crate) fn commit(&mut self, index: u64, garbage: &mut Garbage) {
         while let Some(Speculation { undo, .. }) = self.undo_log.pop_front_if(|oldest| oldest.index == index) {
             if let Undo::Created { hash, .. } | Undo::Displaced { hash, .. } = undo
-                && let Ok(write) = self.last_writes.find_entry(hash, |&write| write == (hash, index))
+                && let Ok(write) = self.last_writes.find_entry(hash.get(), |&write| write == (hash, index))
             {
                 write.remove();
             }

@@ -1,73 +1,115 @@
 //! The small hash tables at the bottom of a [`Table`](crate::table::Table).
+//!
+//! A leaf is one array, searched by linear probing, with each record's hash beside it. So finding a key takes one
+//! cache miss here and one in the record, and growing or splitting a leaf touches no record at all.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
-
-use hashbrown::HashTable;
 
 use crate::record::{ARC_OVERHEAD, Record};
 use crate::table::Key;
 
 #[derive(Clone)]
 pub(crate) struct Slot {
-    pub hash: u64,
+    pub hash: NonZeroU64,
     pub record: Record,
 }
 
+/// At least one place is always empty, which ends every search.
 #[derive(Clone, Default)]
-pub(crate) struct Leaf(Option<Arc<HashTable<Slot>>>);
-
-/// The slots of a leaf agree in the top bits of their hashes, which hashbrown relies on.
-fn spread(hash: u64) -> u64 {
-    hash << 32 | hash & 0xffff_ffff
+pub(crate) struct Leaf {
+    places: Option<Arc<[Option<Slot>]>>,
+    len: u32,
 }
 
 impl Leaf {
+    /// A leaf of `len` slots, whose keys all differ, with room for about a third more.
+    pub(crate) fn build(len: usize, slots: impl Iterator<Item = Slot>) -> Self {
+        if len == 0 {
+            return Self::default();
+        }
+        let mut shared: Arc<[_]> = std::iter::repeat_n(None, len * 8 / 5 + 1).collect();
+        let places = Arc::make_mut(&mut shared);
+        slots.for_each(|slot| place(places, slot));
+        Self { places: Some(shared), len: len as u32 }
+    }
+
     pub(crate) fn len(&self) -> usize {
-        self.0.as_ref().map_or(0, |slots| slots.len())
+        self.len as usize
     }
 
     pub(crate) fn memory(&self) -> usize {
-        self.0.as_ref().map_or(0, |slots| ARC_OVERHEAD + size_of::<HashTable<Slot>>() + slots.allocation_size())
+        self.places.as_deref().map_or(0, |places| ARC_OVERHEAD + size_of_val(places))
     }
 
     pub(crate) fn slots(&self) -> impl Iterator<Item = &Slot> {
-        self.0.iter().flat_map(|slots| slots.iter())
+        self.places.as_deref().unwrap_or_default().iter().flatten()
     }
 
-    pub(crate) fn into_slots(self) -> impl Iterator<Item = Slot> {
-        self.0.into_iter().flat_map(Arc::unwrap_or_clone)
+    /// Takes every slot out, for the caller to build other leaves from.
+    pub(crate) fn drain(&mut self) -> impl Iterator<Item = Slot> {
+        self.len = 0;
+        self.places.as_mut().map(Arc::make_mut).unwrap_or_default().iter_mut().filter_map(Option::take)
     }
 
     pub(crate) fn get(&self, key: Key) -> Option<&Record> {
-        self.0.as_ref()?.find(spread(key.hash), |slot| slot.holds(key)).map(|slot| &slot.record)
+        let places = self.places.as_deref()?;
+        places[find(places, key)].as_ref().map(|slot| &slot.record)
     }
 
     pub(crate) fn insert(&mut self, key: Key, record: Record) -> Option<Record> {
-        let slots = Arc::make_mut(self.0.get_or_insert_default());
-        if let Some(slot) = slots.find_mut(spread(key.hash), |slot| slot.holds(key)) {
-            return Some(std::mem::replace(&mut slot.record, record));
+        let slot = Slot { hash: key.hash, record };
+        if let Some(places) = &mut self.places {
+            // Searching first lets this cache miss overlap with the one on the counts, which `make_mut` waits for.
+            let at = find(places, key);
+            let has_room = (self.len as usize + 1) * 7 <= places.len() * 6;
+            if places[at].is_some() || has_room {
+                let old = Arc::make_mut(places)[at].replace(slot);
+                self.len += u32::from(old.is_none());
+                return old.map(|old| old.record);
+            }
         }
-        self.add(Slot { hash: key.hash, record });
+        *self = Self::build(self.len() + 1, self.drain().chain([slot]));
         None
     }
 
-    /// Adds a slot whose key is not here yet.
-    pub(crate) fn add(&mut self, slot: Slot) {
-        Arc::make_mut(self.0.get_or_insert_default()).insert_unique(spread(slot.hash), slot, |slot| spread(slot.hash));
-    }
-
     pub(crate) fn remove(&mut self, key: Key) -> Option<Record> {
-        let slots = Arc::make_mut(self.0.as_mut()?);
-        let (slot, _) = slots.find_entry(spread(key.hash), |slot| slot.holds(key)).ok()?.remove();
-        if slots.is_empty() {
-            self.0 = None;
+        let places = Arc::make_mut(self.places.as_mut()?);
+        let mut at = find(places, key);
+        let old = places[at].take()?;
+        self.len -= 1;
+        // The slots up to the next empty place may have probed past this one, so place them again.
+        loop {
+            at = next(at, places);
+            let Some(slot) = places[at].take() else { break };
+            place(places, slot);
         }
-        Some(slot.record)
+        if self.len as usize * 4 < places.len() {
+            *self = Self::build(self.len(), self.drain());
+        }
+        Some(old.record)
     }
 }
 
-impl Slot {
-    fn holds(&self, key: Key) -> bool {
-        self.hash == key.hash && self.record.key() == key.bytes
+/// The place that holds `key`, or else the empty one where it belongs.
+fn find(places: &[Option<Slot>], key: Key) -> usize {
+    probe(places, key.hash, |slot| slot.hash == key.hash && slot.record.key() == key.bytes)
+}
+
+fn place(places: &mut [Option<Slot>], slot: Slot) {
+    let at = probe(places, slot.hash, |_| false);
+    places[at] = Some(slot);
+}
+
+fn probe(places: &[Option<Slot>], hash: NonZeroU64, wanted: impl Fn(&Slot) -> bool) -> usize {
+    // The branches above have used the top of the hash. Scale its lower half to the number of places.
+    let mut at = ((u64::from(hash.get() as u32) * places.len() as u64) >> 32) as usize;
+    while places[at].as_ref().is_some_and(|slot| !wanted(slot)) {
+        at = next(at, places);
     }
+    at
+}
+
+fn next(at: usize, places: &[Option<Slot>]) -> usize {
+    if at + 1 == places.len() { 0 } else { at + 1 }
 }

@@ -56,7 +56,7 @@ impl<'a> Scan<'a> {
     }
 
     pub(crate) fn step<'t>(&self, table: &'t Table, cursor: u64, mut found: impl FnMut(&'t Record)) -> u64 {
-        let position = |slot: &Slot| slot.hash >> (u64::BITS - POSITION_BITS);
+        let position = |slot: &Slot| slot.hash.get() >> (u64::BITS - POSITION_BITS);
         let mark = table.hasher().hash(b"cursor") >> (u64::BITS - MARK_BITS);
         let start = if cursor >> POSITION_BITS == mark { cursor % (1 << POSITION_BITS) } else { 0 };
 

@@ -6,6 +6,7 @@
 //! hash, so a hash is a cursor that survives any growth; and each node knows how soon a key below it may expire,
 //! so expiry needs no index of its own.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use siphasher::sip::SipHasher13;
@@ -37,7 +38,8 @@ impl Hasher {
 /// A key with its hash, which is worked out once.
 #[derive(Clone, Copy)]
 pub(crate) struct Key<'a> {
-    pub hash: u64,
+    /// Never zero, so that an empty place in a leaf needs no flag.
+    pub hash: NonZeroU64,
     pub bytes: &'a [u8],
 }
 
@@ -72,7 +74,7 @@ impl Table {
     }
 
     pub(crate) fn key<'a>(&self, bytes: &'a [u8]) -> Key<'a> {
-        Key { hash: self.hasher.hash(bytes), bytes }
+        Key { hash: NonZeroU64::MIN | self.hasher.hash(bytes), bytes }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -85,7 +87,7 @@ impl Table {
     }
 
     pub(crate) fn get(&self, key: Key) -> Option<&Record> {
-        self.leaf(key.hash).0.get(key)
+        self.leaf(key.hash.get()).0.get(key)
     }
 
     /// Makes `key` hold `record`, or nothing. Returns what it held.
@@ -113,7 +115,7 @@ impl Table {
             }
             match &mut node.below {
                 Below::Leaf(leaf) => return resize(leaf, &mut self.memory, |leaf| leaf.insert(key, record)),
-                Below::Branch(children) => node = &mut Arc::make_mut(children)[child(key.hash, depth)],
+                Below::Branch(children) => node = &mut Arc::make_mut(children)[child(key.hash.get(), depth)],
             }
             depth += 1;
         }
@@ -151,7 +153,7 @@ impl Table {
                 }
             }
         });
-        leaves.flat_map(Leaf::into_slots).map(|slot| slot.record)
+        leaves.flat_map(|leaf| leaf.slots().map(|slot| slot.record.clone()).collect::<Vec<_>>())
     }
 
     /// The first millisecond at which some record may have expired.
@@ -180,11 +182,12 @@ impl Node {
 
     fn split(&mut self, depth: u32, memory: &mut usize) {
         let Below::Leaf(leaf) = &mut self.below else { return };
-        let mut leaves: [Leaf; FANOUT] = Default::default();
+        let mut shares: [Vec<Slot>; FANOUT] = Default::default();
         *memory -= leaf.memory();
-        for slot in std::mem::take(leaf).into_slots() {
-            leaves[child(slot.hash, depth)].add(slot);
+        for slot in leaf.drain() {
+            shares[child(slot.hash.get(), depth)].push(slot);
         }
+        let leaves = shares.map(|slots| Leaf::build(slots.len(), slots.into_iter()));
         *memory += BRANCH_MEMORY + leaves.iter().map(Leaf::memory).sum::<usize>();
         let children = leaves.map(|leaf| Self { earliest: self.earliest, below: Below::Leaf(leaf) });
         self.below = Below::Branch(Arc::new(children));
@@ -194,7 +197,7 @@ impl Node {
         let (old, emptied) = match &mut self.below {
             Below::Leaf(leaf) => (resize(leaf, memory, |leaf| leaf.remove(key)), leaf.len() == 0),
             Below::Branch(children) => {
-                let old = Arc::make_mut(children)[child(key.hash, depth)].remove(key, depth + 1, memory);
+                let old = Arc::make_mut(children)[child(key.hash.get(), depth)].remove(key, depth + 1, memory);
                 let emptied = children.iter().all(Self::is_empty);
                 *memory -= if emptied { BRANCH_MEMORY } else { 0 };
                 (old, emptied)
