@@ -165,7 +165,9 @@ pub(super) fn hscan(call: Call) -> Result {
     let cursor = str::from_utf8(call.args[1]).ok().and_then(|cursor| cursor.parse().ok());
     let cursor = cursor.ok_or(Error::reply("ERR invalid cursor"))?;
     let fields = fields(call.transaction, call.args)?;
-    let scan @ Scan { type_name: None, .. } = Scan::from_options(&call.args[2..])? else { return Err(Error::SYNTAX) };
+    // Redis does not look at the options if the key is missing.
+    let options = if matches!(fields, Fields::Packed([])) { &[] } else { &call.args[2..] };
+    let scan @ Scan { type_name: None, .. } = Scan::from_options(options)? else { return Err(Error::SYNTAX) };
     let mut found = Vec::new();
     let next = match fields {
         Fields::Large(table) => scan.step(table, cursor, |field| found.push(as_pair(field))),

@@ -1,0 +1,158 @@
+//! Random commands, well and badly formed, go to the store and to a real `redis-server`, and the replies must agree
+//! to the byte. Times are far in the future or in the past, so that the two clocks need not agree.
+
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use edkv_store::{COMMANDS, Spec};
+use edkv_wire::resp::{Protocol, Reply, encode_request};
+use fastrand::Rng;
+
+use crate::leader::{Leader, split};
+
+/// The replies of these hold a random choice, or the time that is left.
+const NOT_COMPARABLE: [&str; 3] = ["hrandfield", "ttl", "pttl"];
+const KEYS: &str = "a b c";
+const FIELDS: &str = "f g h";
+const NUMBERS: &str = "0 1 2 7 -1 -3 -20 x 01 +1";
+const VALUES: &str = "0 1 -5 x hello  1.5 -0.25 2e2 inf nan 007";
+const EXTREMES: &str = "9223372036854775807 -9223372036854775807 -9223372036854775808 9223372036854775808";
+const DEADLINES: &str = "0 -1 x 9000000000000 9000000000499 9000000000500";
+
+struct Redis {
+    process: Child,
+    socket: UnixStream,
+}
+
+impl Redis {
+    fn start(directory: &std::path::Path) -> Self {
+        let process = Command::new("redis-server")
+            .args(["--port", "0", "--save", "", "--unixsocket", "socket"])
+            .current_dir(directory)
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("this test needs redis-server 7.0, which .ci/run installs");
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let connect = || UnixStream::connect(directory.join("socket"));
+        while connect().is_err() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Self { process, socket: connect().unwrap() }
+    }
+
+    fn run(&mut self, args: &[&[u8]]) -> Vec<u8> {
+        let (mut request, mut reply, mut buffer) = (Vec::new(), Vec::new(), [0; 4096]);
+        encode_request(&mut request, args);
+        self.socket.write_all(&request).unwrap();
+        while Reply::parse(&reply).unwrap().is_none() {
+            let len = self.socket.read(&mut buffer).unwrap();
+            assert!(len > 0, "redis-server hung up");
+            reply.extend_from_slice(&buffer[..len]);
+        }
+        reply
+    }
+}
+
+impl Drop for Redis {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+/// For each argument after the first key, the words that it may be.
+fn grammar(command: &str) -> &'static [&'static str] {
+    const OPTIONS: &str = "NX xx GET KeepTtl PERSIST EXAT PXAT PXAT nonsense";
+    const CONDITIONS: &str = "NX XX gt LT nonsense";
+    match command {
+        "set" => &[VALUES, OPTIONS, OPTIONS, OPTIONS],
+        "getex" => &[OPTIONS, OPTIONS],
+        "setex" | "psetex" => &["0 -1 x 9223372036854775807", VALUES],
+        "expire" | "pexpire" => &["0 -1 x 9223372036854775807", CONDITIONS, CONDITIONS],
+        "expireat" | "pexpireat" => &[DEADLINES, CONDITIONS, CONDITIONS],
+        "del" | "unlink" | "exists" | "touch" | "mget" | "rename" | "renamenx" => &[KEYS, KEYS],
+        "copy" => &[KEYS, "REPLACE nonsense"],
+        "mset" | "msetnx" => &[VALUES, KEYS, VALUES],
+        "getrange" | "substr" | "getbit" | "setbit" => &[NUMBERS, NUMBERS],
+        "setrange" => &[NUMBERS, VALUES],
+        "hdel" | "hmget" => &[FIELDS, FIELDS],
+        "hscan" => &["0", "MATCH", "* [f-g] ? x"],
+        name if name.starts_with('h') => &[FIELDS, VALUES, FIELDS, VALUES],
+        _ => &[VALUES],
+    }
+}
+
+fn random_command(spec: &Spec, random: &mut Rng) -> Vec<&'static [u8]> {
+    let grammar = grammar(spec.name);
+    let least = spec.arity.unsigned_abs() as usize - 2;
+    let count = if spec.arity < 0 || random.u8(..10) == 0 { random.usize(..=grammar.len()) } else { least };
+    let mut args = vec![spec.name.as_bytes()];
+    for words in std::iter::once(&KEYS).chain(&grammar[..count]) {
+        args.push(random.choice(split(words)).unwrap());
+        if args.last().is_some_and(|option| option.ends_with(b"XAT")) {
+            args.push(random.choice(split(DEADLINES)).unwrap());
+        }
+    }
+    args
+}
+
+struct Pair {
+    redis: Redis,
+    leader: Leader,
+}
+
+impl Pair {
+    fn compare(&mut self, args: &[&[u8]]) {
+        self.leader.context.now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        self.leader.run_args(args);
+        self.leader.commit_all();
+        let (ours, theirs) = (self.leader.out.as_bytes(), self.redis.run(args));
+        let command = args.join(&b' ');
+        assert_eq!(ours.escape_ascii().to_string(), theirs.escape_ascii().to_string(), "{}", command.escape_ascii());
+    }
+
+    fn compare_lines(&mut self, lines: &[&str]) {
+        lines.iter().for_each(|line| self.compare(&split(line)));
+    }
+}
+
+#[test]
+fn replies_are_those_of_redis() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut pair = Pair { redis: Redis::start(directory.path()), leader: Leader::new() };
+    let mut random = Rng::with_seed(1);
+    let specs: Vec<_> = COMMANDS.iter().filter(|spec| !NOT_COMPARABLE.contains(&spec.name)).collect();
+    for (protocol, version) in [(Protocol::Resp2, b"2"), (Protocol::Resp3, b"3")] {
+        pair.redis.run(&[b"HELLO", version]);
+        pair.leader.out.set_protocol(protocol);
+        for _ in 0..2000 {
+            for _ in 0..12 {
+                let spec = random.choice(&specs).unwrap();
+                pair.compare(&random_command(spec, &mut random));
+            }
+            pair.compare_lines(&["PEXPIRETIME a", "PEXPIRETIME b", "MGET a b c", "HGETALL a", "DEL a b c"]);
+            pair.compare_lines(&[random.choice(["SET a 5", "SET a 5 PXAT 9000000000499", "HSET a f 5"]).unwrap()]);
+        }
+    }
+    for start in EXTREMES.split(' ') {
+        for by in EXTREMES.split(' ').chain(["1", "-1"]) {
+            let (set, hset) = (format!("SET n {start}"), format!("HSET m f {start}"));
+            pair.compare_lines(&[&set, &format!("INCRBY n {by}"), &set, &format!("DECRBY n {by}")]);
+            pair.compare_lines(&[&hset, &format!("HINCRBY m f {by}"), &format!("GETRANGE n {start} {by}")]);
+        }
+    }
+    pair.compare_lines(&["INCRBYFLOAT x 0.1", "INCRBYFLOAT x 0.2", "INCRBYFLOAT x -0.3", "INCRBYFLOAT x 1e18"]);
+}
+
+#[test]
+fn time_left_is_counted_as_in_redis() {
+    let mut leader = Leader::new();
+    leader.exec(&["SETEX a 10 v", "PSETEX b 1499 v", "SET c v EX 2", "SET d v", "SET e v", "EXPIRE e 3"]);
+    assert_eq!(leader.exec(&["TTL a", "TTL b", "PTTL c", "TTL d", "PTTL e", "TTL f"]), "[10 1 2000 -1 3000 -2]");
+    leader.context.now_ms += 2000;
+    assert_eq!(leader.exec(&["PTTL c", "GET c", "GETEX a PX 7", "PTTL a"]), "[0 v v 7]");
+    leader.context.now_ms += 1;
+    assert_eq!(leader.exec(&["PTTL c", "GET c"]), "[-2 nil]");
+}

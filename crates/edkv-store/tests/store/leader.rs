@@ -1,0 +1,154 @@
+//! A store with the little that a node would add: a clock, indexes, and the entries that are not yet committed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use edkv_store::{Context, Effect, NeedsWindow, Outcome, Scan, Snapshot, Store, lookup};
+use edkv_wire::resp::{Reply, Writer};
+
+pub(crate) struct Leader {
+    pub store: Store,
+    /// That of the next command.
+    pub context: Context,
+    pub uncommitted: VecDeque<(u64, Effect)>,
+    /// That of the last command.
+    pub depends_on: u64,
+    pub out: Writer,
+}
+
+impl Leader {
+    pub(crate) fn new() -> Self {
+        let context = Context { now_ms: 1000, index: 1, may_write: true, may_grow: true };
+        Self { store: Store::new(1), context, uncommitted: VecDeque::new(), depends_on: 0, out: Writer::default() }
+    }
+
+    /// Runs a command whose arguments are separated by spaces, and shows its reply.
+    pub(crate) fn run(&mut self, line: &str) -> String {
+        self.run_args(&split(line))
+    }
+
+    pub(crate) fn run_args(&mut self, args: &[&[u8]]) -> String {
+        self.out.clear();
+        let outcome = self.store.execute(lookup(args[0]).unwrap(), args, self.context, &mut self.out);
+        self.reply(outcome)
+    }
+
+    pub(crate) fn exec(&mut self, lines: &[impl AsRef<str>]) -> String {
+        self.out.clear();
+        let outcome = self.store.execute_all(self.context, &mut self.out, |transaction, out| {
+            out.array(lines.len());
+            for args in lines.iter().map(|line| split(line.as_ref())) {
+                transaction.run(lookup(args[0]).unwrap(), &args, out);
+            }
+        });
+        self.reply(outcome)
+    }
+
+    fn reply(&mut self, outcome: Result<Outcome, NeedsWindow>) -> String {
+        let Ok(outcome) = outcome else {
+            assert!(self.out.is_empty());
+            return "needs window".into();
+        };
+        self.depends_on = outcome.depends_on;
+        self.append(outcome.effect);
+        show_bytes(self.out.as_bytes())
+    }
+
+    pub(crate) fn append(&mut self, effect: Option<Effect>) {
+        if let Some(effect) = effect {
+            self.uncommitted.push_back((self.context.index, effect));
+            self.context.index += 1;
+        }
+    }
+
+    pub(crate) fn commit_all(&mut self) {
+        for (index, effect) in self.uncommitted.drain(..) {
+            self.store.commit(index, &effect).unwrap();
+        }
+    }
+
+    /// Runs active expiry until it has nothing left to do.
+    pub(crate) fn expire_all(&mut self) {
+        while self.store.next_expiry().is_some_and(|next| next <= self.context.now_ms) {
+            let effect = self.store.expire(self.context, 64);
+            self.append(effect);
+        }
+    }
+}
+
+pub(crate) fn split(line: &str) -> Vec<&[u8]> {
+    line.split(' ').map(str::as_bytes).collect()
+}
+
+fn parse(bytes: &[u8]) -> Reply {
+    let (reply, len) = Reply::parse(bytes).unwrap().unwrap();
+    assert_eq!(len, bytes.len(), "more than one reply");
+    reply
+}
+
+fn show_bytes(bytes: &[u8]) -> String {
+    show(&parse(bytes))
+}
+
+fn show(reply: &Reply) -> String {
+    match reply {
+        Reply::Simple(text) => text.clone(),
+        Reply::Error(error) => error.to_string(),
+        Reply::Int(number) => number.to_string(),
+        Reply::Bulk(bytes) => String::from_utf8_lossy(bytes).into(),
+        Reply::Nil => "nil".into(),
+        Reply::Array(items) => format!("[{}]", items.iter().map(show).collect::<Vec<_>>().join(" ")),
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Value {
+    String(String),
+    Hash(BTreeMap<String, String>),
+}
+
+/// Each key's value and expiry.
+pub(crate) type Contents = BTreeMap<String, (Value, Option<u64>)>;
+
+pub(crate) fn keys(store: &Store, options: &str) -> Vec<String> {
+    let (scan, mut keys, mut cursor) = (Scan::parse(&split(options)).unwrap(), Vec::new(), 0);
+    loop {
+        cursor = store.scan(cursor, &scan, |key| keys.push(String::from_utf8_lossy(key).into_owned()));
+        if cursor == 0 {
+            keys.sort();
+            return keys;
+        }
+    }
+}
+
+/// Reads everything at time zero, when nothing has expired.
+pub(crate) fn contents(store: &mut Store) -> Contents {
+    let keys = keys(store, "COUNT 100");
+    assert_eq!(keys.len(), store.len());
+    let mut read = |command: &str, key: &str| {
+        let (args, mut out) = ([command.as_bytes(), key.as_bytes()], Writer::default());
+        let context = Context { now_ms: 0, index: 0, may_write: false, may_grow: false };
+        store.execute(lookup(args[0]).unwrap(), &args, context, &mut out).unwrap();
+        parse(out.as_bytes())
+    };
+    let entry = |key: String| {
+        let value = match read("HGETALL", &key) {
+            Reply::Array(items) => Value::Hash(items.chunks(2).map(|pair| (show(&pair[0]), show(&pair[1]))).collect()),
+            _ => Value::String(show(&read("GET", &key))),
+        };
+        let expires_at = read("PEXPIRETIME", &key).as_int();
+        (key, (value, expires_at))
+    };
+    keys.into_iter().map(entry).collect()
+}
+
+pub(crate) fn chunks(mut snapshot: Snapshot) -> Vec<Vec<u8>> {
+    let mut chunk = Vec::new();
+    std::iter::from_fn(|| snapshot.next_chunk(&mut chunk).then(|| chunk.clone())).collect()
+}
+
+/// Loads the chunks backwards, since their order must not matter.
+pub(crate) fn reload(snapshot: Snapshot, seed: u64) -> Store {
+    let mut store = Store::new(seed);
+    chunks(snapshot).iter().rev().for_each(|chunk| store.load_chunk(chunk).unwrap());
+    store
+}

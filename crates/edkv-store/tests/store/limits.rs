@@ -1,0 +1,78 @@
+//! A command that meets a limit gets one error, and changes nothing.
+
+use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use crate::leader::{Leader, contents};
+
+fn assert_refused(leader: &mut Leader, reason: &str, attempt: impl FnOnce(&mut Leader) -> String) {
+    let before = (contents(&mut leader.store), leader.context.index);
+    let reply = attempt(leader);
+    assert!(reply.contains(reason) && !reply.starts_with('['), "{reply:.100}");
+    assert!(before == (contents(&mut leader.store), leader.context.index));
+}
+
+#[test]
+fn oversized_keys_and_values() {
+    let mut leader = Leader::new();
+    let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
+    assert_eq!(leader.run(&format!("SET {key} {value}")), "OK");
+    for line in [
+        format!("MSET a 1 {key}k 2"),
+        format!("MSET a 1 b {value}v"),
+        format!("APPEND {key} v"),
+        format!("RENAME {key} {key}k"),
+        format!("HSET h {key}k v"),
+        format!("HSET h f {value}v"),
+        format!("SETRANGE a {} v", i64::MAX),
+        "SETBIT a 4000000000 1".into(),
+    ] {
+        assert_refused(&mut leader, "maximum allowed size", |leader| leader.run(&line));
+    }
+}
+
+#[test]
+fn small_requests_that_would_take_much_memory() {
+    let mut leader = Leader::new();
+    leader.run("SETRANGE big 4000000 v");
+    for line in ["APPEND big v", "EXPIRE big 100", "COPY big other REPLACE"] {
+        assert_refused(&mut leader, "one log entry", |leader| leader.exec(&[line; 5]));
+    }
+    assert_refused(&mut leader, "the reply exceeds", |leader| leader.run(&format!("MGET{}", " big".repeat(10_000))));
+}
+
+#[test]
+fn a_full_window_stops_only_what_needs_an_entry() {
+    let mut leader = Leader::new();
+    leader.run("SET a 1");
+    leader.context.may_write = false;
+    assert_refused(&mut leader, "needs window", |leader| leader.exec(&["GET a", "SET a 2"]));
+    assert_eq!(leader.exec(&["GET a", "SETNX a 2", "DEL b"]), "[1 0 0]");
+}
+
+#[test]
+fn the_memory_limit_stops_only_growth() {
+    let mut leader = Leader::new();
+    leader.exec(&["SET a 12", "SET b 12", "HSET h f 12 g 12"]);
+    leader.context.may_grow = false;
+    for line in ["SET c 1", "SET a 123", "APPEND a 3", "HSET h e 1", "COPY a c", "MSET a 1 c 1"] {
+        assert_refused(&mut leader, "OOM", |leader| leader.run(line));
+    }
+    let allowed = ["SET a 34", "INCR a", "EXPIRE a 100", "RENAME b c", "HSET h f 34", "HDEL h g", "DEL c"];
+    assert_eq!(allowed.map(|line| leader.run(line)), ["OK", "35", "1", "OK", "0", "1", "1"]);
+}
+
+#[test]
+fn memory_follows_the_data_up_and_down() {
+    let mut leader = Leader::new();
+    let mut memory_after = |command: &dyn Fn(u32) -> String| {
+        for key in 0..20_000 {
+            leader.run(&command(key));
+            leader.commit_all();
+        }
+        leader.store.memory()
+    };
+    let full = memory_after(&|key| format!("SET {key:010} {key:090}"));
+    assert!((20_000 * 140..20_000 * 190).contains(&full), "{full}");
+    assert_eq!(memory_after(&|key| format!("SET {key:010} {key:080}")).abs_diff(full - 200_000) / 10_000, 0);
+    assert!(memory_after(&|key| format!("DEL {key:010}")) < 1000);
+}

@@ -1,0 +1,8 @@
+//! The store, through its public interface.
+
+mod against_redis;
+mod leader;
+mod limits;
+mod model;
+mod scanning;
+mod speculation;

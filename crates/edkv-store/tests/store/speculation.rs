@@ -1,0 +1,116 @@
+//! What goes in the log, and what a reply depends on.
+
+use edkv_store::{CommitError, Effect, Store};
+
+use crate::leader::{Leader, chunks, contents, reload};
+
+#[test]
+fn a_read_depends_on_its_own_keys_last_speculative_change() {
+    let mut leader = Leader::new();
+    for line in ["SET a 1", "SET b 1", "DEL a", "SET c 1"] {
+        leader.run(line);
+    }
+    for (line, index) in [("GET a", 3), ("GET b", 2), ("GET z", 0), ("MGET c b", 4), ("SETNX b 2", 2), ("HLEN b", 2)] {
+        leader.run(line);
+        assert_eq!(leader.depends_on, index, "{line}");
+    }
+    leader.commit_all();
+    leader.run("MGET a b c");
+    assert_eq!(leader.depends_on, 0);
+}
+
+#[test]
+fn a_read_logs_the_expiry_that_it_shows_or_else_waits_for_the_window() {
+    let mut leader = Leader::new();
+    leader.run("SET a 1 PX 10");
+    leader.commit_all();
+    leader.context.now_ms += 11;
+    leader.context.may_write = false;
+    assert_eq!(leader.run("GET a"), "needs window");
+    leader.context.may_write = true;
+    assert_eq!(leader.run("RENAME a b"), "ERR no such key");
+    assert_eq!(leader.uncommitted.len(), 1);
+    leader.context.now_ms -= 11;
+    assert_eq!(leader.run("GET a"), "nil", "a clock that steps back revives nothing");
+}
+
+#[test]
+fn active_expiry_takes_exactly_the_expired_keys_and_then_rests() {
+    let mut leader = Leader::new();
+    for key in 0..10_000 {
+        leader.run(&format!("SET {key} v PXAT {}", 2000 + key));
+    }
+    leader.run("SET forever v");
+    assert_eq!(leader.store.next_expiry(), Some(2001));
+    leader.context.now_ms = 6000;
+    let effect = leader.store.expire(leader.context, 5);
+    leader.append(effect);
+    assert_eq!(leader.store.len(), 10_001 - 5);
+    leader.expire_all();
+    assert_eq!((leader.store.len(), leader.store.next_expiry()), (6001, Some(6001)));
+    leader.context.now_ms = 20_000;
+    leader.expire_all();
+    assert_eq!((leader.store.len(), leader.store.next_expiry()), (1, None));
+}
+
+#[test]
+fn a_large_hash_logs_only_what_changed_and_spans_chunks() {
+    let mut leader = Leader::new();
+    for field in 0..20_000 {
+        leader.run(&format!("HSET trip {field} {field:040}"));
+    }
+    leader.run("PEXPIRE trip 5000");
+    leader.run("RENAME trip done");
+    assert!(leader.uncommitted.iter().all(|(_, effect)| effect.len() < 64));
+    leader.commit_all();
+    let sizes: Vec<usize> = chunks(leader.store.snapshot()).iter().map(Vec::len).collect();
+    assert!(sizes.len() > 2 && sizes.iter().all(|&size| size < 257 << 10), "{sizes:?}");
+    assert_eq!(contents(&mut reload(leader.store.snapshot(), 2)), contents(&mut leader.store));
+}
+
+#[test]
+fn freeing_a_flushed_shard_is_left_to_the_caller() {
+    let mut leader = Leader::new();
+    leader.run("SET a 1");
+    leader.commit_all();
+    let effect = leader.store.flush(leader.context).unwrap().effect.unwrap();
+    assert!(!leader.store.commit(2, &effect).unwrap().is_empty());
+}
+
+#[test]
+fn a_truncated_effect_is_refused_whole() {
+    let mut leader = Leader::new();
+    leader.exec(&["SET a 1", "HSET h f v"]);
+    let (_, effect) = &leader.uncommitted[0];
+    let mut follower = Store::new(2);
+    let truncated = Effect::from(&effect[..effect.len() - 1]);
+    assert!(matches!(follower.commit(1, &truncated), Err(CommitError::Malformed(_))));
+    assert!(follower.load_chunk(&truncated).is_err());
+    assert!(follower.is_empty());
+}
+
+#[test]
+fn an_entry_cannot_commit_past_speculation() {
+    let mut leader = Leader::new();
+    leader.run("SET a 1");
+    leader.run("SET a 2");
+    let error = leader.store.commit(2, &leader.uncommitted[1].1).err();
+    assert_eq!(error, Some(CommitError::OutOfOrder { index: 2, oldest: 1 }));
+}
+
+/// Logs on disk hold these bytes, so a change here needs a new version of the format.
+#[test]
+fn the_encoding_of_effects_is_fixed() {
+    let mut leader = Leader::new();
+    leader.exec(&["SET a v PXAT 2000", "HSET h f v g w", "HDEL h f", "PERSIST a", "RENAME a b"]);
+    let changes: [&[u8]; 6] = [
+        b"\0\x01a\x01\xd0\x0f\x01v",
+        b"\x01\x01h\0\x0a\x01f\x01\x01v\x01g\x01\x01w",
+        b"\x01\x01h\0\x03\x01f\0",
+        b"\x02\x01a\0\0",
+        b"\x03\x01b\0\x01a",
+        b"\x04\x01a\0\0",
+    ];
+    assert_eq!(*leader.uncommitted[0].1, changes.concat());
+    assert_eq!(*leader.store.flush(leader.context).unwrap().effect.unwrap(), *b"\x05\0\0\0");
+}
