@@ -29,6 +29,8 @@ mod fields;
 mod glob;
 mod keyspace;
 mod leaf;
+#[cfg(test)]
+mod overlay;
 mod record;
 mod scan;
 mod snapshot;
