@@ -4,7 +4,6 @@
 //! speculative change leaves behind what it displaced. Committing forgets that, oldest first; taking a change back
 //! puts it back, newest first. The committed state is the table with the whole undo log played back.
 
-use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -12,13 +11,17 @@ use hashbrown::HashTable;
 
 use crate::effect::{Change, Kind};
 use crate::fields::Fields;
+use crate::queue::SharedQueue;
 use crate::record::{Record, Value};
 use crate::table::{Hasher, Key, Table};
+
+/// The room that is kept once a burst of speculation has committed.
+const KEPT_LAST_WRITES: usize = 400;
 
 pub(crate) struct Keyspace {
     pub table: Table,
     /// In order of index. Bounded by the window, through `Context::may_write`.
-    undo_log: VecDeque<Speculation>,
+    undo_log: SharedQueue<Speculation>,
     /// The index of the last speculative change of each key, by its hash. Should two keys ever share all 64 bits,
     /// a read of one merely waits for the other.
     last_writes: HashTable<(NonZeroU64, u64)>,
@@ -70,7 +73,7 @@ impl Keyspace {
     pub(crate) fn new(hasher: Hasher) -> Self {
         Self {
             table: Table::new(hasher),
-            undo_log: VecDeque::new(),
+            undo_log: SharedQueue::new(),
             last_writes: HashTable::new(),
             last_flush: 0,
             displaced_memory: 0,
@@ -78,7 +81,7 @@ impl Keyspace {
     }
 
     pub(crate) fn memory(&self) -> usize {
-        let bookkeeping = self.undo_log.capacity() * size_of::<Speculation>() + self.last_writes.allocation_size();
+        let bookkeeping = self.undo_log.memory() + self.last_writes.allocation_size();
         self.table.memory() + self.displaced_memory + bookkeeping
     }
 
@@ -126,24 +129,27 @@ impl Keyspace {
         if self.last_flush == index {
             self.last_flush = 0;
         }
+        if self.last_writes.is_empty() {
+            self.last_writes.shrink_to(KEPT_LAST_WRITES, |write| write.0.get());
+        }
     }
 
     pub(crate) fn drop_speculation(&mut self) {
-        for Speculation { undo, .. } in self.undo_log.drain(..).rev() {
-            undo.play(&mut self.table);
-        }
-        self.last_writes.clear();
-        (self.last_flush, self.displaced_memory) = (0, 0);
+        let emptied = Self::new(self.table.hasher());
+        let Self { table, undo_log, .. } = std::mem::replace(self, emptied);
+        self.table = play_back(undo_log, table);
     }
 
     /// The committed state as it is now. The work of getting there is left to whoever calls the result.
     pub(crate) fn committed(&self) -> impl FnOnce() -> Table + Send + use<> {
-        let (mut table, undo_log) = (self.table.clone(), self.undo_log.clone());
-        move || {
-            undo_log.into_iter().rev().for_each(|speculation| speculation.undo.play(&mut table));
-            table
-        }
+        let (undo_log, table) = (self.undo_log.clone(), self.table.clone());
+        move || play_back(undo_log, table)
     }
+}
+
+fn play_back(undo_log: SharedQueue<Speculation>, mut table: Table) -> Table {
+    undo_log.into_newest_first().for_each(|speculation| speculation.undo.play(&mut table));
+    table
 }
 
 /// Applies `change` to `table`. `encoded` gives the change's own bytes, which are a string's record as they stand.

@@ -31,6 +31,7 @@ mod keyspace;
 mod leaf;
 #[cfg(test)]
 mod overlay;
+mod queue;
 mod record;
 mod scan;
 mod snapshot;
