@@ -1,0 +1,35 @@
+//! Any commands with any arguments, on a leader whose effects go to a follower.
+//!
+//! The input is lines of words. A line's first byte picks the command, and its second the context.
+
+#![no_main]
+
+mod shard;
+
+use edkv_store::{COMMANDS, Context, Store};
+use edkv_wire::resp::{Reply, Writer};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let (mut leader, mut follower, mut log) = (Store::new(1), Store::new(2), Vec::new());
+    let mut now_ms = 1;
+    for (index, line) in (1..=32).zip(input.split(|&byte| byte == b'\n')) {
+        let &[command, flags, ref words @ ..] = line else { continue };
+        let spec = &COMMANDS[usize::from(command) % COMMANDS.len()];
+        let args: Vec<_> = std::iter::once(spec.name.as_bytes()).chain(words.split(|&byte| byte == b' ')).collect();
+        now_ms += u64::from(flags >> 2);
+        let (context, mut out) =
+            (Context { now_ms, index, may_write: flags & 1 == 0, may_grow: flags & 2 == 0 }, Writer::default());
+        match leader.execute(spec, &args, context, &mut out) {
+            Ok(outcome) => {
+                assert_eq!(Reply::parse(out.as_bytes()).unwrap().unwrap().1, out.len(), "exactly one reply");
+                log.extend(outcome.effect.map(|effect| (index, effect)));
+            }
+            Err(_) => assert!(out.is_empty() && !context.may_write),
+        }
+    }
+    for (index, effect) in log {
+        leader.commit(index, &effect).unwrap();
+        follower.commit(index, &effect).unwrap();
+    }
+    assert_eq!(shard::checked_contents(&mut leader), shard::checked_contents(&mut follower));
+});
