@@ -1,51 +1,50 @@
-//! A queue that is cheap to clone and never moves its contents to grow: a list of short runs, copied on write.
+//! A queue that is cheap to clone however long it gets: all but its newest items are in runs that clones share.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// Bounds what the first push or pop after a clone must copy.
+/// Bounds what a clone must copy, and what the first pop after one must.
 const RUN_LEN: usize = 128;
 
 #[derive(Clone)]
 pub(crate) struct SharedQueue<T> {
-    /// A run is empty only if it is the only one. That one is kept to save allocating the next.
-    runs: VecDeque<Arc<VecDeque<T>>>,
+    /// None of these is empty. There are usually none at all.
+    older: VecDeque<Arc<VecDeque<T>>>,
+    newest: VecDeque<T>,
 }
 
 impl<T: Clone> SharedQueue<T> {
     pub(crate) fn new() -> Self {
-        Self { runs: VecDeque::new() }
+        Self { older: VecDeque::new(), newest: VecDeque::new() }
     }
 
     pub(crate) fn memory(&self) -> usize {
-        self.runs.front().map_or(0, |run| self.runs.len() * run.capacity() * size_of::<T>())
+        (self.older.len() * RUN_LEN + self.newest.capacity()) * size_of::<T>()
     }
 
     pub(crate) fn front(&self) -> Option<&T> {
-        self.runs.front()?.front()
+        self.older.front().map_or(self.newest.front(), |run| run.front())
     }
 
     pub(crate) fn back(&self) -> Option<&T> {
-        self.runs.back()?.back()
+        // `newest` is popped only once `older` is gone, so it is the last to be empty.
+        self.newest.back()
     }
 
     pub(crate) fn push_back(&mut self, item: T) {
-        match self.runs.back_mut() {
-            Some(run) if run.len() < RUN_LEN => Arc::make_mut(run).push_back(item),
-            _ => self.runs.push_back(Arc::new([item].into())),
+        if self.newest.len() == RUN_LEN {
+            self.older.push_back(Arc::new(std::mem::replace(&mut self.newest, VecDeque::with_capacity(RUN_LEN))));
         }
+        self.newest.push_back(item);
     }
 
-    pub(crate) fn pop_front_if(&mut self, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
-        self.front().filter(|item| wanted(item))?;
-        let item = Arc::make_mut(&mut self.runs[0]).pop_front();
-        if self.runs[0].is_empty() && self.runs.len() > 1 {
-            self.runs.pop_front();
-        }
+    pub(crate) fn pop_front_if(&mut self, wanted: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        let item = self.older.front_mut().map_or(&mut self.newest, Arc::make_mut).pop_front_if(wanted);
+        self.older.pop_front_if(|run| run.is_empty());
         item
     }
 
     pub(crate) fn into_newest_first(self) -> impl Iterator<Item = T> {
-        self.runs.into_iter().flat_map(Arc::unwrap_or_clone).rev()
+        self.older.into_iter().flat_map(Arc::unwrap_or_clone).chain(self.newest).rev()
     }
 }

@@ -9,6 +9,7 @@ use crate::table::Table;
 
 /// What an allocation behind an `Arc` takes beyond its contents: two counts, and the allocator's rounding.
 pub(crate) const ARC_OVERHEAD: usize = 32;
+const WELL_FORMED: &str = "a packed record was validated, or encoded here";
 
 #[derive(Clone)]
 pub(crate) enum Record {
@@ -53,7 +54,8 @@ impl Record {
 
     pub(crate) fn key(&self) -> &[u8] {
         match self {
-            Self::Packed(bytes) => unpack(bytes).key,
+            // Every lookup comes here, so decode no further than the key.
+            Self::Packed(bytes) => postcard::from_bytes::<(u8, &[u8])>(bytes).expect(WELL_FORMED).1,
             Self::Large(hash) => &hash.key,
         }
     }
@@ -109,5 +111,5 @@ impl Record {
 
 #[inline]
 pub(crate) fn unpack(bytes: &[u8]) -> Change<'_> {
-    postcard::from_bytes(bytes).expect("a packed record was validated or encoded here")
+    postcard::from_bytes(bytes).expect(WELL_FORMED)
 }

@@ -20,6 +20,21 @@ fn a_read_depends_on_its_own_keys_last_speculative_change() {
 }
 
 #[test]
+fn a_snapshot_holds_what_was_committed_however_long_the_speculation() {
+    let mut leader = Leader::new();
+    (1..=1000).for_each(|count| assert_eq!(leader.run("INCR a"), count.to_string()));
+    let mut snapshots = Vec::new();
+    for (index, effect) in leader.uncommitted.drain(..) {
+        leader.store.commit(index, &effect).unwrap();
+        snapshots.push((index, leader.store.snapshot()));
+    }
+    for (index, snapshot) in snapshots {
+        leader.store = reload(snapshot, 2);
+        assert_eq!(leader.run("GET a"), index.to_string());
+    }
+}
+
+#[test]
 fn a_read_logs_the_expiry_that_it_shows_or_else_waits_for_the_window() {
     let mut leader = Leader::new();
     leader.run("SET a 1 PX 10");
