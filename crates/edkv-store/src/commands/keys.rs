@@ -31,6 +31,23 @@ pub(super) fn type_name(call: Call) -> Result {
     Ok(())
 }
 
+/// `MEMORY USAGE`, the one form of `MEMORY` that concerns a key. It is exact, so `SAMPLES` is ignored.
+pub(super) fn memory_usage(call: Call) -> Result {
+    let (subcommand, key) = match call.args {
+        [subcommand, key] => (subcommand, key),
+        [subcommand, key, option, _] if keyword(option).as_str() == "samples" => (subcommand, key),
+        _ => return Err(Error::SYNTAX),
+    };
+    if keyword(subcommand).as_str() != "usage" {
+        return Err(Error::reply("ERR unknown subcommand: only MEMORY USAGE is supported"));
+    }
+    match call.transaction.get(key)? {
+        Some(record) => call.out.int(record.memory() as i64),
+        None => call.out.nil(),
+    }
+    Ok(())
+}
+
 pub(super) fn rename(mut call: Call) -> Result {
     move_key(&mut call, true)?;
     call.out.ok();

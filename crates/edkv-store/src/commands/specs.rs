@@ -5,7 +5,7 @@ use edkv_wire::resp::Writer;
 use super::{Call, Error, Result, counters, expiry, hashes, keys, ranges, strings};
 use crate::transaction::Transaction;
 
-/// One data command. Every one has a key as its first argument. Positions and counts include the command's name, as
+/// One data command. Positions and counts include the command's name, as
 /// they do in the reply to `COMMAND`.
 #[derive(Debug)]
 pub struct Spec {
@@ -61,6 +61,7 @@ pub static COMMANDS: &[Spec] = &[
     write("incr", 2, counters::incr),
     write("incrby", 3, counters::incrby),
     write("incrbyfloat", 3, counters::incrbyfloat),
+    Spec { first_key: 2, last_key: 2, ..read("memory", -3, keys::memory_usage) },
     read("mget", -2, strings::mget).keys_to(-1, 1),
     write("mset", -3, strings::mset).keys_to(-1, 2),
     write("msetnx", -3, strings::msetnx).keys_to(-1, 2),

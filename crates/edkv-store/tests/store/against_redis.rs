@@ -12,8 +12,8 @@ use fastrand::Rng;
 
 use crate::leader::{Leader, split};
 
-/// The replies of these hold a random choice, or the time that is left.
-const NOT_COMPARABLE: [&str; 3] = ["hrandfield", "ttl", "pttl"];
+/// The replies of these hold a random choice, a size in memory, or the time that is left.
+const NOT_COMPARABLE: [&str; 4] = ["hrandfield", "memory", "ttl", "pttl"];
 const KEYS: &str = "a b c";
 const FIELDS: &str = "f g h";
 const NUMBERS: &str = "0 1 2 7 -1 -3 -20 x 01 +1";

@@ -62,6 +62,13 @@ fn the_memory_limit_stops_only_growth() {
 }
 
 #[test]
+fn memory_usage_counts_one_key() {
+    let mut leader = Leader::new();
+    leader.run("SETRANGE a 999 v");
+    assert_eq!(leader.exec(&["MEMORY USAGE a", "MEMORY usage b SAMPLES 0"]), "[1038 nil]");
+}
+
+#[test]
 fn memory_follows_the_data_up_and_down() {
     let mut leader = Leader::new();
     let mut memory_after = |command: &dyn Fn(u32) -> String| {

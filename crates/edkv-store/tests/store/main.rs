@@ -5,4 +5,5 @@ mod leader;
 mod limits;
 mod model;
 mod scanning;
+mod specs;
 mod speculation;
