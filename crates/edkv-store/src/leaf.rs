@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use crate::record::{ARC_OVERHEAD, Record};
+use crate::record::{Record, allocation};
 use crate::table::Key;
 
 #[derive(Clone)]
@@ -39,7 +39,7 @@ impl Leaf {
     }
 
     pub(crate) fn memory(&self) -> usize {
-        self.places.as_deref().map_or(0, |places| ARC_OVERHEAD + size_of_val(places))
+        self.places.as_deref().map_or(0, |places| allocation(size_of_val(places)))
     }
 
     pub(crate) fn slots(&self) -> impl Iterator<Item = &Slot> {

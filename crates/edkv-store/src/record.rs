@@ -7,8 +7,12 @@ use crate::effect::{Change, Kind, encode};
 use crate::fields::Fields;
 use crate::table::Table;
 
-/// What an allocation behind an `Arc` takes beyond its contents: two counts, and the allocator's rounding.
-pub(crate) const ARC_OVERHEAD: usize = 32;
+/// What `bytes` take behind an `Arc`: two counts more, and about an eighth for the allocator's size classes and the
+/// gaps in its pages.
+pub(crate) const fn allocation(bytes: usize) -> usize {
+    (2 * size_of::<usize>() + bytes) * 9 / 8
+}
+
 const WELL_FORMED: &str = "a packed record was validated, or encoded here";
 
 #[derive(Clone)]
@@ -92,17 +96,17 @@ impl Record {
     /// The bytes that the record takes on the heap.
     pub(crate) fn memory(&self) -> usize {
         match self {
-            Self::Packed(bytes) => ARC_OVERHEAD + bytes.len(),
-            Self::Large(hash) => ARC_OVERHEAD + size_of::<LargeHash>() + hash.key.len() + hash.fields.memory(),
+            Self::Packed(bytes) => allocation(bytes.len()),
+            Self::Large(hash) => allocation(size_of::<LargeHash>() + hash.key.len()) + hash.fields.memory(),
         }
     }
 
-    /// Like [`Self::memory`], but blind to the expiry, so that one can still be set at the memory limit.
+    /// What must not grow at the memory limit. It is blind to the expiry, so that one can still be set.
     pub(crate) fn weight(&self) -> usize {
         match self {
             Self::Packed(bytes) => {
                 let Change { key, body, .. } = unpack(bytes);
-                ARC_OVERHEAD + key.len() + body.len()
+                size_of::<Self>() + key.len() + body.len()
             }
             Self::Large(_) => self.memory(),
         }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use siphasher::sip::SipHasher13;
 
 use crate::leaf::{Leaf, Slot};
-use crate::record::{ARC_OVERHEAD, Record};
+use crate::record::{Record, allocation};
 
 const BITS_PER_LEVEL: u32 = 4;
 const FANOUT: usize = 1 << BITS_PER_LEVEL;
@@ -20,7 +20,7 @@ const FANOUT: usize = 1 << BITS_PER_LEVEL;
 const MAX_LEAF_RECORDS: usize = 224;
 /// Enough for a trillion keys. Leaves this deep no longer split, so no choice of keys can use up the hash.
 const MAX_DEPTH: u32 = 8;
-const BRANCH_MEMORY: usize = ARC_OVERHEAD + size_of::<[Node; FANOUT]>();
+const BRANCH_MEMORY: usize = allocation(size_of::<[Node; FANOUT]>());
 const NEVER: u64 = u64::MAX;
 
 /// A keyed hash: without the seed, a client cannot choose keys that collide.

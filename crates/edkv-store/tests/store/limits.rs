@@ -65,7 +65,7 @@ fn the_memory_limit_stops_only_growth() {
 fn memory_usage_counts_one_key() {
     let mut leader = Leader::new();
     leader.run("SETRANGE a 999 v");
-    assert_eq!(leader.exec(&["MEMORY USAGE a", "MEMORY usage b SAMPLES 0"]), "[1038 nil]");
+    assert_eq!(leader.exec(&["MEMORY USAGE a", "MEMORY usage b SAMPLES 0"]), "[1149 nil]");
 }
 
 #[test]
@@ -80,6 +80,7 @@ fn memory_follows_the_data_up_and_down() {
     };
     let full = memory_after(&|key| format!("SET {key:010} {key:090}"));
     assert!((20_000 * 140..20_000 * 190).contains(&full), "{full}");
-    assert_eq!(memory_after(&|key| format!("SET {key:010} {key:080}")).abs_diff(full - 200_000) / 10_000, 0);
+    let saved = full - memory_after(&|key| format!("SET {key:010} {key:080}"));
+    assert!((20_000 * 10..20_000 * 13).contains(&saved), "{saved}");
     assert!(memory_after(&|key| format!("DEL {key:010}")) < 1000);
 }
