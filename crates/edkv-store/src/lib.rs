@@ -29,8 +29,6 @@ mod fields;
 mod glob;
 mod keyspace;
 mod leaf;
-#[cfg(test)]
-mod overlay;
 mod queue;
 mod record;
 mod scan;
