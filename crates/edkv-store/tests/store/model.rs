@@ -31,7 +31,7 @@ enum Step {
     ExpireAll,
     Commit(usize),
     /// Of the speculative entries, this many commit after all.
-    StepDown {
+    Depose {
         survivors: usize,
     },
     Snapshot,
@@ -173,7 +173,7 @@ impl World {
             Step::Wait(ms) => self.leader.context.now_ms += ms,
             Step::ExpireAll => self.expire_all(),
             Step::Commit(count) => self.commit(count),
-            Step::StepDown { survivors } => {
+            Step::Depose { survivors } => {
                 self.leader.store.drop_speculation();
                 self.commit(survivors);
                 self.forget_speculation();
@@ -294,7 +294,7 @@ fn step() -> impl Strategy<Value = Step> {
         6 => (1..15_u64).prop_map(Step::Wait),
         2 => Just(Step::ExpireAll),
         8 => (1..5_usize).prop_map(Step::Commit),
-        2 => (0..3_usize).prop_map(|survivors| Step::StepDown { survivors }),
+        2 => (0..3_usize).prop_map(|survivors| Step::Depose { survivors }),
         2 => Just(Step::Snapshot),
         1 => Just(Step::Reload),
         5 => (0..6_u16).prop_map(Step::Watch),
