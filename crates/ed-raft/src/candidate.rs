@@ -1,5 +1,6 @@
-//! A candidate canvasses twice. A *pre-vote* changes nothing anywhere, and only shows that it could win; so a replica
-//! that was cut off never deposes a leader that the others still hear. Then it enters a new term and asks in earnest.
+//! A candidate canvasses twice. A *pre-vote* begins no term and binds nobody, and only shows that it could win; so a
+//! replica that was cut off never deposes a leader that the others still hear. Then it enters a new term and asks in
+//! earnest.
 
 use std::collections::BTreeMap;
 

@@ -44,7 +44,10 @@ impl Follower {
         local.log.commit_to(append.commit.min(self.held));
         // Otherwise the answer goes when the entries are flushed, which is all that the leader is waiting to hear.
         self.owes_answer |= is_heartbeat || self.held <= local.disk.flushed();
-        self.review_standing(local);
+        if self.leaders_commit == Index(0) && local.log.position(self.held).is_some_and(|at| at.term == local.term()) {
+            local.join_founding();
+        }
+        local.try_prove();
     }
 
     /// Returns whether the snapshot replaced the log.
@@ -59,7 +62,7 @@ impl Follower {
         }
         self.held = self.held.max(last.index);
         self.owes_answer = true;
-        self.review_standing(local);
+        local.try_prove();
         needed
     }
 
@@ -77,17 +80,6 @@ impl Follower {
     /// Whether it holds all that its leader had committed when last heard.
     pub(crate) fn is_caught_up(&self) -> bool {
         self.leader.is_some() && self.held >= self.leaders_commit
-    }
-
-    fn review_standing(&self, local: &mut Local) {
-        let holds_admission = local.admission_in(local.log.roster()).is_some();
-        // A group's first commit needs every member. Counting them all as mended by then means that a crash just after
-        // it cannot be taken for a majority that has lost its data.
-        let holds_settle = local.log.position(self.held).is_some_and(|held| held.term == local.term());
-        if holds_admission || (holds_settle && self.leaders_commit == Index(0)) {
-            local.mend();
-        }
-        local.try_prove();
     }
 }
 

@@ -7,7 +7,7 @@ use crate::disk::Disk;
 use crate::log::Log;
 use crate::{
     Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Message, NodeId, Payload, Release,
-    Roster, Standing, Status, Stored, Term, Time, WriteId,
+    Standing, Status, Stored, Term, Time, WriteId,
 };
 
 /// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
@@ -145,13 +145,11 @@ impl Local {
 
     // Standing.
 
-    /// The index at which `roster` admits this incarnation.
-    pub(crate) fn admission_in(&self, roster: &Roster) -> Option<Index> {
-        roster.member(self.id)?.admitted_at(self.standing().incarnation)
-    }
-
-    /// Notes that the log again holds whatever an earlier incarnation could have vouched for. That is not proof.
-    pub(crate) fn mend(&mut self) {
+    /// Notes that it holds the settle entry of a leader that knows of no commit, so there was nothing to forget. A
+    /// group's first commit needs every member, so a crash just after it cannot be taken for a loss of data.
+    ///
+    /// At any other time only proof ends a known loss: entries may be unflushed, or come from a deposed leader.
+    pub(crate) fn join_founding(&mut self) {
         if self.hard.standing.status.has_forgotten() {
             self.hard.standing.status = Status::Unproved;
         }
@@ -160,7 +158,8 @@ impl Local {
     /// Becomes proved if its admission is both committed and flushed. Having caught up would not be enough: votes and
     /// answers of the earlier incarnation may still be on their way, and only a committed admission defeats them.
     pub(crate) fn try_prove(&mut self) {
-        let admission = self.admission_in(self.log.ledger().roster());
+        let member = self.log.ledger().roster().member(self.id);
+        let admission = member.and_then(|member| member.admitted_at(self.standing().incarnation));
         if let Some(index) = admission.filter(|&index| index <= self.disk.flushed()) {
             self.hard.standing.status = Status::Proved(index);
         }

@@ -51,14 +51,14 @@ pub enum Status {
     Proved(Index),
     /// Its disk may well be current, but nothing shows it, as after a reboot.
     Unproved,
-    /// It started with nothing, and has not caught up since.
+    /// It started with nothing, and has not been proved since.
     Empty,
-    /// Its disk is known to have lost data, and it has not caught up since.
+    /// Its disk is known to have lost data, and it has not been proved since.
     Damaged,
 }
 
 impl Status {
-    /// Whether the replica certainly lacks whatever its earlier incarnations held.
+    /// Whether the replica is known to have lost what its earlier incarnations held, and may not have it back.
     pub fn has_forgotten(self) -> bool {
         matches!(self, Self::Empty | Self::Damaged)
     }

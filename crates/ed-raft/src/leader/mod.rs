@@ -105,7 +105,9 @@ impl Leader {
         local.append(Payload::Settle { history, previous });
 
         local.interregnum = Interregnum::default();
-        local.mend();
+        if local.log.commit() == Index(0) {
+            local.join_founding();
+        }
         leader.admit(local, local.id, local.standing().incarnation);
         leader
     }

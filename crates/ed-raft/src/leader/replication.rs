@@ -47,6 +47,7 @@ impl Leader {
             if progress.standing.is_some() {
                 *progress = Progress::new(local.log.last().index, self.round);
             }
+            progress.met_in_round = self.round;
         }
         if Some(answer.stamp) >= progress.answered {
             progress.standing = Some(from.standing);
@@ -81,11 +82,11 @@ impl Leader {
         self.confirmed = self.confirmed.max(self.agreed(local, own, |progress| progress.answered));
     }
 
-    /// The index after which entries must stay in memory for some follower.
+    /// The index after which entries must stay in memory: for some follower, or for this replica should it crash.
     pub(crate) fn floor(&self, local: &Local) -> Index {
         let floors =
             self.followers.values().filter_map(|follower| follower.floor(&local.log, local.config.buffer_bytes));
-        floors.fold(local.log.commit(), Index::min)
+        floors.fold(local.log.commit().min(local.disk.flushed()), Index::min)
     }
 
     /// How many committed entries a follower has yet to flush.

@@ -1,0 +1,30 @@
+# Bugs found
+
+What was wrong, what found it, and the test that now holds it. Paths of scripts are under `crates/ed-raft/tests/scripts`.
+
+## ed-raft: a wiped replica stopped counting as wiped too soon
+
+A replica with an empty or damaged disk became merely *unproved* as soon as its log in memory held its admission.
+That log could be unflushed, or come from a deposed leader. If a second disk of three was then wiped, only one loss
+was on record, so the group elected a leader and carried on without a synced put, where it should have stopped for an
+operator. Now only proof ends a known loss, apart from the group's founding.
+
+Found by reading. Both ways in were then shown to fail:
+`data_loss/a_disk_that_has_not_finished_catching_up_still_counts_as_lost` and
+`data_loss/catching_up_from_a_deposed_leader_mends_nothing`.
+
+## ed-raft: a late answer brought a dead incarnation back
+
+A leader ignored answers from before a change of incarnation only if it had seen the change. If it met the new
+incarnation first, a delayed answer from the old one was taken for news: the dead one was admitted, and the live one
+stopped counting. No answer was wrong, but with another member down the group stalled until that member returned.
+
+Found by reading, and shown by `disks/a_late_answer_does_not_bring_a_dead_incarnation_back`.
+
+## ed-raft: a leader that crashed needed a whole snapshot for want of one entry
+
+Followers keep in memory the entries that the leader says someone still needs, and the leader left itself out. Two
+followers can commit an entry before the leader has flushed it; they then forgot it, and if the leader crashed just
+then, it could only catch up from a snapshot of the whole shard.
+
+Found by a line that nobody expected in the output of `commit/followers_can_commit_without_the_leaders_disk`.
