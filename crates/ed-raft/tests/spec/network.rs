@@ -1,0 +1,82 @@
+//! A network that delivers everything at once and in order, except where a script says otherwise.
+
+use std::collections::VecDeque;
+
+use ed_raft::{Body, NodeId};
+
+use crate::host::Packet;
+
+/// The names by which a script can pick packets.
+pub(crate) const KINDS: [&str; 11] = [
+    "messages",
+    "entries",
+    "heartbeats",
+    "answers",
+    "pre-canvasses",
+    "canvasses",
+    "pre-votes",
+    "votes",
+    "releases",
+    "rebukes",
+    "snapshots",
+];
+
+/// Picks packets of one kind on one link.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Filter {
+    pub(crate) kind: &'static str,
+    pub(crate) link: (NodeId, NodeId),
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// Packets that these pick are lost.
+    pub(crate) losing: Vec<Filter>,
+    /// Packets that these pick are held.
+    pub(crate) holding: Vec<Filter>,
+    pub(crate) held: Vec<Packet>,
+    pub(crate) arriving: VecDeque<Packet>,
+}
+
+impl Network {
+    pub(crate) fn send(&mut self, packet: Packet) {
+        if self.holding.iter().any(|filter| filter.picks(&packet)) {
+            self.held.push(packet);
+        } else if !self.losing.iter().any(|filter| filter.picks(&packet)) {
+            self.arriving.push_back(packet);
+        }
+    }
+
+    /// Lets the held packets that `filter` picks arrive, and holds no more of them.
+    pub(crate) fn deliver(&mut self, filter: Filter) {
+        self.holding.retain(|holding| *holding != filter);
+        let before = self.arriving.len();
+        self.arriving.extend(self.held.extract_if(.., |packet| filter.picks(packet)));
+        assert!(self.arriving.len() > before, "the script delivers {} that were never held", filter.kind);
+    }
+}
+
+impl Filter {
+    fn picks(&self, packet: &Packet) -> bool {
+        packet.link() == self.link && is_a(self.kind, packet)
+    }
+}
+
+pub(crate) fn is_a(kind: &str, packet: &Packet) -> bool {
+    kind == "messages" || kind == kind_of(packet)
+}
+
+fn kind_of(packet: &Packet) -> &'static str {
+    let Packet::Message(message) = packet else { return "snapshots" };
+    match &message.body {
+        Body::Append(append) if append.entries.is_empty() => "heartbeats",
+        Body::Append(_) => "entries",
+        Body::Answer(_) => "answers",
+        Body::Canvass(canvass) if canvass.pre => "pre-canvasses",
+        Body::Canvass(_) => "canvasses",
+        Body::Vote { pre: true, .. } => "pre-votes",
+        Body::Vote { pre: false, .. } => "votes",
+        Body::Release { .. } => "releases",
+        Body::Outdated => "rebukes",
+    }
+}

@@ -1,0 +1,224 @@
+//! The language of the scripts. A block of commands is followed by `---` and what it prints, or `ok` for nothing.
+//!
+//! Hosts are called `a`, `b`, `c`, and the lease is 200 ms, the heartbeat 25 ms. After each command the group comes to
+//! rest: networks and disks take no time unless they are held or stalled. Nobody campaigns unless a command lets it.
+//! Every change of leader, every snapshot installed and every sync's verdict is printed as it happens.
+//!
+//! Write what a new script should print *before* running it. `UPDATE_GOLDENFILES=1` overwrites that with what it does.
+
+use std::error::Error;
+use std::time::Duration;
+
+use ed_raft::{Change, ChangeError, Index, NodeId, Receipt, Replica, RoleName, Stored, Time};
+use goldenscript::{Command, Context, Runner};
+
+use crate::group::{Group, WaitingSync};
+use crate::host::Process;
+use crate::network::{Filter, KINDS, is_a};
+use crate::show;
+
+impl Runner for Group {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, _: &Context) -> Result<String, Box<dyn Error>> {
+        let mut arguments = command.consume_args();
+        let words: Vec<&str> = std::iter::successors(Some(&*command.name), |_| arguments.next_pos()).collect();
+        arguments.reject_next()?;
+        let vocabularies = [Self::story, Self::client, Self::operator, Self::network, Self::machine, Self::show];
+        if !vocabularies.iter().any(|obey| obey(self, &words)) {
+            return Err("no such command".into());
+        }
+        self.come_to_rest();
+        Ok(std::mem::take(&mut self.story).join("\n"))
+    }
+}
+
+/// The vocabularies. Each returns whether it knew the command.
+impl Group {
+    fn story(&mut self, words: &[&str]) -> bool {
+        match words {
+            ["set", "window_age", limit] => self.config.window.age = span(limit),
+            ["set", "window_entries", limit] => self.config.window.entries = number(limit),
+            ["set", "window_bytes", limit] => self.config.window.bytes = number(limit),
+            ["set", "batch_bytes", limit] => self.config.batch_bytes = number(limit),
+            ["set", "in_flight_bytes", limit] => self.config.in_flight_bytes = number(limit),
+            ["set", "buffer_bytes", limit] => self.config.buffer_bytes = number(limit),
+            // A group that is up and running. The first member leads term 1.
+            ["group", members @ ..] => self.establish(&ids(members).collect::<Vec<_>>()),
+            // New machines with empty disks: founders, or one that waits to be added.
+            ["found", members @ ..] => ids(members).for_each(|id| self.add_host(id, Stored::founding(ids(members)))),
+            ["join", host] => self.add_host(id(host), Stored::default()),
+            // Time passes until the host has won its pre-vote, or its election.
+            ["nominate", host] => self.campaign(id(host), RoleName::Candidate),
+            ["elect", host] => self.campaign(id(host), RoleName::Leader),
+            ["wait", time] => self.wait(span(time), |_| false),
+            ["wait", time, "campaigning", hosts @ ..] => self.wait(span(time), |id| ids(hosts).any(|host| host == id)),
+            _ => return false,
+        }
+        true
+    }
+
+    fn client(&mut self, words: &[&str]) -> bool {
+        match words {
+            ["put", values @ .., "at", host] => values.iter().for_each(|value| self.put(value, id(host))),
+            ["get", "at", host] => {
+                let answer =
+                    self.hosts[&id(host)].get().map(|values| format!("{host} reads {}", show::values(&values)));
+                self.story.push(answer.unwrap_or_else(|refusal| format!("{host} refuses: {refusal}")));
+            }
+            ["sync", "at", host] => self.sync(id(host), None),
+            ["sync", "at", host, "from", value] => self.sync(id(host), Some(self.receipts[*value])),
+            ["fate", values @ .., "at", host] => {
+                let ledger = self.replica(id(host)).ledger();
+                let fate = |value: &&str| format!("{value} is {}", show::fate(ledger.fate(self.receipts[*value])));
+                self.story.push(values.iter().map(fate).collect::<Vec<_>>().join(", "));
+            }
+            ["forge", forgery, "from", value, "with", "index", index] => {
+                let receipt = Receipt { index: Index(number(index)), ..self.receipts[*value] };
+                self.receipts.insert((*forgery).to_owned(), receipt);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn operator(&mut self, words: &[&str]) -> bool {
+        let change = |change| move |replica: &mut Replica, now| replica.change(now, change);
+        match words {
+            ["hand", "over", "from", host, "to", to] => self.ask(host, |replica, now| replica.hand_over(now, id(to))),
+            ["add", member, "at", host] => self.ask(host, change(Change::Add(id(member)))),
+            ["promote", member, "at", host] => self.ask(host, change(Change::Promote(id(member)))),
+            ["remove", member, "at", host] => self.ask(host, change(Change::Remove(id(member)))),
+            ["lag", member, "at", host] => {
+                let lag = self.replica(id(host)).lag(id(member)).expect("the host leads that member");
+                self.story.push(format!("{member} is known to lack {lag} of the committed entries"));
+            }
+            ["abandon", "snapshot", "from", host, "to", to] => {
+                self.host(id(host)).call(|replica, _| replica.abandon_snapshot(id(to)));
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn network(&mut self, words: &[&str]) -> bool {
+        let network = &mut self.network;
+        match words {
+            ["cut", side @ .., "off"] => {
+                for other in self.hosts.keys().copied().filter(|other| ids(side).all(|id| id != *other)) {
+                    let links = ids(side).flat_map(|id| [(id, other), (other, id)]);
+                    network.losing.extend(links.map(|link| Filter { kind: "messages", link }));
+                }
+            }
+            ["lose", kind, "from", from, "to", to @ ..] => network.losing.extend(filters(kind, from, to)),
+            ["hold", kind, "from", from, "to", to @ ..] => network.holding.extend(filters(kind, from, to)),
+            ["deliver", kind, "from", from, "to", to @ ..] => filters(kind, from, to).for_each(|f| network.deliver(f)),
+            // Nothing more is lost or held. What is held already stays so.
+            ["heal"] => (network.losing, network.holding) = Default::default(),
+            ["held", kind] => self.story.extend(network.held.iter().filter(|p| is_a(kind, p)).map(show::packet)),
+            _ => return false,
+        }
+        true
+    }
+
+    fn machine(&mut self, words: &[&str]) -> bool {
+        let [verb, hosts @ ..] = words else { return false };
+        let obey: fn(&mut Self, NodeId) = match *verb {
+            "start" => |group, id| group.host(id).start(),
+            "crash" => |group, id| group.host(id).crash(),
+            "power_off" => |group, id| group.host(id).power_off(),
+            "wipe" => |group, id| group.host(id).wipe(),
+            "damage" => |group, id| group.host(id).damage(),
+            "stall_disk" => |group, id| group.host(id).stalled = true,
+            "flush_one_write" => |group, id| assert!(group.host(id).flush_one(), "no write is under way"),
+            "free_disk" => |group, id| group.host(id).stalled = false,
+            "pause" => |group, id| _ = group.paused.insert(id, Vec::new()),
+            "resume" => Self::resume,
+            "stop_clock" => |group, id| _ = group.stopped_clocks.insert(id),
+            "start_clock" => |group, id| _ = group.stopped_clocks.remove(&id),
+            "save" => |group, id| _ = group.saved.insert(id, group.hosts[&id].clone()),
+            // The saved disk alone comes back, or the saved disk with its witness.
+            "restore_disk" => |group, id| {
+                group.host(id).power_off();
+                group.host(id).disk = group.saved[&id].disk.clone();
+            },
+            "restore_machine" => |group, id| {
+                let saved = group.saved[&id].clone();
+                let host = group.host(id);
+                host.crash();
+                (host.disk, host.run) = (saved.disk, saved.run);
+            },
+            _ => return false,
+        };
+        ids(hosts).for_each(|id| obey(self, id));
+        true
+    }
+
+    fn show(&mut self, words: &[&str]) -> bool {
+        let [topic, hosts @ ..] = words else { return false };
+        for host in ids(hosts).map(|id| &self.hosts[&id]) {
+            let running = |show: fn(&Process) -> String| host.process.as_ref().map_or("down".to_owned(), show);
+            let text = match *topic {
+                "status" => running(show::status),
+                "log" => running(show::log),
+                "epochs" => running(show::epochs),
+                "roster" => running(show::roster),
+                "disk" => show::disk(host),
+                _ => return false,
+            };
+            self.story.push(format!("{}: {text}", show::name(host.id)));
+        }
+        !hosts.is_empty()
+    }
+}
+
+/// Requests. They print only a refusal or a delay.
+impl Group {
+    fn put(&mut self, value: &str, at: NodeId) {
+        match self.host(at).put(value) {
+            Ok(receipt) => _ = self.receipts.insert(value.to_owned(), receipt),
+            Err(refusal) => self.story.push(format!("{} refuses {value}: {refusal}", show::name(at))),
+        }
+    }
+
+    fn sync(&mut self, at: NodeId, from: Option<Receipt>) {
+        match self.host(at).call(|replica, _| replica.barrier()).expect("the host is running") {
+            Err(refusal) => self.story.push(format!("{} refuses: {refusal}", show::name(at))),
+            Ok(barrier) => {
+                self.syncs.push(WaitingSync { at, barrier, from });
+                self.come_to_rest();
+                if self.syncs.iter().any(|sync| sync.barrier == barrier) {
+                    self.story.push(format!("the sync at {} waits", show::name(at)));
+                }
+            }
+        }
+    }
+
+    fn ask(&mut self, host: &str, request: impl FnOnce(&mut Replica, Time) -> Result<(), ChangeError>) {
+        if let Err(error) = self.host(id(host)).call(request).expect("the host is running") {
+            self.story.push(format!("{host} refuses: {error}"));
+        }
+    }
+}
+
+fn id(name: &str) -> NodeId {
+    let &[letter @ b'a'..=b'z'] = name.as_bytes() else { panic!("{name} is not the name of a host") };
+    NodeId(u32::from(letter - b'a'))
+}
+
+fn ids(names: &[&str]) -> impl Iterator<Item = NodeId> {
+    names.iter().map(|name| id(name))
+}
+
+fn filters(kind: &str, from: &str, to: &[&str]) -> impl Iterator<Item = Filter> {
+    let kind = KINDS.into_iter().find(|known| *known == kind).expect("a kind of packet");
+    ids(to).map(move |to| Filter { kind, link: (id(from), to) })
+}
+
+fn number(word: &str) -> u64 {
+    word.parse().expect("a number")
+}
+
+fn span(word: &str) -> Duration {
+    humantime::parse_duration(word).expect("a span of time")
+}

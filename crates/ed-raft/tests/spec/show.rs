@@ -1,0 +1,89 @@
+//! How things are spelled in a script's output.
+
+use ed_raft::{Body, Data, Ending, Entry, Fate, NodeId, Payload, RoleName, Status};
+
+use crate::host::{Host, Packet, Process};
+
+/// Hosts are called a, b, c and so on.
+pub(crate) fn name(id: NodeId) -> char {
+    char::from(b'a' + id.0 as u8)
+}
+
+pub(crate) fn values<'a>(values: impl IntoIterator<Item = &'a Data>) -> String {
+    let words: Vec<_> = values.into_iter().map(|value| String::from_utf8_lossy(value)).collect();
+    if words.is_empty() { "nothing".to_owned() } else { words.join(" ") }
+}
+
+fn data(entries: &[Entry]) -> impl Iterator<Item = &Data> {
+    entries.iter().filter_map(|entry| if let Payload::Data(data) = &entry.payload { Some(data) } else { None })
+}
+
+pub(crate) fn fate(fate: Fate) -> &'static str {
+    match fate {
+        Fate::Durable => "durable",
+        Fate::Lost(_) => "lost",
+        Fate::Open => "open",
+    }
+}
+
+pub(crate) fn status(Process { replica, .. }: &Process) -> String {
+    let role = match replica.role() {
+        RoleName::Follower => "follower",
+        RoleName::PreCandidate => "pre-candidate",
+        RoleName::Candidate => "candidate",
+        RoleName::Leader => "leader",
+    };
+    let standing = match replica.standing().status {
+        Status::Proved(_) if replica.is_proved() => "proved",
+        Status::Proved(_) => "superseded",
+        Status::Unproved => "unproved",
+        Status::Empty => "empty",
+        Status::Damaged => "damaged",
+    };
+    let alarm = if replica.suspects_data_loss() { ", suspects data loss" } else { "" };
+    format!("{role} in term {}, {standing}{alarm}", replica.term())
+}
+
+/// What has been applied, and then the values in the uncommitted tail.
+pub(crate) fn log(process: &Process) -> String {
+    let tail = process.replica.image().entries;
+    let applied = format!("applied {}", values(&process.committed));
+    if data(&tail).next().is_none() { applied } else { format!("{applied}, tail {}", values(data(&tail))) }
+}
+
+pub(crate) fn disk(host: &Host) -> String {
+    format!("stores {}", values(host.disk.snapshot.iter().chain(data(&host.disk.stored.entries))))
+}
+
+pub(crate) fn epochs(Process { replica, .. }: &Process) -> String {
+    let epochs = replica.ledger().epochs().iter().map(|epoch| match epoch.ending {
+        Some(Ending::Whole) => format!("{} whole", epoch.term),
+        Some(Ending::Cut) => format!("{} cut", epoch.term),
+        None => format!("{} current", epoch.term),
+    });
+    format!("epochs {}", epochs.collect::<Vec<_>>().join(", "))
+}
+
+/// The roster in force.
+pub(crate) fn roster(Process { replica, .. }: &Process) -> String {
+    let members = replica.roster().members().iter().map(|member| {
+        let part = if member.voter { "" } else { " (learner)" };
+        format!("{}{part}", name(member.id))
+    });
+    let pending = if replica.roster() == replica.ledger().roster() { "" } else { ", uncommitted" };
+    format!("roster {}{pending}", members.collect::<Vec<_>>().join(" "))
+}
+
+pub(crate) fn packet(packet: &Packet) -> String {
+    let (from, to) = packet.link();
+    let cargo = match packet {
+        Packet::Snapshot { values: snapshot, .. } => format!("a snapshot of {}", values(snapshot)),
+        Packet::Message(message) => match &message.body {
+            Body::Append(append) => format!("an append of {}", values(data(&append.entries))),
+            Body::Vote { .. } => "a vote".to_owned(),
+            Body::Canvass(_) => "a canvass".to_owned(),
+            Body::Answer(_) | Body::Release { .. } | Body::Outdated => "a message".to_owned(),
+        },
+    };
+    format!("{} to {}: {cargo}", name(from), name(to))
+}
