@@ -11,11 +11,13 @@
 
 use std::time::Duration;
 
-use edkv_client::{Client, Error, Fate, Receipt};
+use edkv_client::{Client, Error, Fate, Options, Receipt};
 use tokio::sync::mpsc;
 
 const TRIP_INTERVAL: Duration = Duration::from_millis(2);
 const QUEUE_LENGTH: usize = 1024;
+/// Neither service has anything better to do than to wait out an outage.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The message from the trip service to billing.
 struct Finished {
@@ -28,12 +30,18 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut args = std::env::args().skip(1);
     let address = args.next().unwrap_or("127.0.0.1:7000".into());
     let trips = args.next().map_or(Ok(1000), |trips| trips.parse())?;
-
-    let (queue, finished) = mpsc::channel(QUEUE_LENGTH);
-    let (writer, reader) = (Client::connect([&address]).await?, Client::connect([&address]).await?);
-    let ((), (charged, erased)) = tokio::try_join!(finish_trips(writer, trips, queue), bill(reader, finished))?;
+    let (charged, erased) = run(&address, trips).await?;
     println!("{charged} trips charged, {erased} erased by a failover and not charged");
     Ok(())
+}
+
+/// Runs both services, each with a client of its own. Returns how many trips were charged, and how many erased.
+pub(crate) async fn run(address: &str, trips: u32) -> Result<(u32, u32), Error> {
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let connect = || Client::connect_with([address], options.clone());
+    let (queue, finished) = mpsc::channel(QUEUE_LENGTH);
+    let (trip_service, billing) = (finish_trips(connect().await?, trips, queue), bill(connect().await?, finished));
+    Ok(tokio::try_join!(trip_service, billing)?.1)
 }
 
 async fn finish_trips(client: Client, trips: u32, queue: mpsc::Sender<Finished>) -> Result<(), Error> {

@@ -7,7 +7,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_cluster::Timing;
+use edkv_cluster::{Timing, Window};
 use edkv_lab::{Cluster, Connection, Node, Options, State, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard, shard_of, slot};
@@ -174,4 +174,17 @@ pub(crate) fn complaint(command: &mut Command) -> Result<String> {
     ensure!(status.code().is_some_and(|code| code != 0), "it ended with {status}, saying: {complaint}");
     ensure!(!complaint.contains("panicked"), "it panicked: {complaint}");
     Ok(complaint)
+}
+
+/// A cluster in which `a0` leads every shard. Once it is cut off, it goes on acknowledging puts for seconds, and a
+/// crash then loses exactly those.
+pub(crate) fn ready_to_lose() -> Result<Cluster> {
+    let timing = Timing { lease: Duration::from_secs(4), ..small().timing };
+    let window = Window { age: Duration::from_secs(600), ..Window::default() };
+    start(Options { leader_zones: vec!["a".to_owned()], timing, window, ..small() })
+}
+
+/// The client address of a node.
+pub(crate) fn address(cluster: &Cluster, node: &str) -> String {
+    cluster.node(node).addresses().client.to_string()
 }

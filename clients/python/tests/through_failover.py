@@ -1,0 +1,56 @@
+"""Takes the client through a handover and a crash of a real cluster.
+
+`crates/edkv/tests/e2e/python.rs` runs this with a node's address. For each line printed here, it does that to the
+leader, and answers with a line.
+"""
+
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import edkv
+
+check = unittest.TestCase()
+client = edkv.Client(sys.argv[1], timeout=60, reply_timeout=60, suspect_after=0.5)
+
+
+def have_leader(fault):
+    print(fault, flush=True)
+    sys.stdin.readline()
+
+
+def count_through_a_handover():
+    scope = client.scope()
+    scope.mark_all()
+    count = 0
+    with ThreadPoolExecutor() as threads:
+        handover = threads.submit(have_leader, "step down")
+        while not handover.done():
+            count += 1
+            check.assertEqual(client.command("INCR", "rides"), count)
+    scope.sync()
+
+
+def lose_a_put_in_a_crash():
+    client.put("{981}fare", "1250", ttl=600, durable=True)
+    writer, reader = client.scope(), client.scope()
+    writer.get("{981}fare")
+    have_leader("cut off")
+    tip = writer.put("{981}tip", "200")
+    check.assertEqual(reader.get("{981}tip").value, b"200")
+    have_leader("crash")
+
+    for scope, survivors in ((writer, [True, False]), (reader, [False]), (reader, [False])):
+        with check.assertRaises(edkv.Lost) as caught:
+            scope.sync()
+        check.assertEqual([operation.survived for operation in caught.exception.operations], survivors)
+    check.assertFalse(client.survived(tip))
+
+    again = client.scope()
+    check.assertIsNone(again.get("{981}tip").value)
+    check.assertTrue(again.delete("{981}fare").value)
+    again.sync()
+
+
+count_through_a_handover()
+lose_a_put_in_a_crash()

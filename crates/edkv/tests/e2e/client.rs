@@ -1,0 +1,138 @@
+//! The Rust client, and its billing example, against real nodes.
+
+#[expect(dead_code, reason = "the example's `main` is not called")]
+#[path = "../../../edkv-client/examples/billing.rs"]
+mod billing;
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use edkv_client::{Client, Error, Fate, Options, Put, Reply};
+use edkv_lab::{Cluster, PATIENCE, wait_for};
+
+use crate::support::{address, ready_to_lose, small, start};
+
+/// No timeout of this client is ever what ends a call.
+async fn connect(cluster: &Cluster) -> Result<Client> {
+    let suspect_after = Duration::from_millis(500);
+    let options = Options { timeout: PATIENCE, reply_timeout: PATIENCE, suspect_after, ..Options::default() };
+    Ok(Client::connect_with([address(cluster, "b0")], options).await?)
+}
+
+#[tokio::test]
+async fn every_kind_of_call_is_understood() -> Result<()> {
+    let cluster = start(small())?;
+    let client = connect(&cluster).await?;
+    let (mark, large) = (client.mark("k").await?, vec![0xff; edkv_wire::MAX_VALUE_BYTES]);
+    let put = client.put_with("k", &large, Put { ttl: Some(Duration::from_secs(600)), durable: true }).await?;
+    assert_eq!(put.node.id, cluster.home_node(client.shard_of("k")).id());
+    assert!(client.get_durable("k").await?.value == Some(large));
+    assert!(matches!(client.command("TTL", "k", &[]).await?.value, Reply::Int(1..=600)));
+    assert!(matches!(client.command("INCR", "k", &[]).await, Err(Error::Rejected(_))));
+    assert_eq!((client.del("k").await?.value, client.del_durable("k").await?.value), (true, false));
+    assert_eq!(client.fate(put.receipt).await?.value, Fate::Durable);
+    assert_eq!(client.sync(mark.receipt).await?.receipt.epoch, client.sync_whole_history("k").await?.receipt.epoch);
+    Ok(())
+}
+
+#[tokio::test]
+async fn through_handovers_pipelined_writes_are_applied_once_and_in_order() -> Result<()> {
+    let cluster = start(small())?;
+    let client = connect(&cluster).await?;
+    let scope = client.scope();
+    scope.mark_all().await?;
+    let keys: Vec<_> = (0..6).filter_map(|shard| client.key_for_shard(shard)).collect();
+    let mut counts = [0; 6];
+
+    let restarts = thread::spawn(move || {
+        for node in cluster.nodes() {
+            node.stop()?;
+            node.start()?;
+            cluster.wait_ready()?;
+        }
+        anyhow::Ok(cluster)
+    });
+    while !restarts.is_finished() {
+        let calls: Vec<_> = (0..60).map(|call| client.command("INCR", keys[call % 6], &[])).collect();
+        for (call, shard) in calls.into_iter().zip((0..6).cycle()) {
+            match call.await {
+                Err(Error::Unavailable { cause: edkv_client::Cause::Overtaken, .. }) => continue,
+                answer => assert_eq!(answer?.value, Reply::Int(counts[shard] + 1)),
+            }
+            counts[shard] += 1;
+        }
+    }
+    let _cluster = restarts.join().expect("it does not panic")?;
+    Ok(scope.sync().await?)
+}
+
+#[tokio::test]
+async fn a_scope_reports_a_real_loss_and_what_survived_it() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let client = connect(&cluster).await?;
+    let (writer, reader, adopter) = (client.scope(), client.scope(), client.scope());
+    client.sync(writer.put("{981}fare", "1250").await?.receipt).await?;
+
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    adopter.adopt(writer.put("{981}tip", "200").await?.receipt);
+    assert_eq!(reader.get("{981}tip").await?.value, Some(b"200".to_vec()));
+    cluster.node("a0").kill();
+
+    for (scope, expected) in [(&writer, &[true, false][..]), (&reader, &[false]), (&adopter, &[false])] {
+        let Err(Error::Lost(lost)) = scope.sync().await else { panic!("the tip was lost") };
+        assert_eq!(lost.operations.iter().filter_map(|operation| operation.survived).collect::<Vec<_>>(), expected);
+    }
+    let again = client.scope();
+    assert_eq!(again.get("{981}tip").await?.value, None);
+    assert_eq!(again.get("{981}fare").await?.value, Some(b"1250".to_vec()));
+    Ok(again.sync().await?)
+}
+
+#[tokio::test]
+async fn a_paused_leader_is_left_for_its_successor() -> Result<()> {
+    let cluster = start(small())?;
+    let client = connect(&cluster).await?;
+    let leader = cluster.home_node(client.shard_of("k"));
+    client.sync(client.put("k", "before").await?.receipt).await?;
+
+    leader.pause();
+    let (put, get) = (client.put("k", "in doubt"), client.get("k"));
+    assert!(matches!(put.await, Err(Error::Unknown { .. })));
+    let get = get.await?;
+    assert_eq!(get.value, Some(b"before".to_vec()));
+    assert_ne!(get.node.id, leader.id());
+    Ok(())
+}
+
+#[tokio::test]
+async fn billing_charges_exactly_the_trips_that_survive_a_crash() -> Result<()> {
+    const TRIPS: u32 = 2000;
+    let cluster = ready_to_lose()?;
+    let (client, seed) = (connect(&cluster).await?, address(&cluster, "b0"));
+    let crash = thread::spawn(move || {
+        let entries = || anyhow::Ok(cluster.node("a0").status()?.replicas.iter().map(|it| it.last_index).sum::<u64>());
+        let wait_for_puts = |count: u64| {
+            let before = entries()?;
+            wait_for("trips to finish", || {
+                ensure!(entries()? >= before + count, "too few have");
+                Ok(())
+            })
+        };
+        wait_for_puts(50)?;
+        cluster.change_network(|network| network.cut_off(&["a0"]));
+        wait_for_puts(10)?;
+        cluster.node("a0").kill();
+        anyhow::Ok(cluster)
+    });
+    let (charged, erased) = billing::run(&seed, TRIPS).await?;
+    let _cluster = crash.join().expect("it does not panic")?;
+
+    let mut stored = 0;
+    for trip in (0..TRIPS).map(|trip| client.get(format!("trip:{trip}"))).collect::<Vec<_>>() {
+        stored += u32::from(trip.await?.value.is_some());
+    }
+    assert!(erased >= 5, "only {erased} trips were erased");
+    assert_eq!((charged, erased), (stored, TRIPS - stored));
+    Ok(())
+}

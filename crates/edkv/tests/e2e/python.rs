@@ -1,0 +1,47 @@
+//! The Python package.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::support::{Process, address, ready_to_lose};
+
+const PACKAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python");
+
+fn python(args: &[&str]) -> Command {
+    let mut command = Command::new(format!("{PACKAGE}/python"));
+    command.current_dir(PACKAGE).args(args);
+    command
+}
+
+#[test]
+fn its_own_tests_pass() -> Result<()> {
+    let output = python(&["-m", "unittest", "discover", "tests"]).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+#[test]
+fn it_comes_through_a_handover_and_reports_the_loss_in_a_crash() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let leader = cluster.node("a0");
+    let mut script = python(&["tests/through_failover.py", &address(&cluster, "b0")]);
+    let mut script = Process(script.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
+    let (mut answers, faults) = script.0.stdin.take().zip(script.0.stdout.take()).context("they were asked for")?;
+    for fault in BufReader::new(faults).lines() {
+        match fault?.as_str() {
+            "step down" => {
+                leader.stop()?;
+                leader.start()?;
+                cluster.wait_ready()?;
+            }
+            "cut off" => cluster.change_network(|network| network.cut_off(&["a0"])),
+            "crash" => leader.kill(),
+            other => bail!("the script asked for {other:?}"),
+        }
+        writeln!(answers)?;
+    }
+    ensure!(script.wait_for_exit()?.success(), "the script failed: see its traceback above");
+    Ok(())
+}
