@@ -35,6 +35,8 @@ pub struct SegmentReport {
     pub bytes: u64,
     /// How many of its flushes verify.
     pub frames: usize,
+    /// Where the last of those ends. What follows is torn, unwritten, or left from the file's earlier use.
+    pub used_bytes: u64,
 }
 
 /// What one group has.
@@ -58,6 +60,7 @@ pub fn inspect(disk: &dyn Disk) -> Result<Report> {
         name: Name::Segment(segment.number).to_string(),
         bytes: segment.bytes.len() as u64,
         frames: segment.frames.len(),
+        used_bytes: segment.frames.last().map_or(0, |frame| frame.extent.end as u64),
     });
     let groups = survey.groups().map(|group| GroupReport {
         group,

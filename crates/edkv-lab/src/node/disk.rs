@@ -1,10 +1,12 @@
 //! The faults that strike a node's disk. All but a full disk are done to a node that is down.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use edkv_log::RealDisk;
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::{Node, Process};
@@ -56,16 +58,26 @@ impl Node {
         Ok(remove_tree(&self.witness_dir())?)
     }
 
-    /// Inverts one byte of the fullest file of a kind, `fraction` of the way through it. Returns the file's path.
-    pub fn damage_disk(&self, kind: DiskFile, fraction: f64) -> Result<PathBuf> {
+    /// Inverts a byte that a restart needs, `fraction` of the way through the newest segment or through each checkpoint.
+    pub fn damage_disk(&self, kind: DiskFile, fraction: f64) -> Result<()> {
         self.ensure_down()?;
-        let files = self.files(kind)?.into_iter().map(|path| Ok((fs::read(&path)?, path)));
-        let fullest = files.collect::<io::Result<Vec<_>>>()?.into_iter().max_by_key(|(bytes, _)| used_length(bytes));
-        let (mut bytes, path) = fullest.with_context(|| format!("{} has no {kind:?} file yet", self.id))?;
-        let last = used_length(&bytes).checked_sub(1).context("there is nothing in the file to damage")?;
-        bytes[(last as f64 * fraction.clamp(0.0, 1.0)) as usize] ^= 0xff;
-        fs::write(&path, bytes)?;
-        Ok(path)
+        let targets: Vec<(PathBuf, u64)> = match kind {
+            // Segments are reused, so only the log itself can tell which of their bytes still mean something.
+            DiskFile::Log => {
+                let segments = edkv_log::inspect(&RealDisk::existing(self.data_dir())?)?.segments;
+                let newest = segments.iter().rfind(|segment| segment.frames > 0);
+                newest.map(|segment| (self.data_dir().join(&segment.name), segment.used_bytes)).into_iter().collect()
+            }
+            DiskFile::Checkpoint => {
+                let with_length = |path: PathBuf| path.metadata().map(|file| (path, file.len()));
+                self.files(kind)?.into_iter().map(with_length).collect::<io::Result<_>>()?
+            }
+        };
+        ensure!(!targets.is_empty(), "{} has no {kind:?} to damage yet", self.id);
+        for (path, length) in targets {
+            invert_byte(&path, (length.saturating_sub(1) as f64 * fraction.clamp(0.0, 1.0)) as u64)?;
+        }
+        Ok(())
     }
 
     /// Makes a running node's disk all but full until its next start: no file takes a write beyond its first few
@@ -102,9 +114,10 @@ impl Node {
     }
 }
 
-/// A file's length without the zeros at its end, which are space set aside and not yet written.
-fn used_length(bytes: &[u8]) -> usize {
-    bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)
+fn invert_byte(path: &Path, offset: u64) -> io::Result<()> {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, offset)?;
+    file.write_all_at(&[!byte[0]], offset)
 }
 
 fn files_under(dir: &Path) -> io::Result<Vec<PathBuf>> {

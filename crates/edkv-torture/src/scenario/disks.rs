@@ -37,7 +37,7 @@ pub(super) fn damaged(stage: &mut Stage) -> Result<()> {
     twice(stage, "has a damaged log", |stage, node, round| {
         stage.kill(node)?;
         // Damage at the very end looks like a write that the crash tore. Damage early on takes the most with it.
-        node.damage_disk(DiskFile::Log, if round == Round::Alone { 1.0 } else { 0.1 }).map(drop)
+        node.damage_disk(DiskFile::Log, if round == Round::Alone { 1.0 } else { 0.1 })
     })
 }
 

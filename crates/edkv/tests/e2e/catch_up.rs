@@ -69,5 +69,5 @@ fn a_replica_with_an_old_copy_of_its_disk() -> Result<()> {
 
 #[test]
 fn a_replica_with_a_damaged_checkpoint() -> Result<()> {
-    is_rebuilt(Away::Briefly, |victim| victim.damage_disk(DiskFile::Checkpoint, 0.5).map(drop))
+    is_rebuilt(Away::Briefly, |victim| victim.damage_disk(DiskFile::Checkpoint, 0.5))
 }
