@@ -37,7 +37,7 @@ impl Candidate {
 
     pub(crate) fn canvass(&mut self, local: &mut Local, now: Time) {
         self.canvass_at = now + local.config.heartbeat;
-        let canvass = Canvass { pre: self.pre, last: local.log.last(), release: local.release };
+        let canvass = Canvass { pre: self.pre, last: local.log.last(), release: local.hard.release };
         let undecided = |id: &NodeId| *id != local.id && !self.votes.contains_key(id);
         let voters: Vec<NodeId> = local.log.roster().voters().map(|member| member.id).filter(undecided).collect();
         for voter in voters {

@@ -22,12 +22,12 @@ pub(crate) struct Local {
     pub(crate) hard: HardState,
     pub(crate) log: Log,
     pub(crate) disk: Disk,
-    /// The latest release that this replica knows of.
-    pub(crate) release: Option<Release>,
     /// When to start the next campaign, unless this replica leads.
     pub(crate) campaign_at: Time,
     /// What has happened since a leader was last known.
     pub(crate) interregnum: Interregnum,
+    /// Whether its host is about to stop it.
+    pub(crate) retiring: bool,
     /// It promised the leader of this term not to vote or campaign until this time.
     promise: (Term, Time),
     /// It may have made a promise before it started, to a term that it never stored. No release can void that one.
@@ -57,9 +57,9 @@ impl Local {
             hard: HardState::at_start(stored_hard, boot, Incarnation(rng.u64(..))),
             disk: Disk::holding(stored_hard, log.last().index),
             log,
-            release: None,
             campaign_at: Time::NEVER,
             interregnum: Interregnum::default(),
+            retiring: false,
             promise: (Term(0), Time::ZERO),
             starting_until: now + config.lease,
             outbox: VecDeque::new(),
@@ -98,12 +98,12 @@ impl Local {
     /// Whether a promise forbids voting and campaigning.
     pub(crate) fn is_bound(&self, now: Time) -> bool {
         let (term, until) = self.promise;
-        let released = self.release.is_some_and(|Release(end)| end.term >= term);
+        let released = self.hard.release.is_some_and(|Release(end)| end.term >= term);
         self.is_starting(now) || (now < until && !released)
     }
 
     pub(crate) fn learn(&mut self, release: Option<Release>) {
-        self.release = self.release.max(release);
+        self.hard.release = self.hard.release.max(release);
     }
 
     /// Sets the next campaign a little after `free`, so that replicas that are freed together seldom clash.

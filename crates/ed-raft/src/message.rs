@@ -90,7 +90,7 @@ pub struct Append {
 pub struct Answer {
     /// The stamp of the latest of them.
     pub stamp: Stamp,
-    /// Whether the follower has just started and cannot vote yet, which makes this a bad moment for a handover.
+    /// Whether the follower has just started or is about to stop, so that no handover should rely on it.
     pub starting: bool,
     /// How they fitted.
     pub outcome: Outcome,

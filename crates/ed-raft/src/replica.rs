@@ -160,6 +160,16 @@ impl Replica {
         leader.hand_over(local, now, successor)
     }
 
+    /// Stops leading, with no successor. The epoch ends whole if whoever wins next holds all of it and has the release.
+    pub fn abdicate(&mut self, now: Time) {
+        self.role.abdicate(&mut self.local, now);
+    }
+
+    /// Prepares to be stopped: it starts no election of its own, and asks that nothing be handed over to it.
+    pub fn retire(&mut self) {
+        self.local.retiring = true;
+    }
+
     /// Begins a change of members. It is done when the [`ledger`](Self::ledger)'s roster shows it. A member that has
     /// been removed is not told: its host must stop it.
     pub fn change(&mut self, now: Time, change: Change) -> Result<(), ChangeError> {

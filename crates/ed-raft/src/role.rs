@@ -68,15 +68,19 @@ impl Role {
 
     pub(crate) fn tick(&mut self, local: &mut Local, now: Time) {
         match self {
-            Self::Leader(leader) if now >= leader.step_down_at(local) => {
-                leader.abdicate(local);
-                self.stand_down(local, now);
-                local.campaign_after(now);
-            }
+            Self::Leader(leader) if now >= leader.step_down_at(local) => self.abdicate(local, now),
             Self::Leader(_) => {}
             _ if now >= local.campaign_at => self.campaign(local, now, true),
             Self::Candidate(candidate) if now >= candidate.canvass_at => candidate.canvass(local, now),
             _ => {}
+        }
+    }
+
+    pub(crate) fn abdicate(&mut self, local: &mut Local, now: Time) {
+        if let Self::Leader(leader) = self {
+            leader.abdicate(local);
+            self.stand_down(local, now);
+            local.campaign_after(now);
         }
     }
 
@@ -109,7 +113,7 @@ impl Role {
         if leaders_commit.is_some_and(|commit| commit > Index(0) || header.term >= local.term()) {
             self.stand_down(local, now);
             local.truncate(Index(0));
-            local.release = None;
+            local.hard.release = None;
         }
         true
     }
@@ -168,7 +172,7 @@ impl Role {
     }
 
     fn campaign(&mut self, local: &mut Local, now: Time, pre: bool) {
-        if local.is_bound(now) || !local.log.roster().is_voter(local.id) {
+        if local.is_bound(now) || (pre && local.retiring) || !local.log.roster().is_voter(local.id) {
             *self = Self::Follower(Follower::default());
             return local.await_campaign(now);
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Incarnation, Index, Ledger, NodeId, Roster, Standing, Status, Term};
+use crate::{Entry, Incarnation, Index, Ledger, NodeId, Release, Roster, Standing, Status, Term};
 
 /// What the host knows about its disk at a start. A disk cannot vouch for itself, so the host needs evidence that is
 /// kept somewhere else, such as a file in memory that every flush updates.
@@ -24,6 +24,8 @@ pub struct HardState {
     pub term: Term,
     /// Whom it voted for in that term. Another incarnation of the same member is another candidate.
     pub vote: Option<(NodeId, Incarnation)>,
+    /// The latest release that it knows of. Keeping it lets a group that was stopped in good order go on without a cut.
+    pub release: Option<Release>,
     /// Its incarnation and status.
     pub standing: Standing,
     /// The [`Boot::run`] in which it took that incarnation.
@@ -42,8 +44,8 @@ impl HardState {
             Some(_) => Status::Unproved,
             None => Status::Empty,
         };
-        let (term, vote) = stored.map_or((Term(0), None), |stored| (stored.term, stored.vote));
-        Self { term, vote, standing: Standing { incarnation: fresh, status }, run: boot.run, loss: boot.loss }
+        let (term, vote, release) = stored.map(|stored| (stored.term, stored.vote, stored.release)).unwrap_or_default();
+        Self { term, vote, release, standing: Standing { incarnation: fresh, status }, run: boot.run, loss: boot.loss }
     }
 }
 

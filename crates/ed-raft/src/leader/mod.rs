@@ -100,7 +100,7 @@ impl Leader {
         leader.track_members(local);
 
         // Only its own leader can say where an epoch ended, and only a log that ends just there has all of it.
-        let previous = if local.release == Some(Release(local.log.last())) { Ending::Whole } else { Ending::Cut };
+        let previous = if local.hard.release == Some(Release(local.log.last())) { Ending::Whole } else { Ending::Cut };
         let history = local.log.history().unwrap_or_else(|| History(local.random()));
         local.append(Payload::Settle { history, previous });
 
