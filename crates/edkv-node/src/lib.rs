@@ -1,0 +1,3 @@
+//! An edkv node.
+
+pub mod shard;

@@ -1,0 +1,194 @@
+//! One replica of one shard: the protocol, the keys, and what they store and send. There is no I/O here, so the
+//! simulator runs all of it.
+//!
+//! A host calls in with a client's command ([`Shard::execute`], [`Shard::ask`]), a peer's [`Letter`]
+//! ([`Shard::receive`]) or news from the log ([`Shard::flushed`]). None of these waits for anything. Some time later it
+//! calls [`Shard::collect`], and then, with the shard's lock let go, [`Output::deliver`].
+
+mod output;
+mod records;
+mod serving;
+mod status;
+mod steering;
+mod transfer;
+mod waiting;
+
+use std::task::Waker;
+
+use ed_raft::{Message, NodeId, Replica, Term, Time, WriteId};
+use edkv_store::Store;
+use serde::{Deserialize, Serialize};
+
+use self::output::LogEntry;
+pub use self::output::Output;
+use self::records::Record;
+pub use self::records::{Checkpoint, RecoveryError, Start};
+use self::steering::Steering;
+use self::transfer::{Incoming, Outgoing};
+pub use self::transfer::{Part, TransferId};
+pub use self::waiting::{Awaited, Question, Verdict, Wait};
+
+/// Both of the host's clocks, read together.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// For leases and timeouts. It never goes back, and runs through a suspend.
+    pub time: Time,
+    /// For the expiry of keys. It may jump.
+    pub unix_ms: u64,
+}
+
+/// What one replica of a shard says to another. Any letter may be lost, repeated or overtaken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Letter {
+    /// The protocol's own.
+    Raft(Message),
+    /// A piece of a snapshot.
+    Part {
+        /// The snapshot's transfer.
+        transfer: TransferId,
+        /// How many parts came before this one.
+        number: u64,
+        /// The piece.
+        part: Part,
+    },
+    /// Says how many parts of a snapshot are on the receiver's disk.
+    Stored {
+        /// The snapshot's transfer.
+        transfer: TransferId,
+        /// The count.
+        parts: u64,
+    },
+}
+
+/// Stands for all that a shard had given to the log at some moment. It comes back through [`Shard::flushed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    /// Tells this replica from one that the node held earlier.
+    instance: u64,
+    write: WriteId,
+    parts: Option<(TransferId, u64)>,
+}
+
+/// How soon a shard should be collected from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// By its deadline.
+    #[default]
+    Idle,
+    /// It has speculative writes to replicate, which nobody is waiting for.
+    Writes,
+    /// A client is waiting for a round trip to a majority.
+    Awaited,
+    /// It has heard from a peer or from the log.
+    News,
+}
+
+/// One replica of one shard.
+pub struct Shard {
+    number: u32,
+    instance: u64,
+    replica: Replica,
+    /// Committed state up to the replica's commit index, and the speculation of the term in `leading`.
+    store: Store,
+    leading: Option<Term>,
+    steering: Steering,
+    /// The snapshot being sent to a follower. One at a time is enough.
+    outgoing: Option<Outgoing>,
+    incoming: Option<Incoming>,
+    /// The clients to wake, each with what it waits for and when it gives up.
+    watchers: Vec<(Awaited, Time, Waker)>,
+    /// What has piled up since the last collection.
+    output: Output,
+    last_write: WriteId,
+    urgency: Urgency,
+    rng: fastrand::Rng,
+}
+
+impl Shard {
+    /// The shard's number.
+    pub fn number(&self) -> u32 {
+        self.number
+    }
+
+    /// The protocol's state, to look at.
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// The keys, to look at. On a leader they include speculation, which no client may see unless it is
+    /// [serving](Self::serving).
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// How soon it should be collected from.
+    pub fn urgency(&self) -> Urgency {
+        self.urgency
+    }
+
+    /// Takes in a letter from the replica on node `from`.
+    pub fn receive(&mut self, now: Now, from: NodeId, letter: Letter) {
+        match letter {
+            Letter::Raft(message) if message.header.from == from => self.replica.step(now.time, message),
+            Letter::Raft(_) => {}
+            Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
+            Letter::Stored { transfer, parts } => self.parts_stored(now, transfer, parts),
+        }
+        self.catch_up();
+        self.stir(Urgency::News);
+    }
+
+    /// Learns that everything up to `mark` is on disk.
+    pub fn flushed(&mut self, now: Now, mark: Mark) {
+        if mark.instance == self.instance {
+            self.replica.flushed(now.time, mark.write);
+            self.parts_flushed(mark.parts);
+            self.catch_up();
+            self.stir(Urgency::News);
+        }
+    }
+
+    /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.
+    /// Returns the time by which to call again. It starts to send a snapshot only if `may_transfer`.
+    pub fn collect(&mut self, now: Now, may_transfer: bool, output: &mut Output) -> Time {
+        self.replica.tick(now.time);
+        self.steer(now);
+        self.catch_up();
+        let expire_at = self.expire(now);
+        self.drive_transfers(now, may_transfer);
+        self.gather_writes();
+        self.replica.poll_messages(now.time, &mut self.output.messages);
+        let wake_at = self.wake_watchers(now);
+
+        let parts = self.incoming.as_ref().map(Incoming::progress);
+        let mark = Mark { instance: self.instance, write: self.last_write, parts };
+        self.output.mark = (!self.output.log.is_empty()).then_some(mark);
+        std::mem::swap(&mut self.output, output);
+        self.urgency = Urgency::Idle;
+        self.replica.deadline().min(expire_at).min(wake_at)
+    }
+
+    /// Brings the keys level with the protocol. It must follow every step, before any client is served.
+    fn catch_up(&mut self) {
+        let leading = self.replica.leading();
+        if std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading) {
+            self.store.drop_speculation();
+        }
+        self.replica.apply_committed(|index, effect| match self.store.commit(index.0, effect) {
+            Ok(garbage) if garbage.is_empty() => {}
+            Ok(garbage) => self.output.garbage.push(Box::new(garbage)),
+            Err(error) => panic!("shard {} cannot apply entry {index}: {error}", self.number),
+        });
+    }
+
+    fn gather_writes(&mut self) {
+        while let Some((id, write)) = self.replica.poll_write() {
+            self.last_write = id;
+            self.output.log.push(LogEntry::Record(Record::Write(write)));
+        }
+    }
+
+    fn stir(&mut self, urgency: Urgency) {
+        self.urgency = self.urgency.max(urgency);
+    }
+}

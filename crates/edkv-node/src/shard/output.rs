@@ -1,0 +1,54 @@
+//! What a shard wants done. It is gathered under the shard's lock, by reference where it can be, and the copying and
+//! encoding happen afterwards, off every put's path.
+
+use std::task::Waker;
+
+use ed_raft::{Message, NodeId};
+use edkv_log::Batch;
+
+use super::records::Record;
+use super::transfer::Source;
+use super::{Letter, Mark};
+
+/// One collection from a shard. Keep it and use it again.
+#[derive(Default)]
+pub struct Output {
+    pub(super) log: Vec<LogEntry>,
+    pub(super) mark: Option<Mark>,
+    pub(super) messages: Vec<Message>,
+    pub(super) letters: Vec<(NodeId, Letter)>,
+    /// Each stands for the next part of a snapshot.
+    pub(super) parts: Vec<Source>,
+    pub(super) woken: Vec<Waker>,
+    pub(super) garbage: Vec<Box<dyn Send>>,
+}
+
+pub(super) enum LogEntry {
+    Record(Record<'static>),
+    BeginCheckpoint { id: u64 },
+    FinishCheckpoint { id: u64, size: u64 },
+}
+
+impl Output {
+    /// Wakes the clients whose wait is over, gives `send` the letters, and adds to `batch` what must be stored. If it
+    /// added anything, it returns the mark to give back once the batch is flushed.
+    pub fn deliver(&mut self, shard: u32, batch: &mut Batch, mut send: impl FnMut(NodeId, Letter)) -> Option<Mark> {
+        self.woken.drain(..).for_each(Waker::wake);
+        self.messages.drain(..).for_each(|message| send(message.to, Letter::Raft(message)));
+        let parts = self.parts.drain(..).filter_map(|source| source.next_part());
+        self.letters.drain(..).chain(parts).for_each(|(to, letter)| send(to, letter));
+        for entry in self.log.drain(..) {
+            match entry {
+                LogEntry::Record(record) => batch.record(shard, |bytes| record.encode(bytes)),
+                LogEntry::BeginCheckpoint { id } => batch.begin_checkpoint(shard, id),
+                LogEntry::FinishCheckpoint { id, size } => batch.finish_checkpoint(shard, id, size),
+            }
+        }
+        self.mark.take()
+    }
+
+    /// What may take long to free, such as a store that a snapshot has replaced. Drop it where there is time.
+    pub fn take_garbage(&mut self) -> Vec<Box<dyn Send>> {
+        std::mem::take(&mut self.garbage)
+    }
+}

@@ -1,0 +1,186 @@
+//! What a shard keeps in the log, and how it is rebuilt from that.
+//!
+//! A snapshot from the leader is stored as records like any others: `Begin`, its `Keys`, and then the `Write` that
+//! installs it. A checkpoint is that same sequence in a file of its own. So one loop replays both.
+
+use std::borrow::Cow;
+
+use ed_raft::{Boot, Config, Gap, NodeId, Replica, Stored, Write, WriteId};
+use edkv_log::{Checkpoints, Recovered};
+use edkv_store::{Malformed, Snapshot, Store};
+use serde::{Deserialize, Serialize};
+
+use super::output::LogEntry;
+use super::{Now, Output, Shard, Steering, Urgency};
+
+/// The variants' order is the format on disk: add new ones at the end, and never change an old one.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record<'a> {
+    /// A change to the protocol's state. If it has a snapshot, the keys since the last `Begin` take effect with it.
+    Write(Write),
+    /// A snapshot starts, and any that was unfinished is void.
+    Begin,
+    /// One chunk of its keys.
+    Keys(#[serde(with = "serde_bytes", borrow)] Cow<'a, [u8]>),
+}
+
+impl Record<'_> {
+    pub(super) fn encode(&self, bytes: &mut Vec<u8>) {
+        postcard::to_io(self, bytes).expect("a record can always be written to memory");
+    }
+}
+
+/// What a replica must be told to start.
+#[derive(Clone, Debug)]
+pub struct Start {
+    /// The shard's number.
+    pub shard: u32,
+    /// This node.
+    pub node: NodeId,
+    /// The shard's first members, for a replica that has stored nothing. Empty if it joins a shard that exists.
+    pub founders: Vec<NodeId>,
+    /// The protocol's settings.
+    pub config: Config,
+    /// What the log found out about its disk, and a fresh seed.
+    pub boot: Boot,
+}
+
+/// What is on disk passed its checksums, and yet makes no sense.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// The checkpoint could not be read.
+    #[error(transparent)]
+    Disk(#[from] edkv_log::Error),
+    /// A record is not in any format that this version knows.
+    #[error("a record cannot be read, perhaps because a newer edkv wrote it: {0}")]
+    Format(#[from] postcard::Error),
+    /// A snapshot's keys cannot be read.
+    #[error(transparent)]
+    Keys(#[from] Malformed),
+    /// The records do not fit together.
+    #[error(transparent)]
+    Gap(#[from] Gap),
+    /// A snapshot lacks its start.
+    #[error("a snapshot has no beginning")]
+    Headless,
+}
+
+struct Replay {
+    stored: Stored,
+    store: Store,
+    unfinished: Option<Store>,
+    seed: u64,
+}
+
+impl Replay {
+    fn take(&mut self, record: &[u8]) -> Result<(), RecoveryError> {
+        match postcard::from_bytes(record)? {
+            Record::Begin => self.unfinished = Some(Store::new(self.seed)),
+            Record::Keys(chunk) => self.unfinished.as_mut().ok_or(RecoveryError::Headless)?.load_chunk(&chunk)?,
+            Record::Write(write) => {
+                if write.snapshot.is_some() {
+                    self.store = self.unfinished.take().ok_or(RecoveryError::Headless)?;
+                }
+                self.stored.apply(write)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Shard {
+    /// Starts a replica from whatever the log holds for it, which may be nothing. `now` is read once that is done,
+    /// because the replica's timers start then.
+    pub fn recover(start: Start, log: Option<&Recovered>, now: impl FnOnce() -> Now) -> Result<Self, RecoveryError> {
+        let mut rng = fastrand::Rng::with_seed(start.boot.seed);
+        let seed = rng.u64(..);
+        let mut replay =
+            Replay { stored: Stored::founding(start.founders), store: Store::new(seed), unfinished: None, seed };
+        if let Some(log) = log {
+            log.chunks(start.shard).try_for_each(|chunk| replay.take(&chunk?))?;
+            log.records(start.shard).try_for_each(|record| replay.take(record))?;
+        }
+        let boot = Boot { seed: rng.u64(..), ..start.boot };
+        let mut shard = Self {
+            number: start.shard,
+            instance: rng.u64(..),
+            replica: Replica::start(start.node, start.config, replay.stored, boot, now().time),
+            store: replay.store,
+            leading: None,
+            steering: Steering::default(),
+            outgoing: None,
+            incoming: None,
+            watchers: Vec::new(),
+            output: Output::default(),
+            last_write: WriteId::default(),
+            urgency: Urgency::Idle,
+            rng,
+        };
+        shard.catch_up();
+        Ok(shard)
+    }
+
+    /// Marks the log and takes the shard's state as of that mark, at almost no cost. It cannot while a snapshot is
+    /// arriving, since the checkpoint would replace the records of its first parts.
+    pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
+        if self.incoming.is_some() {
+            return None;
+        }
+        self.gather_writes();
+        let id = self.rng.u64(..);
+        self.output.log.push(LogEntry::BeginCheckpoint { id });
+        self.stir(Urgency::News);
+        let (image, keys) = (self.replica.image(), self.store.snapshot());
+        Some(Checkpoint { shard: self.number, instance: self.instance, id, image, keys, size: None })
+    }
+
+    /// Lets a checkpoint that has been [written](Checkpoint::write) take the place of the records before its mark.
+    pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        if let Some(size) = checkpoint.size.filter(|_| checkpoint.instance == self.instance) {
+            self.output.log.push(LogEntry::FinishCheckpoint { id: checkpoint.id, size });
+            self.stir(Urgency::News);
+        }
+    }
+}
+
+/// A shard's whole state at one moment, to be written out away from its lock.
+pub struct Checkpoint {
+    shard: u32,
+    instance: u64,
+    id: u64,
+    image: Stored,
+    keys: Snapshot,
+    size: Option<u64>,
+}
+
+impl Checkpoint {
+    /// Writes the file and flushes it. This blocks.
+    pub fn write(&mut self, checkpoints: &Checkpoints) -> edkv_log::Result<()> {
+        let mut file = checkpoints.create(self.shard, self.id)?;
+        let (mut bytes, mut chunk) = (Vec::new(), Vec::new());
+        let mut put = |record: Record| {
+            bytes.clear();
+            record.encode(&mut bytes);
+            file.write(&bytes)
+        };
+
+        put(Record::Begin)?;
+        while self.keys.next_chunk(&mut chunk) {
+            put(Record::Keys(Cow::Borrowed(&chunk)))?;
+        }
+        let Stored { hard, ledger, entries, commit } = std::mem::take(&mut self.image);
+        put(Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries: Vec::new(), commit }))?;
+        // The uncommitted tail goes an entry at a time, because a full window need not fit in one record.
+        for (before, entry) in (0..).zip(entries) {
+            put(Record::Write(Write {
+                hard: None,
+                snapshot: None,
+                after: commit + before,
+                entries: vec![entry],
+                commit,
+            }))?;
+        }
+        self.size = Some(file.finish()?);
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! A command's way through a shard: check the lease, change the keys, append the effect, return a receipt.
+
+use std::time::Duration;
+
+use ed_raft::{History, Index, Refusal, Term, Time};
+use edkv_store::{Context, NeedsWindow, Transaction, Watch};
+use edkv_wire::Receipt;
+use edkv_wire::resp::Writer;
+
+use super::{Now, Shard, Urgency};
+
+/// The most keys that one collection expires, so that it never holds up a put for long.
+const EXPIRE_AT_ONCE: usize = 128;
+/// How soon it goes on, if there were more.
+const EXPIRE_PAUSE: Duration = Duration::from_millis(1);
+
+impl Shard {
+    /// Whether clients may be answered at `now`, which must have been read after their requests were. If so, a receipt
+    /// for the committed state.
+    pub fn serving(&self, now: Now) -> Result<Receipt, Refusal> {
+        if self.steering.is_closed() && self.leading.is_some() {
+            return Err(Refusal::HandingOver);
+        }
+        self.replica.serving(now.time).map(|receipt| self.stamp(receipt))
+    }
+
+    /// A receipt for all that the shard has acknowledged so far.
+    pub fn mark(&self, now: Now) -> Result<Receipt, Refusal> {
+        Ok(Receipt { index: self.replica.last().index.0, ..self.serving(now)? })
+    }
+
+    /// Runs `commands` as one log entry, and returns the receipt for their replies, which are in `out` and may be sent
+    /// at once. On a refusal nothing was changed or written. Unless `may_grow`, writes that need more memory fail.
+    pub fn execute(
+        &mut self,
+        now: Now,
+        may_grow: bool,
+        out: &mut Writer,
+        commands: impl FnOnce(&mut Transaction, &mut Writer),
+    ) -> Result<Receipt, Refusal> {
+        let committed = self.serving(now)?;
+        let context = self.context(now, may_grow);
+        let outcome = self.store.execute_all(context, out, commands).map_err(|NeedsWindow| Refusal::WindowFull)?;
+        Ok(match outcome.effect {
+            Some(effect) => self.propose(now, effect),
+            None => Receipt { index: committed.index.max(outcome.depends_on), ..committed },
+        })
+    }
+
+    /// Starts to watch a key. The watch breaks if this replica stops leading.
+    pub fn watch_key(&mut self, now: Now, key: &[u8]) -> Result<Watch, Refusal> {
+        self.serving(now)?;
+        Ok(self.store.watch(key, now.unix_ms))
+    }
+
+    /// Ends a watch.
+    pub fn unwatch_key(&mut self, watch: Watch) {
+        self.store.unwatch(watch);
+    }
+
+    /// Logs the deletion of some keys that have expired. Returns when to come back for more, if that is soon.
+    pub(super) fn expire(&mut self, now: Now) -> Time {
+        let is_due = |shard: &Self| shard.store.next_expiry().is_some_and(|expiry| expiry <= now.unix_ms);
+        if !is_due(self) || self.serving(now).is_err() || !self.replica.has_room(now.time) {
+            return Time::NEVER;
+        }
+        if let Some(effect) = self.store.expire(self.context(now, true), EXPIRE_AT_ONCE) {
+            self.propose(now, effect);
+        }
+        if is_due(self) { now.time + EXPIRE_PAUSE } else { Time::NEVER }
+    }
+
+    fn context(&self, now: Now, may_grow: bool) -> Context {
+        let index = self.replica.last().index + 1;
+        Context { now_ms: now.unix_ms, index: index.0, may_write: self.replica.has_room(now.time), may_grow }
+    }
+
+    fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {
+        let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
+        self.stir(Urgency::Writes);
+        self.stamp(receipt)
+    }
+
+    /// The protocol's receipt, as clients see it.
+    pub(super) fn stamp(&self, receipt: ed_raft::Receipt) -> Receipt {
+        Receipt { history: receipt.history.0, shard: self.number, epoch: receipt.epoch.0, index: receipt.index.0 }
+    }
+}
+
+/// A client's receipt, as the protocol sees it.
+pub(super) fn unstamp(receipt: Receipt) -> ed_raft::Receipt {
+    ed_raft::Receipt { history: History(receipt.history), epoch: Term(receipt.epoch), index: Index(receipt.index) }
+}

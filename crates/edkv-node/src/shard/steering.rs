@@ -1,0 +1,86 @@
+//! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping.
+
+use ed_raft::{Change, ChangeError, Config, NodeId, Term, Time};
+
+use super::{Now, Shard, Urgency};
+
+/// A handover that fails pauses the shard for nothing, so attempts to go home are this many leases apart.
+const LEASES_BETWEEN_HANDOVERS: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Steering {
+    home: Option<NodeId>,
+    next_handover: Time,
+    stage: Stage,
+    /// The last term that this replica handed over.
+    handed_over: Option<Term>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    #[default]
+    Running,
+    /// It serves until it finds a successor.
+    Retiring,
+    /// It found none. It serves nobody, and abdicates once all that it acknowledged has committed.
+    Closed,
+}
+
+impl Steering {
+    pub(super) fn is_closed(&self) -> bool {
+        self.stage == Stage::Closed
+    }
+}
+
+impl Shard {
+    /// Names the node that should lead.
+    pub fn set_home(&mut self, home: NodeId) {
+        self.steering.home = Some(home);
+        self.replica.configure(Config { favoured: home == self.replica.id(), ..self.replica.config().clone() });
+    }
+
+    /// The first step of stopping: hand over as soon as another replica is fit, and take no leadership back.
+    pub fn retire(&mut self) {
+        self.advance(Stage::Retiring);
+    }
+
+    /// The second step, for a leader that has found no successor: stop serving, and end the term with nothing lost.
+    pub fn close(&mut self) {
+        self.advance(Stage::Closed);
+    }
+
+    /// Whether it does not lead, and knows that any successor that it named has settled.
+    pub fn has_retired(&self) -> bool {
+        self.leading.is_none() && self.steering.handed_over.is_none_or(|term| self.replica.ledger().last().term > term)
+    }
+
+    /// Begins a change of the shard's members.
+    pub fn change(&mut self, now: Now, change: Change) -> Result<(), ChangeError> {
+        self.stir(Urgency::News);
+        self.replica.change(now.time, change)
+    }
+
+    fn advance(&mut self, stage: Stage) {
+        self.steering.stage = self.steering.stage.max(stage);
+        self.replica.retire();
+        self.stir(Urgency::News);
+    }
+
+    pub(super) fn steer(&mut self, now: Now) {
+        let Steering { home, next_handover, stage, .. } = self.steering;
+        let is_away = home.is_some_and(|home| home != self.replica.id()) && now.time >= next_handover;
+        if self.replica.leading().is_none() || (stage == Stage::Running && !is_away) {
+            return;
+        }
+        let fit = self.replica.successors(now.time);
+        let anyone = fit.first().copied().filter(|_| stage != Stage::Running);
+        if let Some(successor) = home.filter(|home| fit.contains(home)).or(anyone) {
+            if self.replica.hand_over(now.time, successor).is_ok() {
+                self.steering.handed_over = Some(self.replica.term());
+                self.steering.next_handover = now.time + self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
+            }
+        } else if stage == Stage::Closed && self.replica.last() == self.replica.ledger().last() {
+            self.replica.abdicate(now.time);
+        }
+    }
+}

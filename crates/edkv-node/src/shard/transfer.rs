@@ -1,0 +1,176 @@
+//! Bringing a snapshot to a follower that is too far behind for the log.
+//!
+//! The leader reads it from its keys in memory. The follower adds each part to a second store and to its log, and says
+//! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Nothing is
+//! sent twice: a transfer that stalls is given up, and the protocol asks for a new one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed_raft::{NodeId, Offer, Time};
+use edkv_store::{Snapshot, Store};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::output::LogEntry;
+use super::records::Record;
+use super::{Letter, Now, Shard};
+
+/// How many parts may be sent that the follower has not yet flushed.
+const PARTS_IN_FLIGHT: u64 = 4;
+/// Either end gives up after this many leases without progress.
+const PATIENCE_IN_LEASES: u32 = 10;
+
+/// Names one transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferId(u64);
+
+/// A piece of a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Part {
+    /// The first.
+    Begin,
+    /// A chunk of keys.
+    Keys(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The last.
+    End(Box<Offer>),
+}
+
+pub(super) struct Outgoing {
+    source: Source,
+    ordered: u64,
+    stored: u64,
+    progressed_at: Time,
+}
+
+/// Makes a snapshot's parts, in order. Reading keys takes a while, so it is done away from the shard's lock.
+#[derive(Clone)]
+pub(super) struct Source {
+    to: NodeId,
+    transfer: TransferId,
+    rest: Arc<Mutex<Rest>>,
+}
+
+struct Rest {
+    made: u64,
+    keys: Snapshot,
+    offer: Option<Offer>,
+}
+
+pub(super) struct Incoming {
+    from: NodeId,
+    transfer: TransferId,
+    store: Store,
+    received: u64,
+    reported: u64,
+    progressed_at: Time,
+}
+
+impl Source {
+    pub(super) fn next_part(&self) -> Option<(NodeId, Letter)> {
+        let rest = &mut *self.rest.lock();
+        let mut chunk = Vec::new();
+        let part = match rest.made {
+            0 => Part::Begin,
+            _ if rest.keys.next_chunk(&mut chunk) => Part::Keys(chunk),
+            _ => Part::End(Box::new(rest.offer.take()?)),
+        };
+        rest.made += 1;
+        Some((self.to, Letter::Part { transfer: self.transfer, number: rest.made - 1, part }))
+    }
+}
+
+impl Incoming {
+    pub(super) fn progress(&self) -> (TransferId, u64) {
+        (self.transfer, self.received)
+    }
+}
+
+impl Shard {
+    /// Whether it is sending a snapshot.
+    pub fn is_transferring(&self) -> bool {
+        self.outgoing.is_some()
+    }
+
+    /// Ends the transfers that are finished or have stalled, starts one if it may, and orders the parts that are due.
+    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool) {
+        let patience: Duration = self.replica.config().lease * PATIENCE_IN_LEASES;
+        if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > patience) {
+            self.output.garbage.push(Box::new(stalled));
+        }
+        let is_over = |outgoing: &mut Outgoing| {
+            !self.replica.is_awaiting_snapshot(outgoing.source.to) || now.time - outgoing.progressed_at > patience
+        };
+        if let Some(over) = self.outgoing.take_if(is_over) {
+            if self.replica.is_awaiting_snapshot(over.source.to) {
+                self.replica.abandon_snapshot(over.source.to);
+            }
+            self.output.garbage.push(Box::new(over));
+        }
+
+        if self.outgoing.is_none() && may_start {
+            self.outgoing = self.start_transfer(now);
+        }
+        if let Some(outgoing) = &mut self.outgoing {
+            while outgoing.ordered < outgoing.stored + PARTS_IN_FLIGHT {
+                outgoing.ordered += 1;
+                self.output.parts.push(outgoing.source.clone());
+            }
+        }
+    }
+
+    fn start_transfer(&mut self, now: Now) -> Option<Outgoing> {
+        let to = self.replica.snapshot_wanted(now.time)?;
+        let offer = Some(self.replica.offer_snapshot(to, self.store.memory() as u64)?);
+        let rest = Arc::new(Mutex::new(Rest { made: 0, keys: self.store.snapshot(), offer }));
+        let source = Source { to, transfer: TransferId(self.rng.u64(..)), rest };
+        Some(Outgoing { source, ordered: 0, stored: 0, progressed_at: now.time })
+    }
+
+    pub(super) fn parts_stored(&mut self, now: Now, transfer: TransferId, parts: u64) {
+        let Some(outgoing) = self.outgoing.as_mut().filter(|outgoing| outgoing.source.transfer == transfer) else {
+            return;
+        };
+        if parts > outgoing.stored && parts <= outgoing.ordered {
+            (outgoing.stored, outgoing.progressed_at) = (parts, now.time);
+        }
+    }
+
+    pub(super) fn receive_part(&mut self, now: Now, from: NodeId, transfer: TransferId, number: u64, part: Part) {
+        let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
+        if number == 0 && !is_known && self.replica.leader() == Some(from) {
+            let store = Store::new(self.rng.u64(..));
+            let incoming = Incoming { from, transfer, store, received: 0, reported: 0, progressed_at: now.time };
+            self.output.garbage.extend(self.incoming.replace(incoming).map(|old| Box::new(old) as _));
+        }
+        let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.progress() == (transfer, number)) else {
+            return;
+        };
+        let record = match part {
+            Part::Begin if number == 0 => Record::Begin,
+            Part::Keys(chunk) if number > 0 && incoming.store.load_chunk(&chunk).is_ok() => Record::Keys(chunk.into()),
+            Part::End(offer) if number > 0 => return self.install(now, *offer),
+            _ => return,
+        };
+        (incoming.received, incoming.progressed_at) = (number + 1, now.time);
+        self.output.log.push(LogEntry::Record(record));
+    }
+
+    fn install(&mut self, now: Now, offer: Offer) {
+        let Some(Incoming { mut store, .. }) = self.incoming.take() else { return };
+        if self.replica.install(now.time, offer) {
+            std::mem::swap(&mut self.store, &mut store);
+            // The write that installs these keys must come before the records of any later snapshot.
+            self.gather_writes();
+        }
+        self.output.garbage.push(Box::new(store));
+    }
+
+    pub(super) fn parts_flushed(&mut self, flushed: Option<(TransferId, u64)>) {
+        let Some((incoming, (transfer, parts))) = self.incoming.as_mut().zip(flushed) else { return };
+        if incoming.transfer == transfer && parts > incoming.reported {
+            incoming.reported = parts;
+            self.output.letters.push((incoming.from, Letter::Stored { transfer, parts }));
+        }
+    }
+}

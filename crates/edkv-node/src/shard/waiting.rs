@@ -1,0 +1,124 @@
+//! Questions about durability, and clients that wait.
+//!
+//! The client keeps its own [`Wait`] and [asks](Shard::ask) again when woken. The shard keeps nothing but a waker, so a
+//! client that goes away, or a term that ends, leaves nothing behind that could be answered wrongly.
+
+use std::task::Waker;
+
+use ed_raft::{Barrier, Cut, Fate, Passage, Refusal, SyncError, Time};
+use edkv_wire::{Loss, Receipt};
+
+use super::serving::unstamp;
+use super::{Now, Shard, Urgency};
+
+/// What a client wants to know. Any receipt in it must be of this shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Question {
+    /// Is everything durable that was acknowledged from this receipt's epoch on, or without one, ever?
+    Sync(Option<Receipt>),
+    /// Is this receipt durable?
+    Fate(Receipt),
+    /// The same, for a receipt that this replica has just issued. Any role can answer that, so it is never refused.
+    Durable(Receipt),
+}
+
+/// The answer to a [`Question`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Yes. After a sync, this is the receipt to sync from next time.
+    Durable(Receipt),
+    /// No: a cut is in the way.
+    Lost(Loss),
+    /// The receipt is not one of this shard's.
+    NeverIssued,
+}
+
+/// A question, and how far it has got.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    question: Question,
+    barrier: Option<Barrier>,
+}
+
+/// Something to be woken for.
+#[derive(Clone, Copy, Debug)]
+pub enum Awaited {
+    /// Asking again would get further.
+    Verdict(Wait),
+    /// The shard no longer refuses for this reason.
+    EndOf(Refusal),
+}
+
+impl Wait {
+    /// A question that has not been asked yet.
+    pub fn new(question: Question) -> Self {
+        Self { question, barrier: None }
+    }
+}
+
+impl Shard {
+    /// The verdict, or `None` if the client should wait and ask again. After a refusal it may ask here or elsewhere.
+    pub fn ask(&mut self, wait: &mut Wait) -> Result<Option<Verdict>, Refusal> {
+        let passage = wait.barrier.map_or(Passage::Void, |barrier| self.replica.passage(barrier));
+        match (wait.question, self.recorded(wait.question), passage) {
+            (_, Some(verdict), _) => return Ok(Some(verdict)),
+            (Question::Sync(from), _, Passage::Passed) => return Ok(Some(self.synced(from))),
+            // All that was ever issued before the barrier has a fate by now.
+            (Question::Fate(_), _, Passage::Passed) => return Ok(Some(Verdict::NeverIssued)),
+            (Question::Durable(_), _, _) => {}
+            (_, _, Passage::Waiting) => return Ok(None),
+            (_, _, Passage::Void) => wait.barrier = Some(self.replica.barrier()?),
+        }
+        self.stir(Urgency::Awaited);
+        Ok(None)
+    }
+
+    /// Has `waker` woken when `awaited` comes about, or at `until`.
+    pub fn wake_for(&mut self, awaited: Awaited, until: Time, waker: Waker) {
+        self.watchers.push((awaited, until, waker));
+        self.stir(Urgency::Awaited);
+    }
+
+    /// Returns when the next of those that remain gives up.
+    pub(super) fn wake_watchers(&mut self, now: Now) -> Time {
+        let (mut watchers, mut woken) = (std::mem::take(&mut self.watchers), std::mem::take(&mut self.output.woken));
+        let over = watchers.extract_if(.., |(awaited, until, _)| now.time >= *until || self.has_come(now, *awaited));
+        woken.extend(over.map(|(_, _, waker)| waker));
+        (self.watchers, self.output.woken) = (watchers, woken);
+        self.watchers.iter().map(|&(_, until, _)| until).min().unwrap_or(Time::NEVER)
+    }
+
+    fn has_come(&self, now: Now, awaited: Awaited) -> bool {
+        match awaited {
+            Awaited::Verdict(Wait { question, barrier }) => {
+                barrier.is_some_and(|barrier| self.replica.passage(barrier) != Passage::Waiting)
+                    || self.recorded(question).is_some()
+            }
+            Awaited::EndOf(Refusal::WindowFull) => self.serving(now).is_err() || self.replica.has_room(now.time),
+            Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
+        }
+    }
+
+    /// The verdict on one receipt, if the table of epochs has it already.
+    fn recorded(&self, question: Question) -> Option<Verdict> {
+        let (Question::Fate(receipt) | Question::Durable(receipt)) = question else { return None };
+        match self.replica.ledger().fate(unstamp(receipt)) {
+            Fate::Durable => Some(Verdict::Durable(receipt)),
+            Fate::Lost(cut) => Some(self.lost(cut)),
+            Fate::Open => None,
+        }
+    }
+
+    fn synced(&self, from: Option<Receipt>) -> Verdict {
+        match self.replica.ledger().sync(from.map(unstamp)) {
+            Ok(receipt) => Verdict::Durable(self.stamp(receipt)),
+            Err(SyncError::Lost(cut)) => self.lost(cut),
+            Err(SyncError::NeverIssued) => Verdict::NeverIssued,
+        }
+    }
+
+    fn lost(&self, cut: Cut) -> Verdict {
+        let resume = self.replica.ledger().receipt().expect("an epoch follows every cut");
+        Verdict::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.stamp(resume) })
+    }
+}
