@@ -1,3 +1,30 @@
-//! An edkv node.
+//! An edkv node: many [shards](shard), which are free of I/O, and a thin shell of sockets and threads around them.
+//!
+//! ```text
+//!  clients ──▶ client threads ──▶ ┌────────┐ ◀──▶ lanes ◀──▶ peers
+//!              (`clients`,        │ shards │      (`lane`,   (`peers`)
+//!               `session`)        └────────┘        │ ▲
+//!                                      ▲            ▼ │
+//!                        checkpoint thread ◀── log thread ──▶ disk
+//!                                    (both in `storage`)
+//! ```
+//!
+//! Each shard sits behind a lock of its own (`node`). The thread that reads a put takes that lock, changes the keys,
+//! appends to the log in memory, and writes the reply: no other thread, no disk and no peer is on its path. Afterwards
+//! the shard's *lane* collects what is new, sends it to the peers and hands it to the log thread.
 
+mod buffer;
+mod clients;
+mod clock;
+mod http;
+mod lane;
+mod leaders;
+mod metrics;
+mod node;
+pub mod peers;
+mod serve;
+mod session;
 pub mod shard;
+mod storage;
+
+pub use serve::{Error, Options, serve};

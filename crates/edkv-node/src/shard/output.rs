@@ -23,6 +23,7 @@ pub struct Output {
     pub(super) garbage: Vec<Box<dyn Send>>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every one is a record")]
 pub(super) enum LogEntry {
     Record(Record<'static>),
     BeginCheckpoint { id: u64 },

@@ -1,0 +1,67 @@
+//! A socket's unread input.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, ReadBuf};
+
+const FIRST_BYTES: usize = 4 << 10;
+
+/// Starts small, grows while reads fill it, and outgrows `usual_bytes` only for as long as one message needs that.
+/// Whoever parses it must refuse a message that is too long: that is what bounds it.
+pub(crate) struct ReadBuffer {
+    bytes: Vec<u8>,
+    start: usize,
+    end: usize,
+    usual_bytes: usize,
+}
+
+impl ReadBuffer {
+    pub(crate) fn new(usual_bytes: usize) -> Self {
+        Self { bytes: vec![0; FIRST_BYTES], start: 0, end: 0, usual_bytes }
+    }
+
+    pub(crate) fn unread(&self) -> &[u8] {
+        &self.bytes[self.start..self.end]
+    }
+
+    pub(crate) fn consume(&mut self, count: usize) {
+        self.start += count;
+    }
+
+    /// Whether the last read filled it, so that the socket probably has more.
+    pub(crate) fn is_full(&self) -> bool {
+        self.end == self.bytes.len()
+    }
+
+    /// Reads once. Zero bytes mean the end of the stream.
+    pub(crate) fn poll_fill(
+        &mut self,
+        cx: &mut Context,
+        from: &mut (impl AsyncRead + Unpin),
+    ) -> Poll<io::Result<usize>> {
+        self.make_room();
+        let mut room = ReadBuf::new(&mut self.bytes[self.end..]);
+        ready!(Pin::new(from).poll_read(cx, &mut room))?;
+        self.end += room.filled().len();
+        Poll::Ready(Ok(room.filled().len()))
+    }
+
+    pub(crate) async fn fill(&mut self, from: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+        std::future::poll_fn(|cx| self.poll_fill(cx, from)).await
+    }
+
+    fn make_room(&mut self) {
+        let (was_full, size) = (self.is_full(), self.bytes.len());
+        if self.start > 0 {
+            self.bytes.copy_within(self.start..self.end, 0);
+            (self.start, self.end) = (0, self.end - self.start);
+        }
+        if self.is_full() || (was_full && size < self.usual_bytes) {
+            self.bytes.resize(size * 2, 0);
+        } else if self.end == 0 && size > 4 * self.usual_bytes {
+            self.bytes = vec![0; self.usual_bytes];
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! A client's connection: moves bytes between its socket and its [`Session`].
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use tokio::io::AsyncWrite;
+use tokio::net::TcpStream;
+
+use crate::buffer::ReadBuffer;
+use crate::node::Node;
+use crate::session::Session;
+
+/// The most requests' worth that one connection runs before the others on its thread get a turn.
+const READ_BYTES: usize = 32 << 10;
+/// A client that takes none of its replies for this long, or whose machine is silent for this long, is hung up on.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Serves one client until it goes away.
+pub(crate) async fn attend(node: Arc<Node>, stream: TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    sockopt::set_tcp_user_timeout(&stream, SILENCE_TIMEOUT.as_millis() as u32)?;
+    sockopt::set_socket_keepalive(&stream, true)?;
+    sockopt::set_tcp_keepidle(&stream, SILENCE_TIMEOUT)?;
+
+    let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+    let session = Session::new(&node, waker);
+    let mut connection = Connection { stream, input: ReadBuffer::new(READ_BYTES), session, at_end: false };
+    while poll_fn(|cx| connection.poll_turn(cx)).await? == Turn::Yield {
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+struct Connection<'a> {
+    stream: TcpStream,
+    input: ReadBuffer,
+    session: Session<'a>,
+    /// Whether the client has sent all that it will. It may still be waiting for replies.
+    at_end: bool,
+}
+
+#[derive(PartialEq)]
+enum Turn {
+    Yield,
+    Close,
+}
+
+impl Connection<'_> {
+    /// Runs, writes and reads until each of the three has to wait.
+    fn poll_turn(&mut self, cx: &mut Context) -> Poll<io::Result<Turn>> {
+        let mut has_had_enough = false;
+        loop {
+            let consumed = self.session.run(self.input.unread());
+            self.input.consume(consumed);
+
+            let was_backed_up = self.session.is_backed_up();
+            if self.poll_write(cx)?.is_ready() && !was_backed_up && self.session.is_finished(self.at_end) {
+                return Poll::Ready(Ok(Turn::Close));
+            }
+            if has_had_enough || (was_backed_up && !self.session.is_backed_up()) {
+                return Poll::Ready(Ok(Turn::Yield));
+            }
+            if self.at_end || !self.session.wants_input() {
+                return Poll::Pending;
+            }
+
+            let continues = !self.input.unread().is_empty();
+            self.at_end = ready!(self.input.poll_fill(cx, &mut self.stream))? == 0;
+            self.session.begin_batch(continues);
+            has_had_enough = self.input.is_full();
+        }
+    }
+
+    fn poll_write(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        while !self.session.unsent().is_empty() {
+            match ready!(Pin::new(&mut self.stream).poll_write(cx, self.session.unsent()))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                count => self.session.sent(count),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,20 @@
+//! The node's only sources of time and chance.
+
+use ed_raft::Time;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::shard::Now;
+
+/// Reads both clocks. The boot clock runs on through a suspend, as a lease requires, and nobody can set it.
+pub(crate) fn now() -> Now {
+    Now { time: Time(nanos(ClockId::Boottime)), unix_ms: nanos(ClockId::Realtime) / 1_000_000 }
+}
+
+fn nanos(clock: ClockId) -> u64 {
+    let reading = clock_gettime(clock);
+    reading.tv_sec.max(0) as u64 * 1_000_000_000 + reading.tv_nsec as u64
+}
+
+pub(crate) fn entropy() -> u64 {
+    getrandom::u64().expect("the operating system has randomness to give")
+}

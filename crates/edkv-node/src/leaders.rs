@@ -1,0 +1,56 @@
+//! Who leads each shard of the cluster, as far as this node has heard. It is only ever used to point a client
+//! somewhere, so being out of date costs a redirection and nothing more.
+
+use ed_raft::{NodeId, Term};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+/// That a node has settled as the leader of a shard. A later epoch outdates an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reign {
+    pub(crate) shard: u32,
+    pub(crate) epoch: Term,
+    pub(crate) leader: NodeId,
+}
+
+pub(crate) struct Leaders(watch::Sender<Table>);
+
+pub(crate) struct Table {
+    /// By shard: the latest reign, and the `version` that brought it.
+    reigns: Vec<Option<(Reign, u64)>>,
+    version: u64,
+}
+
+impl Leaders {
+    pub(crate) fn new(shards: u32) -> Self {
+        Self(watch::Sender::new(Table { reigns: vec![None; shards as usize], version: 0 }))
+    }
+
+    pub(crate) fn of(&self, shard: u32) -> Option<Reign> {
+        self.0.borrow().reigns[shard as usize].map(|(reign, _)| reign)
+    }
+
+    pub(crate) fn learn(&self, reign: Reign) {
+        self.0.send_if_modified(|table| {
+            let known = table.reigns.get_mut(reign.shard as usize);
+            let Some(outdated) = known.filter(|known| known.is_none_or(|(old, _)| old.epoch < reign.epoch)) else {
+                return false;
+            };
+            table.version += 1;
+            *outdated = Some((reign, table.version));
+            true
+        });
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Table> {
+        self.0.subscribe()
+    }
+}
+
+impl Table {
+    /// The reigns learnt since `version`, which is then brought up to date.
+    pub(crate) fn since(&self, version: &mut u64) -> Vec<Reign> {
+        let seen = std::mem::replace(version, self.version);
+        self.reigns.iter().flatten().filter(|(_, learnt)| *learnt > seen).map(|(reign, _)| *reign).collect()
+    }
+}

@@ -1,0 +1,309 @@
+//! A node's life: bind, recover, start the threads, accept connections, and on SIGTERM hand over and stop.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use ed_raft::{Boot, Config, NodeId, Window};
+use edkv_cluster::{ClusterFile, Placement};
+use edkv_log::{Log, Owner, RealDisk, Recovered, Witness};
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::LocalSet;
+use tokio::time::{Instant, sleep};
+
+use crate::lane::Lane;
+use crate::node::Node;
+use crate::peers::{self, Caller};
+use crate::shard::{RecoveryError, Shard, Start};
+use crate::{clients, clock, http, storage};
+
+/// Replicating a put takes about a third of the time that answering it does.
+const CLIENT_THREADS_PER_LANE: usize = 3;
+/// How many accepted connections may wait for the thread that will serve them.
+const MAX_UNATTENDED: usize = 256;
+/// How many connections may wait to be accepted.
+const BACKLOG: i32 = 4096;
+/// The pause after `accept` fails, which it does when there are no file descriptors left.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// What to run, and where.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The cluster.
+    pub cluster: ClusterFile,
+    /// The id of the node to be.
+    pub node: String,
+    /// Its data directory.
+    pub data: PathBuf,
+    /// A directory in memory, for its witness.
+    pub witness: PathBuf,
+    /// Where to listen for clients, if not on the cluster file's address.
+    pub listen_client: Option<String>,
+    /// The same for peers.
+    pub listen_peer: Option<String>,
+    /// The same for HTTP.
+    pub listen_http: Option<String>,
+    /// How many threads serve clients.
+    pub threads: NonZeroUsize,
+}
+
+/// Why a node could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster file does not list it.
+    #[error("the cluster file has no [[node]] whose id is {0:?}")]
+    UnknownNode(String),
+    /// One of its addresses cannot be used.
+    #[error("cannot listen on the {0} address {1}: {2}; stop whatever uses it, or pass --listen-{0}")]
+    Listen(&'static str, String, io::Error),
+    /// Its data directory cannot be used.
+    #[error("cannot use the data directory {0}: {1}")]
+    Open(PathBuf, edkv_log::Error),
+    /// A shard cannot be rebuilt from the data directory.
+    #[error("cannot recover shard {0}: {1}; move the data directory away to rebuild this node from its peers")]
+    Recover(u32, RecoveryError),
+    /// The disk failed or filled up. Nothing was confirmed that rests on the failed write.
+    #[error("stopping, because the disk cannot be written: {0}; make room or replace it, and start the node again")]
+    Disk(edkv_log::Error),
+    /// The operating system refused something else.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Runs a node until SIGTERM or SIGINT, or until its disk fails. Some threads outlive the call: exit after it.
+pub fn serve(options: Options) -> Result<(), Error> {
+    let placement = Placement::founding(&options.cluster);
+    let me = placement.node_named(&options.node).ok_or_else(|| Error::UnknownNode(options.node.clone()))?.clone();
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).map_err(io::Error::from)?;
+
+    runtime()?.block_on(async {
+        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        // With a handler, a limit on file sizes shows as a failed write, like any other full disk.
+        let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+        let client_listener = bind("client", options.listen_client.as_ref().unwrap_or(&me.client)).await?;
+        let peer_listener = bind("peer", options.listen_peer.as_ref().unwrap_or(&me.peer)).await?;
+        let http_listener = match options.listen_http.as_ref().or(me.http.as_ref()) {
+            Some(address) => Some(bind("http", address).await?),
+            None => None,
+        };
+
+        let lanes = options.threads.get().div_ceil(CLIENT_THREADS_PER_LANE);
+        let node = Arc::new(Node::new(me, options.cluster.clone(), placement, lanes));
+        let mut disk_failure = start_storage(&node, recover(&node, &options)?)?;
+        tokio::spawn(accept_peers(node.clone(), peer_listener, start_lanes(&node)?));
+        tokio::spawn(accept_clients(client_listener, start_client_threads(&node, options.threads)?));
+        if let Some(listener) = http_listener {
+            tokio::spawn(http::serve(node.clone(), listener));
+        }
+        peers::gossip(&node);
+        tracing::info!(node = node.me.id, client = node.me.client, "started");
+
+        let told_to_stop = async {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            stop(&node).await;
+        };
+        tokio::select! {
+            Some(error) = disk_failure.recv() => Err(Error::Disk(error)),
+            () = told_to_stop => Ok(()),
+        }
+    })
+}
+
+fn runtime() -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}
+
+async fn bind(purpose: &'static str, address: &str) -> Result<TcpListener, Error> {
+    let listener = TcpListener::bind(address).await.map_err(|error| Error::Listen(purpose, address.into(), error))?;
+    rustix::net::listen(&listener, BACKLOG).map_err(io::Error::from)?;
+    Ok(listener)
+}
+
+/// Opens the data directory, and rebuilds the node's shards from it side by side.
+fn recover(node: &Node, options: &Options) -> Result<Log, Error> {
+    let (log, recovered) = open(node, options).map_err(|error| Error::Open(options.data.clone(), error))?;
+    tracing::info!("{}", recovered.finding);
+    let placement = node.placement();
+    let waiting = Mutex::new(placement.shards_on(node.me.number));
+    let work = || -> Result<(), Error> {
+        while let Some(number) = { waiting.lock().next() } {
+            let start = Start {
+                shard: number,
+                node: node.id(),
+                founders: placement.replicas(number).map(|founder| NodeId(founder.number)).collect(),
+                config: protocol_config(&node.cluster),
+                boot: Boot { run: recovered.incarnation, loss: recovered.loss, seed: clock::entropy() },
+            };
+            let mut shard =
+                Shard::recover(start, Some(&recovered), clock::now).map_err(|e| Error::Recover(number, e))?;
+            shard.set_home(NodeId(placement.home_node(number).number));
+            node.adopt(shard);
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..options.threads.get()).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+    })?;
+    Ok(log)
+}
+
+fn open(node: &Node, options: &Options) -> edkv_log::Result<(Log, Recovered)> {
+    // With other shards or other node numbers, the same records would mean something else.
+    let cluster = format!("{} ({} shards, layout {:08x})", node.cluster.name, node.cluster.shards, node.layout);
+    let owner = Owner { cluster, node: node.me.number };
+    let disk = RealDisk::create(&options.data)?;
+    let witness = Witness::find(&options.witness, &owner, &disk);
+    edkv_log::open(Arc::new(disk), witness, &owner, edkv_log::Options::default(), clock::entropy())
+}
+
+fn protocol_config(cluster: &ClusterFile) -> Config {
+    let (timing, window) = (&cluster.timing, &cluster.window);
+    Config {
+        lease: timing.lease,
+        heartbeat: timing.heartbeat,
+        spread: timing.lease / 4,
+        window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
+        ..Config::default()
+    }
+}
+
+fn spawn_thread(name: String, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    std::thread::Builder::new().name(name).spawn(work).map(drop)
+}
+
+/// Returns where a failure of the disk will be reported.
+fn start_storage(node: &Arc<Node>, log: Log) -> io::Result<mpsc::Receiver<edkv_log::Error>> {
+    let (report, failures) = mpsc::channel(1);
+    let (for_log, for_checkpoints, checkpoints) = (node.clone(), node.clone(), log.checkpoints());
+    let report = move |outcome: edkv_log::Result<()>| drop(outcome.map_err(|error| report.try_send(error)));
+    let report_too = report.clone();
+    spawn_thread("log".into(), move || report(storage::flush_for_ever(&for_log, log)))?;
+    spawn_thread("checkpoint".into(), move || {
+        report_too(storage::checkpoint_for_ever(&for_checkpoints, &checkpoints))
+    })?;
+    Ok(failures)
+}
+
+/// A way to give a thread a connection, and something to know about it.
+type Attendant<T> = mpsc::Sender<(std::net::TcpStream, T)>;
+
+/// Starts a thread with an event loop of its own, which runs `main`, and `attend` for each connection that it is given.
+fn start_event_loop<T: Send + 'static, Main: Future + 'static, Attend: Future<Output = io::Result<()>> + 'static>(
+    name: String,
+    main: impl FnOnce() -> Main + Send + 'static,
+    attend: impl Fn(TcpStream, T) -> Attend + Send + 'static,
+) -> io::Result<Attendant<T>> {
+    let (attendant, mut connections): (Attendant<T>, _) = mpsc::channel(MAX_UNATTENDED);
+    let runtime = runtime()?;
+    spawn_thread(name, move || {
+        LocalSet::new().block_on(&runtime, async move {
+            tokio::task::spawn_local(main());
+            while let Some((stream, about)) = connections.recv().await {
+                let attending = TcpStream::from_std(stream).map(|stream| attend(stream, about));
+                tokio::task::spawn_local(async {
+                    if let Err(error) = async { attending?.await }.await {
+                        tracing::debug!("a connection ended: {error}");
+                    }
+                });
+            }
+        });
+    })?;
+    Ok(attendant)
+}
+
+fn start_lanes(node: &Arc<Node>) -> io::Result<Vec<Attendant<Caller>>> {
+    let start = |number| {
+        let (for_lane, node) = (node.clone(), node.clone());
+        let listen = move |stream, caller| peers::listen_to(node.clone(), caller, stream);
+        start_event_loop(format!("lane-{number}"), move || Lane::run(for_lane, number), listen)
+    };
+    (0..node.lanes.len()).map(start).collect()
+}
+
+fn start_client_threads(node: &Arc<Node>, count: NonZeroUsize) -> io::Result<Vec<Attendant<()>>> {
+    let start = |number| {
+        let node = node.clone();
+        start_event_loop(
+            format!("client-{number}"),
+            || async {},
+            move |stream, ()| clients::attend(node.clone(), stream),
+        )
+    };
+    (0..count.get()).map(start).collect()
+}
+
+async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => tracing::warn!("cannot accept a connection: {error}"),
+        }
+        sleep(ACCEPT_PAUSE).await;
+    }
+}
+
+async fn pass<T>(stream: TcpStream, about: T, attendant: &Attendant<T>) {
+    if let Ok(stream) = stream.into_std() {
+        // A thread outlives its senders, so this cannot fail.
+        let _ = attendant.send((stream, about)).await;
+    }
+}
+
+async fn accept_clients(listener: TcpListener, threads: Vec<Attendant<()>>) {
+    for thread in threads.iter().cycle() {
+        pass(accept(&listener).await, (), thread).await;
+    }
+}
+
+async fn accept_peers(node: Arc<Node>, listener: TcpListener, lanes: Vec<Attendant<Caller>>) {
+    let (lanes, last_refusal) = (Arc::new(lanes), Arc::new(Mutex::new(String::new())));
+    loop {
+        let mut stream = accept(&listener).await;
+        let (node, lanes, last_refusal) = (node.clone(), lanes.clone(), last_refusal.clone());
+        tokio::spawn(async move {
+            match peers::answer(&node, &mut stream).await {
+                Ok(caller) => pass(stream, caller, &lanes[caller.lane % lanes.len()]).await,
+                Err(why) if why.kind() != io::ErrorKind::PermissionDenied => {}
+                // A refused node keeps calling, and once is enough to say so.
+                Err(why) if std::mem::replace(&mut *last_refusal.lock(), why.to_string()) == why.to_string() => {}
+                Err(why) => tracing::warn!("refused a call to the peer address: {why}"),
+            }
+        });
+    }
+}
+
+/// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost.
+async fn stop(node: &Node) {
+    tracing::info!("stopping");
+    node.stopping.store(true, Ordering::Relaxed);
+    let lease = node.cluster.timing.lease;
+    let has_retired = || node.each_shard(|shard| shard.has_retired()).all(|retired| retired);
+
+    node.each_shard(Shard::retire).for_each(drop);
+    // A replica that has just started is no use as a successor for a lease, so wait for several.
+    if node.cluster.replicas > 1 {
+        wait_until(lease * 8, has_retired).await;
+    }
+    node.each_shard(Shard::close).for_each(drop);
+    wait_until(lease * 4, has_retired).await;
+    // Requests that are on their way get a redirection, where a closed connection would leave their outcome unknown.
+    sleep(lease / 2).await;
+    wait_until(lease * 4, || node.log.is_flushed()).await;
+}
+
+async fn wait_until(limit: Duration, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + limit;
+    while !condition() && Instant::now() < deadline {
+        sleep(Duration::from_millis(2)).await;
+    }
+}

@@ -1,0 +1,175 @@
+//! Every command that a node knows, and `COMMAND`, by which stock clients learn where a command's keys are.
+
+use std::sync::LazyLock;
+
+use edkv_store::{Spec, lookup};
+use edkv_wire::resp::Writer;
+
+use super::{Args, Session, Stop, bad_input};
+
+type Run = for<'a> fn(&mut Session<'a>, Args) -> Result<(), Stop>;
+
+#[derive(Clone, Copy)]
+pub(super) struct Command {
+    /// In lower case.
+    name: &'static str,
+    /// The number of arguments, the name included, or minus the least number.
+    arity: i32,
+    pub(super) action: Action,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Action {
+    /// One of the store's commands.
+    Data(&'static Spec),
+    /// The same, with a receipt.
+    Receipted(&'static Spec),
+    Mark,
+    /// Waits for a verdict from its key's shard.
+    Wait(Run),
+    /// Runs at once, even inside `MULTI`.
+    Steer(Run),
+    /// Has no key, and is about this node or this session.
+    Local(Run),
+}
+
+/// The most used come first, because [`find`] searches in order.
+static CATALOG: LazyLock<Vec<Command>> = LazyLock::new(|| {
+    use Action::{Local, Mark, Steer, Wait};
+    let receipted = |plain: &[u8]| Action::Receipted(lookup(plain).expect("the store has it"));
+    let own: [(&str, i32, Action); _] = [
+        ("ed.set", -3, receipted(b"set")),
+        ("ed.get", -2, receipted(b"get")),
+        ("ed.sync", -2, Wait(|session, args| session.sync(args))),
+        ("ed.del", -2, receipted(b"del")),
+        ("ed.fate", -3, Wait(|session, args| session.fate(args))),
+        ("ed.mark", 2, Mark),
+        ("ed.hold", 2, Local(|session, args| session.set_hold(args))),
+        ("ed.nodes", 1, Local(|session, args| session.list_nodes(args))),
+        ("ed.shards", 1, Local(|session, args| session.list_shards(args))),
+        ("ed.status", 1, Local(|session, args| session.status(args))),
+        ("multi", 1, Steer(|session, args| session.multi(args))),
+        ("exec", 1, Steer(|session, args| session.exec(args))),
+        ("discard", 1, Steer(|session, args| session.discard(args))),
+        ("watch", -2, Steer(|session, args| session.watch(args))),
+        ("quit", -1, Steer(|session, args| session.quit(args))),
+        ("unwatch", 1, Local(|session, args| session.unwatch(args))),
+        ("asking", 1, Local(|session, args| session.accept(args))),
+        ("auth", -2, Local(|session, args| session.auth(args))),
+        ("client", -2, Local(|session, args| session.client(args))),
+        ("cluster", -2, Local(|session, args| session.cluster(args))),
+        ("command", -1, Local(|session, args| session.command(args))),
+        ("config", -2, Local(|session, args| session.config(args))),
+        ("echo", 2, Local(|session, args| session.ping(args))),
+        ("hello", -1, Local(|session, args| session.hello(args))),
+        ("info", -1, Local(|session, args| session.info(args))),
+        ("ping", -1, Local(|session, args| session.ping(args))),
+        ("readonly", 1, Local(|session, args| session.accept(args))),
+        ("readwrite", 1, Local(|session, args| session.accept(args))),
+        ("select", 2, Local(|session, args| session.select(args))),
+        ("wait", -1, Local(|session, args| session.refuse_wait(args))),
+        ("waitaof", -1, Local(|session, args| session.refuse_wait(args))),
+    ];
+    let mut catalog = own.map(|(name, arity, action)| Command { name, arity, action }).to_vec();
+    let data = |spec: &'static Spec| Command { name: spec.name, arity: spec.arity, action: Action::Data(spec) };
+    catalog.splice(3..3, edkv_store::COMMANDS.iter().map(data));
+    catalog
+});
+
+fn named(name: &[u8]) -> Option<Command> {
+    CATALOG.iter().find(|command| command.name.as_bytes().eq_ignore_ascii_case(name)).copied()
+}
+
+/// The command that a request asks for, if it has a possible number of arguments.
+pub(super) fn find(args: Args) -> Result<Command, Stop> {
+    let Some(command) = named(args[0]) else {
+        return Err(bad_input(format!(
+            "unknown command '{}'; docs/commands.md lists edkv's commands",
+            quoted(args[0])
+        )));
+    };
+    let least = command.arity.unsigned_abs() as usize;
+    if args.len() < least || (command.arity > 0 && args.len() > least) {
+        return Err(bad_input(format!("wrong number of arguments for '{}' command", command.name)));
+    }
+    Ok(command)
+}
+
+/// A client's word, made fit to repeat in an error.
+pub(super) fn quoted(word: &[u8]) -> String {
+    word[..word.len().min(64)].escape_ascii().to_string()
+}
+
+impl Command {
+    pub(super) fn steers_transaction(&self) -> bool {
+        matches!(self.action, Action::Steer(_))
+    }
+
+    /// The positions of its first and last keys, and the step between keys.
+    fn key_positions(&self) -> [i32; 3] {
+        match self.action {
+            Action::Data(spec) => [spec.first_key, spec.last_key, spec.key_step],
+            Action::Receipted(_) | Action::Mark | Action::Wait(_) => [1, 1, 1],
+            Action::Steer(_) if self.name == "watch" => [1, -1, 1],
+            Action::Steer(_) | Action::Local(_) => [0, 0, 0],
+        }
+    }
+
+    /// Only the leader can answer a read, so nothing is flagged `readonly`: clients would send that to a follower.
+    fn describe(&self, out: &mut Writer) {
+        let writes = matches!(self.action, Action::Data(spec) | Action::Receipted(spec) if spec.writes);
+        out.array(10);
+        out.bulk(self.name);
+        out.int(self.arity.into());
+        out.set(1);
+        out.simple(if writes { "write" } else { "fast" });
+        self.key_positions().into_iter().for_each(|position| out.int(position.into()));
+        // Its categories, tips, key specifications and subcommands.
+        (0..4).for_each(|_| out.array(0));
+    }
+}
+
+impl Session<'_> {
+    /// `COMMAND [COUNT | DOCS | GETKEYS request | INFO [name ...] | LIST]`
+    fn command(&mut self, args: Args) -> Result<(), Stop> {
+        let out = self.out();
+        match (args.get(1).map(|word| word.to_ascii_lowercase()).as_deref(), args.get(2..).unwrap_or_default()) {
+            (None | Some(b"info"), []) => {
+                out.array(CATALOG.len());
+                CATALOG.iter().for_each(|command| command.describe(out));
+            }
+            (Some(b"info"), names) => {
+                out.array(names.len());
+                for name in names {
+                    match named(name) {
+                        Some(command) => command.describe(out),
+                        None => out.nil(),
+                    }
+                }
+            }
+            (Some(b"count"), []) => out.int(CATALOG.len() as i64),
+            (Some(b"list"), []) => {
+                out.array(CATALOG.len());
+                CATALOG.iter().for_each(|command| out.bulk(command.name));
+            }
+            (Some(b"docs"), _) => out.map(0),
+            (Some(b"getkeys"), request @ [_, ..]) => {
+                let [first, last, step] = find(request)?.key_positions();
+                if first == 0 {
+                    return Err(bad_input("The command has no key arguments"));
+                }
+                let end = if last < 0 { request.len() } else { last as usize + 1 };
+                let keys = request[first as usize..end].iter().step_by(step as usize);
+                out.array(keys.len());
+                keys.for_each(|key| out.bulk(key));
+            }
+            _ => return Err(unknown_subcommand(args)),
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn unknown_subcommand(args: Args) -> Stop {
+    let (command, subcommand) = (quoted(args[0]).to_uppercase(), quoted(args[1]));
+    bad_input(format!("unknown subcommand '{subcommand}' of {command}, or wrong number of arguments for it"))
+}

@@ -1,0 +1,83 @@
+//! The commands that read and write keys, with and without receipts.
+
+use edkv_store::Spec;
+use edkv_wire::resp::Writer;
+use edkv_wire::{ErrorReply, slot};
+
+use super::{Args, Session, Stop};
+
+impl Session<'_> {
+    /// A plain command, such as `SET` or `GET`.
+    pub(super) fn data(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
+        let may_grow = self.node.may_grow();
+        self.on_shard(common_slot(spec.keys(args))?, spec.writes, |shard, now, out| {
+            shard.execute(now, may_grow, out, |transaction, out| transaction.run(spec, args, out)).map(drop)
+        })
+    }
+
+    /// `ED.SET`, `ED.GET` or `ED.DEL`: the reply of the plain command `spec`, and its receipt.
+    pub(super) fn receipted(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
+        let (args, durable) = without_durable(spec, args)?;
+        let (slot, may_grow, start) = (slot(args[1]), self.node.may_grow(), self.out().len());
+        let receipt = self.on_shard(slot, spec.writes, |shard, now, out| {
+            shard.execute(now, may_grow, out, |transaction, out| {
+                open_pair(out, |out| transaction.run(spec, args, out));
+            })
+        })?;
+        if !is_error(self.out(), start) {
+            self.out().receipt(receipt);
+            if durable {
+                self.await_durable(slot, receipt, spec.writes, start);
+            }
+        }
+        Ok(())
+    }
+
+    /// `ED.MARK key`
+    pub(super) fn mark(&mut self, args: Args) -> Result<(), Stop> {
+        self.on_shard(slot(args[1]), false, |shard, now, out| shard.mark(now).map(|receipt| out.receipt(receipt)))
+    }
+}
+
+/// The slot that all of `keys` are in.
+pub(super) fn common_slot<'a>(keys: impl IntoIterator<Item = &'a [u8]>) -> Result<u16, Stop> {
+    let mut slots = keys.into_iter().map(slot);
+    let first = slots.next().unwrap_or_default();
+    if slots.all(|other| other == first) { Ok(first) } else { Err(cross_slot()) }
+}
+
+pub(super) fn cross_slot() -> Stop {
+    ErrorReply::Other("CROSSSLOT Keys in request don't hash to the same slot".into()).into()
+}
+
+/// Splits a last `DURABLE` off the arguments of an `ED.` command, leaving those of the plain command `spec`.
+pub(super) fn without_durable<'a>(spec: &Spec, args: Args<'a>) -> Result<(Args<'a>, bool), Stop> {
+    let required = spec.arity.unsigned_abs() as usize;
+    let durable = args.len() > required && args[args.len() - 1].eq_ignore_ascii_case(b"durable");
+    let args = &args[..args.len() - usize::from(durable)];
+    // Only `SET` has options. To `DEL`, another argument would be another key.
+    if args.len() > required && spec.name != "set" {
+        Err(super::bad_input("syntax error"))
+    } else {
+        Ok((args, durable))
+    }
+}
+
+/// Starts a pair of `reply` and a receipt, and returns true; but an error stands alone.
+pub(super) fn open_pair(out: &mut Writer, reply: impl FnOnce(&mut Writer)) -> bool {
+    let start = out.len();
+    out.array(2);
+    let inside = out.len();
+    reply(out);
+    let failed = is_error(out, inside);
+    if failed {
+        let error = out.as_bytes()[inside..].to_vec();
+        out.truncate(start);
+        out.raw(&error);
+    }
+    !failed
+}
+
+pub(super) fn is_error(out: &Writer, start: usize) -> bool {
+    out.as_bytes().get(start) == Some(&b'-')
+}

@@ -1,0 +1,152 @@
+//! The commands about this node and this session, most of which stock clients send when they connect.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::Protocol;
+
+use super::catalog::unknown_subcommand;
+use super::{Args, Session, Stop, bad_input};
+
+/// The version of Redis whose replies edkv follows. Clients choose their features by it.
+const REDIS_VERSION: &str = "7.0.15";
+/// The longest that a client may ask for its commands to be held.
+const MAX_HOLD: Duration = Duration::from_secs(60);
+
+pub(super) fn number(word: &[u8]) -> Result<u64, Stop> {
+    let parsed = std::str::from_utf8(word).ok().and_then(|word| word.parse().ok());
+    parsed.ok_or_else(|| bad_input("value is not an integer or out of range"))
+}
+
+impl Session<'_> {
+    /// `ED.HOLD ms`
+    pub(super) fn set_hold(&mut self, args: Args) -> Result<(), Stop> {
+        self.hold = Duration::from_millis(number(args[1])?).min(MAX_HOLD);
+        self.accept(args)
+    }
+
+    /// `ED.STATUS`
+    pub(super) fn status(&mut self, _: Args) -> Result<(), Stop> {
+        let status = serde_json::to_string(&self.node.status()).expect("a status is plain data");
+        self.out().bulk(status);
+        Ok(())
+    }
+
+    /// For commands that change nothing here.
+    pub(super) fn accept(&mut self, _: Args) -> Result<(), Stop> {
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn quit(&mut self, args: Args) -> Result<(), Stop> {
+        self.is_closing = true;
+        self.accept(args)
+    }
+
+    pub(super) fn ping(&mut self, args: Args) -> Result<(), Stop> {
+        match args {
+            [_] => self.out().simple("PONG"),
+            [_, message] => self.out().bulk(message),
+            _ => return Err(bad_input("wrong number of arguments for 'ping' command")),
+        }
+        Ok(())
+    }
+
+    pub(super) fn select(&mut self, args: Args) -> Result<(), Stop> {
+        if number(args[1])? == 0 { self.accept(args) } else { Err(bad_input("SELECT is not allowed in cluster mode")) }
+    }
+
+    /// `WAIT` covers one connection's writes, so after a silent reconnect it would confirm a put that was lost.
+    pub(super) fn refuse_wait(&mut self, _: Args) -> Result<(), Stop> {
+        Err(bad_input("edkv has no WAIT or WAITAOF, because they could confirm a lost put; use ED.SYNC key receipt"))
+    }
+
+    pub(super) fn auth(&mut self, _: Args) -> Result<(), Stop> {
+        Err(bad_input("AUTH called without any password configured"))
+    }
+
+    /// `HELLO [version [AUTH user password] [SETNAME name]]`
+    pub(super) fn hello(&mut self, args: Args) -> Result<(), Stop> {
+        let protocol = match args.get(1).copied() {
+            None => self.out().protocol(),
+            Some(b"2") => Protocol::Resp2,
+            Some(b"3") => Protocol::Resp3,
+            Some(_) => return Err(ErrorReply::Other("NOPROTO unsupported protocol version".into()).into()),
+        };
+        let mut options = args.get(2..).unwrap_or_default();
+        while !options.is_empty() {
+            options = match options {
+                [word, _user, _password, rest @ ..] if word.eq_ignore_ascii_case(b"auth") => rest,
+                [word, name, rest @ ..] if word.eq_ignore_ascii_case(b"setname") => {
+                    self.name = name.to_vec();
+                    rest
+                }
+                _ => return Err(bad_input("syntax error in HELLO's options")),
+            };
+        }
+
+        let out = self.out();
+        out.set_protocol(protocol);
+        out.map(7);
+        for (field, value) in [("server", "edkv"), ("version", REDIS_VERSION), ("mode", "cluster"), ("role", "master")]
+        {
+            out.bulk(field);
+            out.bulk(value);
+        }
+        for (field, value) in [("proto", if protocol == Protocol::Resp3 { 3 } else { 2 }), ("id", 0)] {
+            out.bulk(field);
+            out.int(value);
+        }
+        out.bulk("modules");
+        out.array(0);
+        Ok(())
+    }
+
+    /// `CLIENT SETINFO | SETNAME | GETNAME`
+    pub(super) fn client(&mut self, args: Args) -> Result<(), Stop> {
+        match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
+            (b"setinfo", [_, _]) => self.out().ok(),
+            (b"setname", [name]) => {
+                self.name = name.to_vec();
+                self.out().ok();
+            }
+            (b"getname", []) if self.name.is_empty() => self.out().nil(),
+            (b"getname", []) => self.replies.tail().bulk(&self.name),
+            _ => return Err(unknown_subcommand(args)),
+        }
+        Ok(())
+    }
+
+    /// `CONFIG GET name ...`, for the few settings that Redis's tools ask about.
+    pub(super) fn config(&mut self, args: Args) -> Result<(), Stop> {
+        if !args[1].eq_ignore_ascii_case(b"get") {
+            return Err(bad_input("edkv is configured by its cluster file; only CONFIG GET is supported"));
+        }
+        let limit = self.node.cluster.max_memory.unwrap_or(0).to_string();
+        let settings = [("appendonly", "yes"), ("maxmemory", &limit), ("maxmemory-policy", "noeviction"), ("save", "")];
+        let is_asked =
+            |name: &str| args[2..].iter().any(|asked| *asked == b"*" || asked.eq_ignore_ascii_case(name.as_bytes()));
+        let asked = settings.iter().filter(|(name, _)| is_asked(name));
+        let out = self.out();
+        out.map(asked.clone().count());
+        for (name, value) in asked {
+            out.bulk(name);
+            out.bulk(value);
+        }
+        Ok(())
+    }
+
+    /// `INFO`, whatever sections are asked for.
+    pub(super) fn info(&mut self, _: Args) -> Result<(), Stop> {
+        let (version, node) = (env!("CARGO_PKG_VERSION"), &self.node.me.id);
+        let (used, limit) = (self.node.memory.load(Ordering::Relaxed), self.node.cluster.max_memory.unwrap_or(0));
+        let text = format!(
+            "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nedkv_version:{version}\r\n\
+             edkv_node:{node}\r\n\r\n# Memory\r\nused_memory:{used}\r\nmaxmemory:{limit}\r\n\r\n\
+             # Persistence\r\nloading:0\r\n\r\n# Replication\r\nrole:master\r\n\r\n# Cluster\r\ncluster_enabled:1\r\n"
+        );
+        self.out().verbatim(&text);
+        Ok(())
+    }
+}

@@ -1,0 +1,232 @@
+//! `MULTI`, `EXEC`, `DISCARD`, `WATCH` and `UNWATCH`. A transaction stays within one slot and is one log entry, so no
+//! cut can split it.
+
+use ed_raft::Refusal;
+use edkv_store::Watch;
+use edkv_wire::resp::Writer;
+use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt, slot};
+
+use super::catalog::{Action, Command};
+use super::keyed::{common_slot, cross_slot, is_error, open_pair, without_durable};
+use super::{Args, Session, Stop, bad_input};
+use crate::shard::{Now, Shard};
+
+/// The most that a session may have queued, or be watching, counting a little for each argument.
+const MAX_BYTES: usize = 2 * MAX_REQUEST_BYTES;
+
+#[derive(Default)]
+pub(super) struct Transaction {
+    /// The commands since `MULTI`.
+    queued: Option<Vec<Queued>>,
+    /// Whether one of them was refused, so that `EXEC` must fail.
+    spoilt: bool,
+    watches: Vec<Watch>,
+    /// The slot of every key that is queued or watched.
+    slot: Option<u16>,
+    bytes: usize,
+}
+
+struct Queued {
+    command: Command,
+    args: Vec<Vec<u8>>,
+}
+
+/// A part of the reply that can be written only once the shard is let go.
+enum Late<'a> {
+    Receipt,
+    Mark,
+    Local(&'a Queued),
+}
+
+impl Transaction {
+    pub(super) fn is_open(&self) -> bool {
+        self.queued.is_some()
+    }
+
+    pub(super) fn spoil(&mut self) {
+        self.spoilt = self.is_open();
+    }
+
+    /// Makes room for a command about `slot`.
+    fn admit(&mut self, slot: Option<u16>, args: Args) -> Result<(), Stop> {
+        if slot.is_some_and(|slot| *self.slot.get_or_insert(slot) != slot) {
+            return Err(cross_slot());
+        }
+        self.bytes += args.iter().map(|arg| arg.len() + size_of::<Vec<u8>>()).sum::<usize>();
+        if self.bytes > MAX_BYTES {
+            return Err(bad_input(format!("a transaction may hold {MAX_BYTES} bytes at most")));
+        }
+        Ok(())
+    }
+}
+
+impl Queued {
+    fn args(&self) -> Vec<&[u8]> {
+        self.args.iter().map(Vec::as_slice).collect()
+    }
+}
+
+impl Session<'_> {
+    pub(super) fn multi(&mut self, _: Args) -> Result<(), Stop> {
+        if self.transaction.is_open() {
+            return Err(bad_input("MULTI calls can not be nested"));
+        }
+        self.transaction.queued = Some(Vec::new());
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn discard(&mut self, _: Args) -> Result<(), Stop> {
+        if !self.transaction.is_open() {
+            return Err(bad_input("DISCARD without MULTI"));
+        }
+        self.end_transaction();
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn watch(&mut self, args: Args) -> Result<(), Stop> {
+        if self.transaction.is_open() {
+            return Err(bad_input("WATCH inside MULTI is not allowed"));
+        }
+        let (slot, keys) = (common_slot(args[1..].iter().copied())?, &args[1..]);
+        // Whoever is redirected starts again elsewhere, and must not find this session tied to the slot.
+        self.on_shard(slot, false, |shard, now, _| shard.serving(now))?;
+        self.transaction.admit(Some(slot), keys)?;
+        let watch = |shard: &mut Shard, now, _: &mut Writer| keys.iter().map(|key| shard.watch_key(now, key)).collect();
+        let watches: Vec<Watch> = self.on_shard(slot, false, watch)?;
+        self.transaction.watches.extend(watches);
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn unwatch(&mut self, _: Args) -> Result<(), Stop> {
+        self.end_transaction();
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn enqueue(&mut self, command: Command, args: Args) -> Result<(), Stop> {
+        if let Err(stop) = self.check_for_queue(command, args) {
+            self.transaction.spoil();
+            return Err(stop);
+        }
+        let args = args.iter().map(|arg| arg.to_vec()).collect();
+        self.transaction.queued.get_or_insert_default().push(Queued { command, args });
+        self.out().simple("QUEUED");
+        Ok(())
+    }
+
+    fn check_for_queue(&mut self, command: Command, args: Args) -> Result<(), Stop> {
+        let slot = match command.action {
+            Action::Data(spec) => Some(common_slot(spec.keys(args))?),
+            Action::Receipted(spec) if !without_durable(spec, args)?.1 => Some(slot(args[1])),
+            Action::Mark => Some(slot(args[1])),
+            Action::Local(_) | Action::Steer(_) => None,
+            Action::Receipted(_) | Action::Wait(_) => {
+                return Err(bad_input("nothing can wait inside MULTI; queue ED.MARK, and sync from it after EXEC"));
+            }
+        };
+        // As in Redis, a client hears at once that it has the wrong node. Other refusals may be over by `EXEC`.
+        if let Some(slot) = slot {
+            let serving = self.node.with_shard(self.shard_of(slot), |shard| shard.serving(self.now));
+            match serving {
+                None => return Err(self.explain(slot, Refusal::NotLeader(None)).into()),
+                Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => return Err(self.explain(slot, refusal).into()),
+                Some(_) => {}
+            }
+        }
+        self.transaction.admit(slot, args)
+    }
+
+    pub(super) fn exec(&mut self, _: Args) -> Result<(), Stop> {
+        let queued = self.transaction.queued.take().ok_or_else(|| bad_input("EXEC without MULTI"))?;
+        let outcome = if self.transaction.spoilt {
+            Err(ErrorReply::Other("EXECABORT Transaction discarded because of previous errors.".into()).into())
+        } else {
+            self.run_queued(&queued)
+        };
+        match outcome {
+            Err(Stop::Held) => self.transaction.queued = Some(queued),
+            _ => self.end_transaction(),
+        }
+        outcome
+    }
+
+    fn run_queued(&mut self, queued: &[Queued]) -> Result<(), Stop> {
+        let (start, may_grow) = (self.out().len(), self.node.may_grow());
+        let Some(slot) = self.transaction.slot else {
+            self.out().array(queued.len());
+            queued.iter().for_each(|local| self.run_late(&Late::Local(local), None));
+            return Ok(());
+        };
+
+        let (watches, mut late) = (std::mem::take(&mut self.transaction.watches), Vec::new());
+        let receipts = self.on_shard(slot, true, |shard, now: Now, out| {
+            shard.serving(now)?;
+            if !watches.iter().all(|watch| shard.store().is_unchanged(watch, now.unix_ms)) {
+                out.nil_array();
+                return Ok(None);
+            }
+            let receipt = shard.execute(now, may_grow, out, |keys, out| late = run_all(queued, keys, out))?;
+            Ok(Some((receipt, shard.mark(now)?)))
+        });
+        self.transaction.watches = watches;
+
+        if let Some(receipts) = receipts?.filter(|_| !is_error(self.out(), start)) {
+            let draft = self.out().as_bytes()[start..].to_vec();
+            self.out().truncate(start);
+            let mut copied = 0;
+            for (place, part) in late {
+                self.out().raw(&draft[copied..place - start]);
+                copied = place - start;
+                self.run_late(&part, Some(receipts));
+            }
+            self.out().raw(&draft[copied..]);
+        }
+        Ok(())
+    }
+
+    fn run_late(&mut self, part: &Late, receipts: Option<(Receipt, Receipt)>) {
+        match (part, receipts) {
+            (Late::Receipt, Some((receipt, _))) | (Late::Mark, Some((_, receipt))) => self.out().receipt(receipt),
+            (Late::Local(local), _) => {
+                let outcome = self.perform(local.command, &local.args());
+                self.conclude(outcome);
+            }
+            (_, None) => unreachable!("a command with a key gives its transaction a slot"),
+        }
+    }
+
+    fn end_transaction(&mut self) {
+        self.forget_watches();
+        self.transaction = Transaction::default();
+    }
+
+    pub(super) fn forget_watches(&mut self) {
+        let watches = std::mem::take(&mut self.transaction.watches);
+        if let Some(slot) = self.transaction.slot.filter(|_| !watches.is_empty()) {
+            self.node.with_shard(self.shard_of(slot), |shard| watches.into_iter().for_each(|w| shard.unwatch_key(w)));
+        }
+    }
+}
+
+/// Runs the commands that need the keys, and returns the places in `out` where the rest of the reply belongs.
+fn run_all<'a>(queued: &'a [Queued], keys: &mut edkv_store::Transaction, out: &mut Writer) -> Vec<(usize, Late<'a>)> {
+    out.array(queued.len());
+    let run = |queued: &'a Queued| {
+        let late = match queued.command.action {
+            Action::Data(spec) => {
+                keys.run(spec, &queued.args(), out);
+                None
+            }
+            Action::Receipted(spec) => {
+                open_pair(out, |out| keys.run(spec, &queued.args(), out)).then_some(Late::Receipt)
+            }
+            Action::Mark => Some(Late::Mark),
+            Action::Local(_) | Action::Steer(_) | Action::Wait(_) => Some(Late::Local(queued)),
+        };
+        late.map(|late| (out.len(), late))
+    };
+    queued.iter().filter_map(run).collect()
+}

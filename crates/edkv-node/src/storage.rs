@@ -1,0 +1,145 @@
+//! The two threads that touch the disk.
+//!
+//! The **log thread** takes whatever the lanes have submitted since its last flush, and flushes it as one. The
+//! **checkpoint thread** does all that is slow and can wait: checkpoints, the log's chores, and freeing large things.
+
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use edkv_log::{Batch, Checkpoints, Chores, Log};
+use parking_lot::{Condvar, Mutex};
+
+use crate::node::Node;
+use crate::shard::{Mark, Shard};
+
+/// How often the log is asked which shards should be checkpointed, while it is being written to.
+const SURVEY_EVERY: Duration = Duration::from_millis(20);
+/// A batch that has grown beyond this is not kept for use again.
+const KEPT_BATCH_BYTES: usize = 8 << 20;
+
+/// How other threads reach those two.
+pub(crate) struct LogQueue {
+    pending: Mutex<Pending>,
+    changed: Condvar,
+    jobs: mpsc::Sender<Job>,
+    job_queue: Mutex<mpsc::Receiver<Job>>,
+    /// The shards that most need a checkpoint, until the checkpoint thread takes the list.
+    in_the_way: Mutex<Vec<u32>>,
+}
+
+/// Bounded by the shards: a leader's window closes, and a follower's credit runs out, while the disk is behind.
+#[derive(Default)]
+struct Pending {
+    batch: Batch,
+    marks: Vec<(u32, Mark)>,
+    /// Whether the log thread has taken a batch that is not yet on disk.
+    flushing: bool,
+}
+
+enum Job {
+    Checkpoint,
+    Chores(Chores),
+    Free(Vec<Box<dyn Send>>),
+}
+
+impl Default for LogQueue {
+    fn default() -> Self {
+        let (jobs, job_queue) = mpsc::channel();
+        let (pending, in_the_way) = Default::default();
+        Self { pending, changed: Condvar::new(), jobs, job_queue: Mutex::new(job_queue), in_the_way }
+    }
+}
+
+impl LogQueue {
+    /// Takes the contents of `batch`. Each mark goes back to its shard's lane once they are on disk.
+    pub(crate) fn submit(&self, batch: &mut Batch, marks: &mut Vec<(u32, Mark)>) {
+        if !batch.is_empty() {
+            let mut pending = self.pending.lock();
+            pending.batch.append(batch);
+            pending.marks.append(marks);
+            drop(pending);
+            self.changed.notify_one();
+        }
+    }
+
+    /// Frees `garbage` on the checkpoint thread.
+    pub(crate) fn discard(&self, garbage: Vec<Box<dyn Send>>) {
+        if !garbage.is_empty() {
+            self.assign(Job::Free(garbage));
+        }
+    }
+
+    /// Whether all that was submitted is on disk.
+    pub(crate) fn is_flushed(&self) -> bool {
+        let pending = self.pending.lock();
+        pending.batch.is_empty() && !pending.flushing
+    }
+
+    fn assign(&self, job: Job) {
+        self.jobs.send(job).expect("the queue owns its receiver");
+    }
+
+    /// Waits for something to flush, and swaps it for the empty `batch` and `marks`.
+    fn take(&self, batch: &mut Batch, marks: &mut Vec<(u32, Mark)>) {
+        let mut pending = self.pending.lock();
+        pending.flushing = false;
+        self.changed.wait_while(&mut pending, |pending| pending.batch.is_empty());
+        pending.flushing = true;
+        std::mem::swap(&mut pending.batch, batch);
+        std::mem::swap(&mut pending.marks, marks);
+    }
+}
+
+/// The log thread. It returns only if the disk fails, and no mark of that write or a later one ever comes back.
+pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> {
+    let (mut batch, mut marks) = (Batch::new(), Vec::new());
+    let mut surveyed = Instant::now();
+    loop {
+        node.log.take(&mut batch, &mut marks);
+        log.write([&batch])?;
+        node.metrics.flushes.inc();
+        marks.iter().for_each(|&(shard, mark)| node.lane_of(shard).flushed(shard, mark));
+        marks.drain(..).for_each(|(shard, _)| node.lane_of(shard).ring());
+
+        if batch.len() > KEPT_BATCH_BYTES {
+            batch = Batch::new();
+        }
+        batch.clear();
+        if let Some(chores) = log.chores() {
+            node.log.assign(Job::Chores(chores));
+        }
+        if surveyed.elapsed() >= SURVEY_EVERY {
+            surveyed = Instant::now();
+            let in_the_way = log.in_the_way();
+            let is_wanted = !in_the_way.is_empty();
+            if std::mem::replace(&mut *node.log.in_the_way.lock(), in_the_way).is_empty() && is_wanted {
+                node.log.assign(Job::Checkpoint);
+            }
+        }
+    }
+}
+
+/// The checkpoint thread. It returns only if the disk fails.
+pub(crate) fn checkpoint_for_ever(node: &Node, checkpoints: &Checkpoints) -> edkv_log::Result<()> {
+    let jobs = node.log.job_queue.lock();
+    let mut last = Vec::new();
+    for job in jobs.iter() {
+        match job {
+            Job::Chores(chores) => chores.run()?,
+            Job::Free(garbage) => drop(garbage),
+            Job::Checkpoint => {
+                // The list may have been drawn up before the marks of the last few reached the log.
+                let mut shards = std::mem::take(&mut *node.log.in_the_way.lock());
+                shards.retain(|shard| !last.contains(shard));
+                for &shard in &shards {
+                    if let Some(mut checkpoint) = node.with_shard(shard, Shard::begin_checkpoint).flatten() {
+                        checkpoint.write(checkpoints)?;
+                        node.with_shard(shard, |shard| shard.finish_checkpoint(&checkpoint));
+                    }
+                }
+                last = shards;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! `edkv serve`: one node of a cluster.
+
+use std::io::IsTerminal;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use edkv_cluster::ClusterFile;
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The cluster file, which every node must agree on
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The id of this node in the cluster file
+    #[arg(long, value_name = "ID")]
+    node: String,
+    /// Where to keep the log and the checkpoints
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// A directory in memory (tmpfs), which must outlive this process but not the machine
+    #[arg(long, value_name = "DIR", default_value = "/dev/shm/edkv")]
+    witness: PathBuf,
+    /// Listen for clients here, and not on the cluster file's address
+    #[arg(long, value_name = "ADDR")]
+    listen_client: Option<String>,
+    /// The same for other nodes
+    #[arg(long, value_name = "ADDR")]
+    listen_peer: Option<String>,
+    /// The same for /health, /ready and /metrics
+    #[arg(long, value_name = "ADDR")]
+    listen_http: Option<String>,
+    /// How many threads serve clients [default: three for every four cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let filter = EnvFilter::try_from_env("EDKV_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
+    log.with_ansi(std::io::stderr().is_terminal()).init();
+
+    // A panic means that the node has contradicted itself. None of its threads may answer anybody after that.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+
+    let cores = std::thread::available_parallelism()?.get();
+    Ok(edkv_node::serve(edkv_node::Options {
+        cluster: ClusterFile::load(&args.cluster)?,
+        node: args.node,
+        data: args.data,
+        witness: args.witness,
+        listen_client: args.listen_client,
+        listen_peer: args.listen_peer,
+        listen_http: args.listen_http,
+        threads: args.threads.or(NonZeroUsize::new(cores * 3 / 4)).unwrap_or(NonZeroUsize::MIN),
+    })?)
+}
