@@ -1,8 +1,9 @@
 //! The specification of ed-raft, in two executable forms.
 //!
-//! Each file under `tests/scripts` tells one behaviour as a story, in the language of [`script`]. The exhaustive
+//! Each file under `tests/scripts` tells one behaviour as a story, in the language of [`script`]. The [`exhaustive`]
 //! check tries every story there is, up to a small size. Both run real replicas inside the same little [`host`].
 
+mod exhaustive;
 mod group;
 mod host;
 mod network;

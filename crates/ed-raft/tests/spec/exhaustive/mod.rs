@@ -1,0 +1,197 @@
+//! Tries every story that fits a small budget on three real replicas, and checks the promises after every move.
+//!
+//! A search must find exactly the facts that its test names. So it fails on a broken promise, printing the moves that
+//! break it, and also if it is too small to reach anything of interest. The larger ones run on request:
+//! `cargo test -p ed-raft exhaustive -- --ignored --nocapture`.
+
+mod record;
+mod world;
+
+use std::collections::BTreeSet;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::record::Fact;
+use self::world::{Budget, Move, Neglect, World};
+
+/// Each search runs beside the others.
+const THREADS: usize = 4;
+
+const NOTHING: Budget =
+    Budget { puts: 0, syncs: 0, lapses: 0, ticks: 0, handovers: 0, losses: 0, stalls: 0, restarts: 0, bad_disks: 0 };
+/// Enough for a put and an election, in any order.
+const ELECTION: Budget = Budget { puts: 1, lapses: 1, ticks: 1, ..NOTHING };
+const HANDOVER: Budget = Budget { puts: 1, handovers: 1, ..NOTHING };
+
+#[test]
+fn a_failover_with_a_sync() {
+    Search::established(Budget { syncs: 1, ..ELECTION }).finds(&[
+        "Served",
+        "LaterEpochServed",
+        "PutLost",
+        "SyncSucceeded",
+        "SyncFailed",
+    ]);
+}
+
+#[test]
+fn a_failover_with_one_more_fault() {
+    for budget in
+        [Budget { losses: 1, ..ELECTION }, Budget { stalls: 1, ..ELECTION }, Budget { restarts: 1, ..ELECTION }]
+    {
+        Search::established(budget).finds(&["Served", "LaterEpochServed", "PutLost"]);
+    }
+}
+
+#[test]
+fn a_failover_with_an_old_or_empty_disk() {
+    Search::established(Budget { bad_disks: 1, ..ELECTION }).finds(&["Served", "LaterEpochServed", "PutLost"]);
+}
+
+#[test]
+fn a_handover_loses_nothing_even_if_messages_are_lost() {
+    Search::established(Budget { losses: 1, ..HANDOVER }).finds(&["Served", "LaterEpochServed"]);
+}
+
+#[test]
+fn a_founding_with_a_restart() {
+    Search::new(World::new(false, Budget { restarts: 1, ..ELECTION })).finds(&["Served"]);
+}
+
+#[test]
+fn a_stopped_clock_breaks_gets_but_neither_sync_nor_fate() {
+    Search::neglecting(Neglect::Clock, Budget { syncs: 1, ..ELECTION }).finds(&[
+        "WrongGet",
+        "Served",
+        "LaterEpochServed",
+        "PutLost",
+        "SyncSucceeded",
+        "SyncFailed",
+    ]);
+}
+
+#[test]
+fn trusting_an_old_disk_is_caught() {
+    Search::neglecting(Neglect::Witness, Budget { bad_disks: 1, ..ELECTION }).catches("WrongFate");
+}
+
+#[test]
+fn a_sync_without_a_barrier_is_caught() {
+    Search::neglecting(Neglect::Barrier, Budget { puts: 1, syncs: 1, ..NOTHING }).catches("FalseSync");
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn larger_a_failover_with_two_puts_and_a_sync() {
+    Search::established(Budget { puts: 2, syncs: 1, ..ELECTION }).finds(&[
+        "Served",
+        "LaterEpochServed",
+        "PutLost",
+        "SyncSucceeded",
+        "SyncFailed",
+    ]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn larger_a_failover_with_two_candidates_and_a_restart() {
+    Search::established(Budget { ticks: 2, restarts: 1, ..ELECTION }).finds(&["Served", "LaterEpochServed", "PutLost"]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn larger_a_failover_with_a_bad_disk_and_a_restart() {
+    Search::established(Budget { bad_disks: 1, restarts: 1, ..ELECTION }).finds(&[
+        "Served",
+        "LaterEpochServed",
+        "PutLost",
+    ]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn larger_a_handover_with_a_sync_and_a_restart() {
+    Search::established(Budget { syncs: 1, restarts: 1, ..HANDOVER }).finds(&[
+        "Served",
+        "LaterEpochServed",
+        "SyncSucceeded",
+    ]);
+}
+
+struct Search {
+    start: World,
+    neglect: Option<Neglect>,
+}
+
+impl Search {
+    fn new(start: World) -> Self {
+        Self { start, neglect: None }
+    }
+
+    fn established(budget: Budget) -> Self {
+        Self::new(World::new(true, budget))
+    }
+
+    fn neglecting(neglect: Neglect, budget: Budget) -> Self {
+        Self { neglect: Some(neglect), ..Self::established(budget) }
+    }
+
+    /// Tries every story. Some story must show each of these facts, and none any other.
+    fn finds(self, expected: &[&'static str]) {
+        let expected: BTreeSet<_> = expected.iter().copied().collect();
+        let others = self.properties().iter().map(|fact| fact.name).filter(|name| !expected.contains(name)).collect();
+        let checker = self.checker().threads(THREADS).finish_when(HasDiscoveries::AnyOf(others)).spawn_dfs().join();
+        let found = checker.discoveries();
+        if let Some((fact, story)) = found.iter().find(|(fact, _)| !expected.contains(*fact)) {
+            panic!("{fact} after {:#?}", story.clone().into_actions());
+        }
+        assert_eq!(found.into_keys().collect::<BTreeSet<_>>(), expected);
+        let test = std::thread::current().name().unwrap_or_default().to_owned();
+        println!("{test}: {} states, {} moves deep", checker.unique_state_count(), checker.max_depth());
+    }
+
+    /// Some story must show this fact.
+    fn catches(self, fact: &'static str) {
+        let checker = self.checker().finish_when(HasDiscoveries::AnyOf([fact].into())).spawn_bfs().join();
+        println!("{fact} after {:?}", checker.assert_any_discovery(fact).into_actions());
+    }
+}
+
+impl Model for Search {
+    type State = World;
+    type Action = Move;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![self.start.clone()]
+    }
+
+    fn actions(&self, world: &World, moves: &mut Vec<Move>) {
+        world.moves(moves);
+    }
+
+    fn next_state(&self, world: &World, next: Move) -> Option<World> {
+        let mut world = world.clone();
+        world.make(next, &self.start, self.neglect);
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        macro_rules! facts {
+            ($($fact:ident),*) => {
+                vec![$(Property::sometimes(stringify!($fact), |_, world: &World| world.record.has(Fact::$fact))),*]
+            };
+        }
+        facts!(
+            TwoLeadersInATerm,
+            DurablePutReplaced,
+            WrongGet,
+            WrongFate,
+            FalseSync,
+            Served,
+            LaterEpochServed,
+            PutLost,
+            SyncSucceeded,
+            SyncFailed
+        )
+    }
+}

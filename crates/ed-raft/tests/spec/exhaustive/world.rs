@@ -1,0 +1,193 @@
+//! Three real replicas, and every move that the world can make against them.
+//!
+//! Each link is a queue. Its packets arrive together, are lost together, or wait for as long as the search likes, so
+//! partitions and pauses need no moves of their own. Time passes a lease at a time, and a timer may fire late or never.
+//! Every move but a delivery or a flush spends from a [`Budget`], which is what makes the search end.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed_raft::{NodeId, Replica, Stored};
+
+use super::record::Record;
+use crate::group::Group;
+use crate::host::{Disk, Host, Packet};
+
+pub(super) const MEMBERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+/// How many moves of each kind a story may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Budget {
+    pub(super) puts: u8,
+    pub(super) syncs: u8,
+    pub(super) lapses: u8,
+    pub(super) ticks: u8,
+    pub(super) handovers: u8,
+    pub(super) losses: u8,
+    pub(super) stalls: u8,
+    pub(super) restarts: u8,
+    /// Reboots with an empty disk, or with the disk as it was at the start. More than one could defeat a majority.
+    pub(super) bad_disks: u8,
+}
+
+/// A duty that the hosts neglect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Neglect {
+    /// The first leader's clock stands still.
+    Clock,
+    /// An old disk is taken to be current.
+    Witness,
+    /// A sync is answered as soon as it arrives.
+    Barrier,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Move {
+    /// A lease goes by.
+    Lapse,
+    Deliver(NodeId, NodeId),
+    Lose(NodeId, NodeId),
+    At(NodeId, Event),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Event {
+    Put,
+    Sync,
+    Tick,
+    HandOver(NodeId),
+    StallDisk,
+    FreeDisk,
+    Restart,
+    EmptyDisk,
+    OldDisk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct World {
+    /// Shared with the worlds that they have not changed since.
+    hosts: Vec<Arc<Host>>,
+    links: BTreeMap<(NodeId, NodeId), Vec<Packet>>,
+    left: Budget,
+    pub(super) record: Record,
+}
+
+impl World {
+    /// A group whose first member serves, or one that has yet to be founded.
+    pub(super) fn new(established: bool, left: Budget) -> Self {
+        let mut group = Group::default();
+        // The search picks the moments, so the replicas need not.
+        group.config.spread = Duration::ZERO;
+        if established {
+            group.establish(&MEMBERS);
+        } else {
+            MEMBERS.into_iter().for_each(|id| group.add_host(id, Stored::founding(MEMBERS)));
+        }
+        let hosts = group.hosts.into_values().map(Arc::new).collect();
+        Self { hosts, links: BTreeMap::new(), left, record: Record::default() }
+    }
+
+    pub(super) fn moves(&self, moves: &mut Vec<Move>) {
+        let left = self.left;
+        moves.extend((left.lapses > 0).then_some(Move::Lapse));
+        for &(from, to) in self.links.keys() {
+            moves.push(Move::Deliver(from, to));
+            moves.extend((left.losses > 0).then_some(Move::Lose(from, to)));
+        }
+        for host in &self.hosts {
+            let replica = host.replica().expect("a host that crashes starts again at once");
+            let successors = if left.handovers > 0 { replica.successors(host.clock) } else { Vec::new() };
+            let events = [
+                (Event::Put, left.puts > 0 && replica.serving(host.clock).is_ok()),
+                (Event::Sync, left.syncs > 0 && replica.leading().is_some()),
+                (Event::Tick, left.ticks > 0 && replica.deadline() <= host.clock),
+                (Event::StallDisk, left.stalls > 0 && !host.stalled),
+                (Event::FreeDisk, host.stalled),
+                (Event::Restart, left.restarts > 0),
+                (Event::EmptyDisk, left.bad_disks > 0),
+                (Event::OldDisk, left.bad_disks > 0),
+            ];
+            let possible = events.into_iter().filter_map(|(event, is_possible)| is_possible.then_some(event));
+            moves.extend(possible.chain(successors.into_iter().map(Event::HandOver)).map(|e| Move::At(host.id, e)));
+        }
+    }
+
+    /// Makes a move. Old disks come from the world as it was at the `start`.
+    pub(super) fn make(&mut self, next: Move, start: &Self, neglect: Option<Neglect>) {
+        match next {
+            Move::Lapse => {
+                self.left.lapses -= 1;
+                let stopped = usize::from(neglect == Some(Neglect::Clock));
+                for host in self.hosts.iter_mut().skip(stopped).map(Arc::make_mut) {
+                    host.clock = host.clock + host.config.lease;
+                }
+            }
+            Move::Lose(from, to) => {
+                self.left.losses -= 1;
+                self.links.remove(&(from, to));
+            }
+            Move::Deliver(from, to) => {
+                for packet in self.links.remove(&(from, to)).unwrap_or_default() {
+                    Arc::make_mut(&mut self.hosts[to.0 as usize]).receive(packet);
+                }
+                self.collect(to, neglect);
+            }
+            Move::At(id, event) => {
+                self.left.spend(event);
+                self.befall(id, event, &start.hosts[id.0 as usize].disk, neglect);
+                self.collect(id, neglect);
+            }
+        }
+    }
+
+    fn befall(&mut self, id: NodeId, event: Event, old_disk: &Disk, neglect: Option<Neglect>) {
+        let host = Arc::make_mut(&mut self.hosts[id.0 as usize]);
+        match event {
+            Event::Put => self.record.put(host),
+            Event::Sync => self.record.sync(host),
+            Event::Tick => _ = host.call(Replica::tick),
+            Event::HandOver(to) => _ = host.call(|replica, now| replica.hand_over(now, to)),
+            Event::StallDisk => host.stalled = true,
+            Event::FreeDisk => host.stalled = false,
+            Event::Restart => host.crash(),
+            Event::EmptyDisk => host.wipe(),
+            Event::OldDisk => {
+                if neglect == Some(Neglect::Witness) {
+                    host.crash()
+                } else {
+                    host.power_off()
+                }
+                host.disk = old_disk.clone();
+            }
+        }
+        if host.process.is_none() {
+            host.start();
+        }
+    }
+
+    fn collect(&mut self, id: NodeId, neglect: Option<Neglect>) {
+        let host = Arc::make_mut(&mut self.hosts[id.0 as usize]);
+        for packet in host.collect() {
+            self.links.entry(packet.link()).or_default().push(packet);
+        }
+        self.record.answer_syncs(host, neglect == Some(Neglect::Barrier));
+        self.hosts.iter().for_each(|host| self.record.inspect(host));
+    }
+}
+
+impl Budget {
+    fn spend(&mut self, event: Event) {
+        let left = match event {
+            Event::Put => &mut self.puts,
+            Event::Sync => &mut self.syncs,
+            Event::Tick => &mut self.ticks,
+            Event::HandOver(_) => &mut self.handovers,
+            Event::StallDisk => &mut self.stalls,
+            Event::FreeDisk => return,
+            Event::Restart => &mut self.restarts,
+            Event::EmptyDisk | Event::OldDisk => &mut self.bad_disks,
+        };
+        *left -= 1;
+    }
+}
