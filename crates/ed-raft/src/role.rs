@@ -29,7 +29,8 @@ impl Role {
             return;
         }
         if let Body::Canvass(canvass) = &body {
-            local.learn(canvass.release);
+            // A replica with no history listens to anyone, so the release that it passes on may be another history's.
+            local.learn(canvass.release.filter(|_| header.history == local.log.history()));
             // A promise covers the candidate's term too: taking it up would depose the leader.
             let leads = matches!(self, Self::Leader(leader) if !leader.is_handing_over());
             if leads || local.is_bound(now) {
