@@ -1,0 +1,96 @@
+//! The short form of every torture scenario, with 3 and with 5 replicas, on real processes.
+//!
+//! A failure here is a bug until shown otherwise: it prints its counterexample, and leaves its page and record behind.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use edkv_lab::Cluster;
+use edkv_torture::scenario::{self, Scenario, Setup};
+
+const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
+const LEFT_BEHIND: &str = env!("CARGO_TARGET_TMPDIR");
+
+fn play(name: &str, replicas: usize) {
+    let scenario = Scenario::named(&name.replace('_', "-")).unwrap();
+    let report = scenario.run(Setup::short(EDKV, replicas)).unwrap();
+    println!("{report}");
+    if !report.passed() {
+        let stem = Path::new(LEFT_BEHIND).join(format!("{}-{replicas}", scenario.name));
+        std::fs::write(stem.with_extension("html"), report.page()).unwrap();
+        report.record.save(&stem.with_extension("record")).unwrap();
+        panic!("see above, and {}.html and .record", stem.display());
+    }
+}
+
+macro_rules! scenarios {
+    ($($name:ident),*) => {
+        $(mod $name {
+            #[test]
+            fn with_3_replicas() {
+                super::play(stringify!($name), 3);
+            }
+
+            #[test]
+            fn with_5_replicas() {
+                super::play(stringify!($name), 5);
+            }
+        })*
+
+        #[test]
+        fn every_scenario_has_a_test() {
+            assert_eq!(scenario::ALL.each_ref().map(|scenario| scenario.name.replace('-', "_")), [$(stringify!($name)),*]);
+        }
+    };
+}
+
+scenarios![
+    sigterm,
+    kill,
+    divergent_tail,
+    pause,
+    kill_all,
+    billing,
+    slow,
+    partitions,
+    zone_cut,
+    no_majority,
+    empty_disk,
+    old_disk,
+    damaged_log,
+    full_disk
+];
+
+#[test]
+fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_the_end() -> anyhow::Result<()> {
+    let cluster = Cluster::prepare(Setup::short(EDKV, 3).cluster)?;
+    let (record, faults) = (cluster.dir().join("run.record"), cluster.dir().join("faults.txt"));
+    let start_all = || cluster.nodes().iter().try_for_each(|node| node.start());
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+
+    let mut load = Command::new(EDKV);
+    load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
+    let mut load = load.arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
+    start_all()?;
+    edkv_lab::wait_for("the load to write", || {
+        let keys: u64 = cluster.nodes()[0].status()?.replicas.iter().map(|replica| replica.keys).sum();
+        anyhow::ensure!(keys > 1_000, "there are {keys} keys");
+        Ok(())
+    })?;
+
+    cluster.kill_all();
+    let down = now();
+    thread::sleep(Duration::from_millis(500));
+    rustix::process::kill_process(rustix::process::Pid::from_child(&load), rustix::process::Signal::TERM)?;
+    thread::sleep(Duration::from_secs(7)); // Longer than the client's timeout, so the reading back begins with no cluster.
+    std::fs::write(&faults, format!("{down} {} no-majority every node is killed", now()))?;
+    start_all()?;
+    assert!(load.wait()?.success());
+
+    let check = Command::new(EDKV).args(["torture", "check"]).arg(&record).arg("--faults").arg(&faults).output()?;
+    assert!(check.status.success(), "{}", String::from_utf8_lossy(&check.stdout));
+    assert!(std::fs::read_to_string(record.with_extension("html"))?.contains("every node is killed"));
+    Ok(())
+}
