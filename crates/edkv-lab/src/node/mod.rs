@@ -14,7 +14,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::NodeEntry;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 pub use self::disk::DiskFile;
 pub use self::observe::Usage;
@@ -89,6 +90,11 @@ impl Process {
         self.is_paused = signal == Signal::STOP;
         if let Some(pid) = self.pid() {
             kill_process(pid, signal).expect("a child can be signalled until it is reaped");
+            if self.is_paused {
+                // Its threads stop one by one, and the last may still answer a request that is sent after the signal.
+                let frozen = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                retry_on_intr(|| waitid(WaitId::Pid(pid), frozen)).expect("a child can be awaited until it is reaped");
+            }
         }
     }
 }
