@@ -7,9 +7,11 @@ mod redis;
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, ensure};
+use edkv_cluster::Timing;
 use edkv_lab::{Cluster, Relay, Rtt, wait_for};
 
 pub use self::event::Event;
@@ -40,6 +42,9 @@ pub struct Setup {
     /// The round trip between zones: one value, or a range
     #[arg(long, default_value = "4-8ms")]
     pub rtt: Rtt,
+    /// edkv's lease, with eight heartbeats to it [default: that of a cluster file]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub lease: Option<Duration>,
     /// Threads in each node of edkv and of the floor [default: the nodes share half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
@@ -95,6 +100,7 @@ impl Setup {
             nodes_per_zone: self.nodes_per_zone,
             rtt: self.rtt,
             leader_zones: self.leader_zones.clone(),
+            timing: self.lease.map(|lease| Timing { lease, heartbeat: lease / 8 }).unwrap_or_default(),
             threads: self.threads,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
         };

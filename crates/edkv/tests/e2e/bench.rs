@@ -9,7 +9,8 @@ use edkv_lab::Options;
 use crate::support::{EDKV, small, start};
 
 const GENTLE: &str = "--keys 2000 --puts 1000 --duration 2s --warm-up 0s --timeout 60s --connections 12";
-const SMALL_CLUSTER: &str = "--start --shards 6 --threads 1";
+/// The lease is long, so that a busy machine causes no failover.
+const SMALL_CLUSTER: &str = "--start --shards 6 --threads 1 --lease 1500ms";
 
 /// Returns what it printed, if it succeeded.
 fn bench(flags: &str) -> String {
