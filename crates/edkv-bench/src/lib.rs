@@ -5,12 +5,14 @@
 //!
 //! - `run` conducts it, and `sweep` repeats it at rising rates for `plot`.
 //! - `servers` starts the target on this machine, if asked to, and meters it. `floor` is the simplest target.
+//! - `layout` says where its shards are, and `cores` keeps it out of the generators' way.
 //! - `load` decides what is sent when, and judges the answers.
 //! - `driver` puts it on the wire, through edkv's client or through plain Redis connections.
 //! - `report` keeps the count.
 //!
 //! `docs/benchmark.md` says how to use it, and why it measures as it does.
 
+mod cores;
 mod driver;
 mod floor;
 mod layout;

@@ -27,6 +27,7 @@ use self::keys::Keys;
 pub use self::keys::Part;
 pub(crate) use self::keys::{Key, LARGE_KEY_PREFIX};
 pub use self::workload::{Hot, Op, Workload};
+use crate::cores::confine_to;
 use crate::driver::DriverKind;
 use crate::layout::Layout;
 use crate::report::Tally;
@@ -48,6 +49,9 @@ pub struct Clients {
     /// Threads that send [default: by the rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub generators: Option<u16>,
+    /// Give each of the --generators a core of its own, and keep the servers off those
+    #[arg(long, requires = "generators")]
+    pub pin: bool,
     /// The zone that the clients are in [default: each in its shard's home zone]
     #[arg(long)]
     pub zone: Option<String>,
@@ -82,6 +86,8 @@ pub(crate) struct Load {
     /// Tells this run's values from an earlier one's.
     run: u32,
     expect_losses: bool,
+    /// One for each generator, if they are pinned.
+    cores: Vec<usize>,
     /// One for each shard.
     gaps: Vec<Gap>,
     /// One for each generator: what it has seen since [`Load::collect`] last looked.
@@ -89,7 +95,7 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub(crate) fn new(options: &Options, target: Target, layout: Layout) -> anyhow::Result<Arc<Self>> {
+    pub(crate) fn new(options: &Options, target: Target, layout: Layout, cores: &[usize]) -> anyhow::Result<Arc<Self>> {
         let Options { workload, clients, .. } = options;
         // The usual soft limit of 1,024 files is too few for plain connections to many nodes.
         let files = getrlimit(Resource::Nofile);
@@ -108,6 +114,7 @@ impl Load {
             keys,
             run: getrandom::u32().map_err(anyhow::Error::msg)?,
             expect_losses: clients.expect_losses || options.event_for(target).is_some_and(|event| event.loses_puts()),
+            cores: cores.to_vec(),
             gaps: layout.shards.iter().map(|_| Gap::default()).collect(),
             tallies: (0..generators).map(|_| Mutex::default()).collect(),
             layout,
@@ -141,7 +148,10 @@ impl Load {
     where
         F: Future<Output = anyhow::Result<()>>,
     {
-        let generate = |index| crate::block_on(async { work(Generator::connect(self.clone(), index).await?).await });
+        let generate = |index| {
+            self.cores.get(index..=index).map(confine_to).transpose()?;
+            crate::block_on(async { work(Generator::connect(self.clone(), index).await?).await })
+        };
         thread::scope(|scope| {
             let threads: Vec<_> = (0..self.generators()).map(|index| scope.spawn(move || generate(index))).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("a generator panicked"))

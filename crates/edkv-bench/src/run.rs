@@ -7,6 +7,7 @@ use anyhow::Context;
 use edkv_lab::{Cluster, Usage};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::cores::Reservation;
 use crate::layout::Layout;
 use crate::load::Load;
 use crate::report::Tally;
@@ -26,13 +27,16 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     let progress = ProgressBar::new(options.workload.duration.into()).with_prefix(target.to_string());
     progress.set_style(ProgressStyle::with_template("{prefix} {bar:20} {pos}/{len} s  {msg}")?);
     progress.set_message("starting");
-    let servers = options.setup.start.then(|| Servers::start(&options.setup, target)).transpose()?;
+    // The servers get their number of threads from all the cores, whether or not some are then reserved.
+    let lab = options.setup.start.then(|| options.setup.lab_options(target)).transpose()?;
+    let reservation = options.clients.generators.filter(|_| options.clients.pin).map(Reservation::new).transpose()?;
+    let servers = lab.map(|lab| Servers::start(lab, target, options.setup.redis_masters)).transpose()?;
     let cluster = servers.as_ref().map(|servers| &servers.cluster);
     let layout = match &servers {
         Some(servers) => servers.layout_from(options.clients.zone.as_deref())?,
         None => Layout::discover(options.address_of(target)?)?,
     };
-    let load = Load::new(options, target, layout)?;
+    let load = Load::new(options, target, layout, reservation.as_ref().map_or(&[], |reserved| &reserved.cores))?;
     progress.set_message("writing every key once");
     load.preload()?;
 

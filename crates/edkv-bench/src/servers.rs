@@ -72,12 +72,15 @@ pub(crate) struct Servers {
 
 impl Servers {
     /// Returns once every shard serves from its home zone.
-    pub(crate) fn start(setup: &Setup, target: Target) -> anyhow::Result<Self> {
-        let options = setup.lab_options(target)?;
+    pub(crate) fn start(
+        options: edkv_lab::Options,
+        target: Target,
+        redis_masters: Option<u16>,
+    ) -> anyhow::Result<Self> {
         let cluster = match target {
             Target::Edkv => start_edkv(options)?,
             Target::Floor => start_floor(options)?,
-            Target::Redis => return redis::start(options, setup.redis_masters),
+            Target::Redis => return redis::start(options, redis_masters),
         };
         let first = cluster.nodes()[0].addresses().client.to_string();
         Ok(Self { layout: Layout::discover(&first)?, cluster, _relays: Vec::new() })
@@ -93,7 +96,7 @@ impl Servers {
 }
 
 impl Setup {
-    fn lab_options(&self, target: Target) -> anyhow::Result<edkv_lab::Options> {
+    pub(crate) fn lab_options(&self, target: Target) -> anyhow::Result<edkv_lab::Options> {
         let mut options = edkv_lab::Options {
             shards: self.shards,
             replicas: self.replicas,
@@ -104,6 +107,7 @@ impl Setup {
             threads: self.threads,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
         };
+        options.threads = Some(options.threads_per_node());
         if options.leader_zones.is_empty() {
             let follower_zones = usize::from(self.event == Some(Event::Wipe));
             options.leader_zones = options.zones();
