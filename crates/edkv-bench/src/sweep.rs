@@ -10,6 +10,7 @@ const HOPELESS: f64 = 0.1;
 /// The rates to try, and where to draw the result.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Sweep")]
+#[group(skip)]
 pub struct Sweep {
     /// Puts a second at each step. Gets and syncs follow, unless they are fixed
     #[arg(long, value_delimiter = ',', default_value = "25000,50000,100000,150000,300000,600000")]
