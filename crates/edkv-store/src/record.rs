@@ -59,7 +59,7 @@ impl Record {
     pub(crate) fn key(&self) -> &[u8] {
         match self {
             // Every lookup comes here, so decode no further than the key.
-            Self::Packed(bytes) => postcard::from_bytes::<(u8, &[u8])>(bytes).expect(WELL_FORMED).1,
+            Self::Packed(bytes) => postcard::from_bytes::<(Kind, &[u8])>(bytes).expect(WELL_FORMED).1,
             Self::Large(hash) => &hash.key,
         }
     }

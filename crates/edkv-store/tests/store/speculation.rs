@@ -104,6 +104,14 @@ fn a_truncated_effect_is_refused_whole() {
     assert!(follower.is_empty());
 }
 
+/// No store writes this, but the decoder accepts it, so every reader of a record must.
+#[test]
+fn a_kind_spelt_in_two_bytes_is_read_like_any_other() {
+    let mut leader = Leader::new();
+    leader.store.commit(1, &Effect::from(*b"\x80\0\x01a\0\x01v")).unwrap();
+    assert_eq!(leader.run("GET a"), "v");
+}
+
 #[test]
 fn an_entry_cannot_commit_past_speculation() {
     let mut leader = Leader::new();
