@@ -10,14 +10,18 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use edkv_cluster::{ClusterFile, NodeEntry, Placement};
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::Signal;
 
 use crate::addresses::AddressPlan;
-use crate::options::cores;
 use crate::reaper::Reaper;
-use crate::{Network, Node, Options, Relay, Route, State, wait_for};
+use crate::relay::Fleet;
+use crate::{Network, Node, Options, Route, State, wait_for};
 
-const CORES_PER_RELAY_WORKER: usize = 8;
+/// Apart from each thread of each of its peers, about this many nodes call a node with news of leaders.
+const GOSSIP_CONNECTIONS: usize = 4;
+
+/// About how many connections the clients of one zone keep to one node.
+const CLIENT_CONNECTIONS: usize = 16;
 
 /// Running nodes, and the network between them. Dropping it kills them, and so does the death of this process.
 pub struct Cluster {
@@ -33,7 +37,7 @@ pub(crate) struct Rig {
     pub(crate) dir: PathBuf,
     pub(crate) cluster_path: PathBuf,
     pub(crate) witness_dir: PathBuf,
-    pub(crate) relay: Relay,
+    pub(crate) relay: Fleet,
     pub(crate) reaper: Reaper,
     addresses: AddressPlan,
     _dir_lock: File,
@@ -58,11 +62,12 @@ impl Cluster {
         }
         fs::write(&rig.cluster_path, file.to_toml())?;
 
+        rig.relay.change(|network| file.nodes.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
         let mut nodes = Vec::new();
-        for (entry, &addresses) in file.nodes.iter().zip(&rig.addresses.nodes) {
-            rig.relay.change(|network| network.add_host(&entry.id, &entry.zone));
-            rig.relay
-                .listen(addresses.peer, Route { from: None, to: entry.id.clone(), target: addresses.listen_peer })?;
+        for ((entry, placed), &addresses) in file.nodes.iter().zip(&placement.nodes).zip(&rig.addresses.nodes) {
+            let callers = placement.peers_of(placed.number).len() * rig.options.threads_per_node() + GOSSIP_CONNECTIONS;
+            let route = Route { from: None, to: entry.id.clone(), target: addresses.listen_peer };
+            rig.relay.listen(addresses.peer, route, callers)?;
             nodes.push(Node::new(Arc::clone(&rig), entry, addresses));
         }
         Ok(Self { nodes, file, placement, rig })
@@ -196,7 +201,7 @@ impl Cluster {
                 return Ok((target, target));
             }
             let route = Route { from: Some(clients.clone()), to: node.id().to_owned(), target };
-            Ok((target, self.rig.relay.listen((target.ip(), 0).into(), route)?))
+            Ok((target, self.rig.relay.listen((target.ip(), 0).into(), route, CLIENT_CONNECTIONS)?))
         };
         self.nodes.iter().map(way_to).collect()
     }
@@ -215,10 +220,6 @@ impl Drop for Cluster {
 
 impl Rig {
     fn set_up(options: Options) -> Result<Self> {
-        // The relay holds two descriptors for each connection, and the usual soft limit is only 1,024.
-        let files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-
         let unique = format!("edkv-lab-{:016x}", getrandom::u64().map_err(|error| anyhow!(error))?);
         let (witness_dir, temporary_dir) =
             (Path::new("/dev/shm").join(&unique), env::temp_dir().join(unique + ".data"));
@@ -238,7 +239,7 @@ impl Rig {
         for (zone, other, round_trip) in options.rtt.between(&options.zones()) {
             network.set_round_trip(zone, other, round_trip);
         }
-        let relay = Relay::start(network, cores() / CORES_PER_RELAY_WORKER)?;
+        let relay = Fleet::start(network, &options.binary)?;
         let cluster_path = dir.join("cluster.toml");
         Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, addresses, _dir_lock: dir_lock })
     }

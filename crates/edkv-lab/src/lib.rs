@@ -38,5 +38,5 @@ pub use connection::Connection;
 pub use network::{Congestion, Network};
 pub use node::{DiskFile, Node, Slowness, State, Usage};
 pub use options::{Options, Rtt};
-pub use relay::{Relay, Route};
+pub use relay::{Relay, Route, serve_relay};
 pub use wait::{PATIENCE, wait_for};

@@ -6,18 +6,20 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// Hosts in zones, the delays between those zones, and the faults in force.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Network {
     zone_of_host: HashMap<String, String>,
     /// Holds each pair of zones both ways round.
-    round_trips: HashMap<(String, String), Duration>,
+    round_trips: HashMap<String, HashMap<String, Duration>>,
     cuts: Vec<Cut>,
     congested: HashMap<String, Congestion>,
 }
 
 /// What a congested host's traffic suffers, in both directions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Congestion {
     /// Added each way.
     pub extra_delay: Duration,
@@ -33,7 +35,7 @@ pub(crate) struct Conditions {
     pub(crate) bytes_per_second: Option<u64>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum Cut {
     OneWay { from: String, to: String },
     Around(Vec<String>),
@@ -47,14 +49,15 @@ impl Network {
 
     /// Sets the round trip between two zones, half of it each way.
     pub fn set_round_trip(&mut self, zone: &str, other: &str, round_trip: Duration) {
-        self.round_trips.insert((zone.to_owned(), other.to_owned()), round_trip);
-        self.round_trips.insert((other.to_owned(), zone.to_owned()), round_trip);
+        for (from, to) in [(zone, other), (other, zone)] {
+            self.round_trips.entry(from.to_owned()).or_default().insert(to.to_owned(), round_trip);
+        }
     }
 
     /// The round trip between two places when nothing is wrong.
     pub fn round_trip(&self, place: &str, other: &str) -> Duration {
-        let zones = (self.zone_of(place).to_owned(), self.zone_of(other).to_owned());
-        self.round_trips.get(&zones).copied().unwrap_or_default()
+        let from_here = self.round_trips.get(self.zone_of(place));
+        from_here.and_then(|round_trips| round_trips.get(self.zone_of(other))).copied().unwrap_or_default()
     }
 
     /// Silences what `from` sends to `to`. The other direction still works.

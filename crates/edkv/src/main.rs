@@ -46,6 +46,9 @@ enum Command {
     Fate(receipts::FateArgs),
     /// Show the nodes and shards, and what is wrong with any
     Status(status::Args),
+    /// Carry part of the network of a large `edkv dev`, which starts this itself
+    #[command(hide = true)]
+    Relay,
 }
 
 fn main() -> ExitCode {
@@ -60,6 +63,7 @@ fn main() -> ExitCode {
         Command::Sync(args) => receipts::sync(args),
         Command::Fate(args) => receipts::fate(args),
         Command::Status(args) => status::run(args),
+        Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -8,6 +8,7 @@
 
 mod acceptor;
 mod connection;
+mod fleet;
 mod lane;
 mod worker;
 
@@ -20,8 +21,11 @@ use std::{io, iter};
 
 use mio::{Poll, Token, Waker};
 use parking_lot::{RwLock, RwLockReadGuard};
+use serde::{Deserialize, Serialize};
 
 use self::acceptor::Acceptor;
+pub(crate) use self::fleet::Fleet;
+pub use self::fleet::serve_relay;
 use self::worker::Worker;
 use crate::Network;
 
@@ -32,7 +36,7 @@ const MAILBOX_CAPACITY: usize = 1024;
 const MAIL: Token = Token(usize::MAX);
 
 /// What a listener of the relay stands in for.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Route {
     /// The host that dials it. With `None`, each caller names itself in the greeting of edkv's peer protocol.
     pub from: Option<String>,

@@ -46,11 +46,19 @@ impl Site {
 
     /// Starts a cluster whose shards are all at home on `a0`, and returns once it has printed `ready`.
     fn start(&self, stdin: Stdio) -> Result<(Process, Output)> {
-        let mut command = self.dev("--shards 4 --leader-zones a --threads 1 --rtt 4-8ms");
-        let mut process = Process(command.stdin(stdin).stdout(Stdio::piped()).spawn()?);
-        let mut output = BufReader::new(process.0.stdout.take().context("it was asked for")?).lines();
-        read_until(&mut output, "ready")?;
-        Ok((process, output))
+        run_until_ready(self.dev("--shards 4 --leader-zones a --threads 1 --rtt 4-8ms").stdin(stdin))
+    }
+
+    /// Orders `fault`, sees another node take over from `victim`, orders `remedy`, and sees the cluster recover.
+    fn check_failover(&self, victim: &str, fault: &str, remedy: &str) -> Result<()> {
+        self.order(fault)?;
+        wait_for("a failover", || {
+            ensure!(self.order("leader driver:17")? != victim, "{victim} still leads");
+            Ok(())
+        })?;
+        assert!(self.order("ready").is_err());
+        self.order(remedy)?;
+        wait_for("the cluster to recover", || self.order("ready").map(drop))
     }
 
     fn order(&self, words: &str) -> Result<String> {
@@ -73,6 +81,13 @@ impl Site {
         let pids = nodes.lines().skip(1).filter_map(|row| row.split_whitespace().nth(2));
         Ok(pids.map(|pid| format!("/proc/{pid}/cmdline")).collect())
     }
+}
+
+fn run_until_ready(command: &mut Command) -> Result<(Process, Output)> {
+    let mut process = Process(command.stdout(Stdio::piped()).spawn()?);
+    let mut output = BufReader::new(process.0.stdout.take().context("it was asked for")?).lines();
+    read_until(&mut output, "ready")?;
+    Ok((process, output))
 }
 
 fn read_until(output: &mut Output, start: &str) -> Result<String> {
@@ -127,19 +142,11 @@ fn it_takes_orders_from_its_prompt_and_from_other_terminals() -> Result<()> {
     let site = Site::new()?;
     let (mut dev, mut output) = site.start(Stdio::piped())?;
     let mut prompt = dev.0.stdin.take().context("it was asked for")?;
-    let wait_ready = || wait_for("the cluster to recover", || site.order("ready"));
 
     for (fault, remedy) in
         [("kill a0", "start a0"), ("stop a", "restart a"), ("pause a0", "resume a0"), ("cut a", "heal")]
     {
-        site.order(fault)?;
-        wait_for("a failover", || {
-            ensure!(site.order("leader driver:17")? != "a0", "a0 still leads");
-            Ok(())
-        })?;
-        assert!(site.order("ready").is_err());
-        site.order(remedy)?;
-        wait_ready()?;
+        site.check_failover("a0", fault, remedy)?;
     }
     assert!(site.order("kill b0 z9").is_err_and(|error| error.to_string().contains("z9")));
 
@@ -149,6 +156,19 @@ fn it_takes_orders_from_its_prompt_and_from_other_terminals() -> Result<()> {
     read_until(&mut output, "c cannot hear b0")?;
     assert!(dev.wait_for_exit()?.success());
     Ok(())
+}
+
+#[test]
+fn it_runs_a_cluster_with_more_connections_than_one_process_may_hold() -> Result<()> {
+    let site = Site::new()?;
+    // These 18 nodes make over 100 connections, and a relay needs two descriptors for each.
+    let dev = site.dev("--shards 6 --nodes-per-zone 6 --leader-zones c --threads 1");
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 128; exec "$@""#, "sh", EDKV]).args(dev.get_args());
+    let _dev = run_until_ready(limited.stdin(Stdio::null()))?;
+    let home =
+        wait_for("the leader to be at home", || site.order("ready").and_then(|_| site.order("leader driver:17")))?;
+    site.check_failover(&home, &format!("cut {home}"), "heal")
 }
 
 #[test]
