@@ -7,53 +7,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use ed_raft::{NodeId, Term, Time};
 use edkv_log::Batch;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::clock;
 use crate::leaders::Reign;
 use crate::node::Node;
 use crate::peers::{Frame, Links};
-use crate::shard::{Mark, Output, Shard, Urgency};
+use crate::shard::{Mark, Output, Shard};
 
 /// The most snapshots that a lane sends at once. They share its connections with everything else.
 const MAX_TRANSFERS: usize = 2;
-/// The longest that a lane sleeps.
-const MAX_SLEEP: Duration = Duration::from_secs(1);
-
-/// How other threads reach a lane.
-#[derive(Default)]
-pub(crate) struct Inbox {
-    news: Mutex<News>,
-    bell: Notify,
-}
-
-/// Bounded, because a shard is stirred only when its urgency rises, and has one mark in each batch.
-#[derive(Default)]
-struct News {
-    stirred: Vec<(u32, Urgency)>,
-    flushed: Vec<(u32, Mark)>,
-}
-
-impl Inbox {
-    pub(crate) fn stir(&self, shard: u32, urgency: Urgency) {
-        self.news.lock().stirred.push((shard, urgency));
-        self.bell.notify_one();
-    }
-
-    /// Passes on a mark that is now on disk. Follow the last with [`Self::ring`].
-    pub(crate) fn flushed(&self, shard: u32, mark: Mark) {
-        self.news.lock().flushed.push((shard, mark));
-    }
-
-    pub(crate) fn ring(&self) {
-        self.bell.notify_one();
-    }
-}
 
 pub(crate) struct Lane {
     node: Arc<Node>,
@@ -63,7 +28,6 @@ pub(crate) struct Lane {
     output: Output,
     batch: Batch,
     marks: Vec<(u32, Mark)>,
-    news: News,
 }
 
 /// What a lane remembers of a shard between rounds.
@@ -86,27 +50,24 @@ impl Lane {
             output: Output::default(),
             batch: Batch::new(),
             marks: Vec::new(),
-            news: News::default(),
         };
+        let inbox = &node.lanes[number];
+        let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
         loop {
             lane.read_news();
             let due = lane.round();
-            let sleep = (due - clock::now().time).min(MAX_SLEEP);
-            let _ = tokio::time::timeout(sleep, node.lanes[number].bell.notified()).await;
-            // Letters that have arrived come before timers, and the links must get their turn to write.
-            tokio::task::yield_now().await;
+            inbox.sleep_until(&alarm, due).await;
         }
     }
 
     fn read_news(&mut self) {
-        std::mem::swap(&mut self.news, &mut self.node.lanes[self.number].news.lock());
-        let now = clock::now();
-        for (shard, mark) in self.news.flushed.drain(..) {
-            self.node.with_shard_quietly(shard, |shard| shard.flushed(now, mark));
-            self.news.stirred.push((shard, Urgency::News));
+        let (inbox, now) = (&self.node.lanes[self.number], clock::now());
+        for (shard, mark) in inbox.take_flushed() {
+            self.node.with_shard(shard, |shard| shard.flushed(now, mark));
         }
-        for (shard, _) in self.news.stirred.drain(..) {
-            self.shards.entry(shard).or_default().due = Time::ZERO;
+        for (shard, due) in inbox.take_stirred() {
+            let tended = self.shards.entry(shard).or_default();
+            tended.due = tended.due.min(due);
         }
     }
 

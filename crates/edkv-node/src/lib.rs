@@ -17,6 +17,7 @@ mod buffer;
 mod clients;
 mod clock;
 mod http;
+mod inbox;
 mod lane;
 mod leaders;
 mod metrics;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::Waker;
 
 use ed_raft::{NodeId, Term};
 use edkv_cluster::{ClusterFile, Placement};
@@ -10,7 +11,7 @@ use edkv_wire::status::NodeStatus;
 use parking_lot::Mutex;
 
 use crate::clock;
-use crate::lane::Inbox;
+use crate::inbox::Inbox;
 use crate::leaders::Leaders;
 use crate::metrics::Metrics;
 use crate::shard::{Shard, Urgency};
@@ -45,15 +46,15 @@ struct Slot {
 
 impl Node {
     /// A node that holds no replica yet.
-    pub(crate) fn new(me: edkv_cluster::Node, cluster: ClusterFile, placement: Placement, lanes: usize) -> Self {
+    pub(crate) fn new(me: edkv_cluster::Node, cluster: ClusterFile, placement: Placement, lanes: Vec<Inbox>) -> Self {
         let mut held = 0;
         let slot = |shard: &edkv_cluster::ShardPlacement| {
             held += usize::from(shard.replicas.contains(&me.number));
-            Slot { shard: Mutex::new(None), lane: held % lanes }
+            Slot { shard: Mutex::new(None), lane: held % lanes.len() }
         };
         Self {
             slots: placement.shards.iter().map(slot).collect(),
-            lanes: (0..lanes).map(|_| Inbox::default()).collect(),
+            lanes,
             log: LogQueue::default(),
             leaders: Leaders::new(cluster.shards),
             metrics: Metrics::new(),
@@ -83,10 +84,11 @@ impl Node {
 
     /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its lane if that left work to do.
     pub(crate) fn with_shard<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
-        let (result, before, after) = self.with_shard_quietly(shard, |shard| {
+        let (result, woken, before, after) = self.with_shard_quietly(shard, |shard| {
             let before = shard.urgency();
-            (visit(shard), before, shard.urgency())
+            (visit(shard), shard.take_woken(), before, shard.urgency())
         })?;
+        woken.into_iter().for_each(Waker::wake);
         if after > before {
             self.lane_of(shard).stir(shard, after);
         }

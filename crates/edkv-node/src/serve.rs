@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use tokio::time::{Instant, sleep};
 
+use crate::inbox::Inbox;
 use crate::lane::Lane;
 use crate::node::Node;
 use crate::peers::{self, Caller};
@@ -97,6 +98,8 @@ pub fn serve(options: Options) -> Result<(), Error> {
         };
 
         let lanes = options.threads.get().div_ceil(CLIENT_THREADS_PER_LANE);
+        let lanes = crate::inbox::knob("EDKV_LANES", lanes as u64);
+        let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
         let node = Arc::new(Node::new(me, options.cluster.clone(), placement, lanes));
         let mut disk_failure = start_storage(&node, recover(&node, &options)?)?;
         tokio::spawn(accept_peers(node.clone(), peer_listener, start_lanes(&node)?));

@@ -98,8 +98,10 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
         node.log.take(&mut batch, &mut marks);
         log.write([&batch])?;
         node.metrics.flushes.inc();
-        marks.iter().for_each(|&(shard, mark)| node.lane_of(shard).flushed(shard, mark));
-        marks.drain(..).for_each(|(shard, _)| node.lane_of(shard).ring());
+        for lane in &node.lanes {
+            lane.flushed(marks.iter().filter(|(shard, _)| std::ptr::eq(node.lane_of(*shard), lane)).copied());
+        }
+        marks.clear();
 
         if batch.len() > KEPT_BATCH_BYTES {
             batch = Batch::new();

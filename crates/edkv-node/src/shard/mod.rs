@@ -15,7 +15,7 @@ mod waiting;
 
 use std::task::Waker;
 
-use ed_raft::{Message, NodeId, Replica, Term, Time, WriteId};
+use ed_raft::{Body, Message, NodeId, Replica, Term, Time, WriteId};
 use edkv_store::Store;
 use serde::{Deserialize, Serialize};
 
@@ -75,11 +75,11 @@ pub enum Urgency {
     /// By its deadline.
     #[default]
     Idle,
-    /// It has speculative writes to replicate, which nobody is waiting for.
+    /// It may have writes to replicate, which nobody is waiting for.
     Writes,
     /// A client is waiting for a round trip to a majority.
     Awaited,
-    /// It has heard from a peer or from the log.
+    /// Another replica is waiting for it.
     News,
 }
 
@@ -128,24 +128,41 @@ impl Shard {
 
     /// Takes in a letter from the replica on node `from`.
     pub fn receive(&mut self, now: Now, from: NodeId, letter: Letter) {
+        let is_routine = matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. })) && self.is_steady(now);
         match letter {
             Letter::Raft(message) if message.header.from == from => self.replica.step(now.time, message),
             Letter::Raft(_) => {}
             Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
             Letter::Stored { transfer, parts } => self.parts_stored(now, transfer, parts),
         }
-        self.catch_up();
-        self.stir(Urgency::News);
+        self.digest(now, is_routine);
     }
 
     /// Learns that everything up to `mark` is on disk.
     pub fn flushed(&mut self, now: Now, mark: Mark) {
         if mark.instance == self.instance {
+            let is_routine = self.is_steady(now);
             self.replica.flushed(now.time, mark.write);
             self.parts_flushed(mark.parts);
-            self.catch_up();
-            self.stir(Urgency::News);
+            self.digest(now, is_routine);
         }
+    }
+
+    /// The clients whose wait is over, for a host that will wake them before the next collection would.
+    pub fn take_woken(&mut self) -> Vec<Waker> {
+        std::mem::take(&mut self.output.woken)
+    }
+
+    fn is_steady(&self, now: Now) -> bool {
+        self.serving(now).is_ok()
+    }
+
+    /// Follows news from a peer or the log. A leader that is serving need not hurry to reply to routine news. If it
+    /// did, each answer would set off an append and each append an answer, however little there was to send.
+    fn digest(&mut self, now: Now, is_routine: bool) {
+        self.catch_up();
+        self.wake_watchers(now);
+        self.stir(if is_routine && self.is_steady(now) { Urgency::Writes } else { Urgency::News });
     }
 
     /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.

@@ -1,0 +1,136 @@
+//! How other threads tell a lane that it has work, and when the lane gets to it.
+//!
+//! A packet or a flush costs far more than the puts that it carries, so a leader lets writes gather. It sends them on
+//! the next *beat* of the clock, which all its shards share: a slow beat when nobody is waiting, and a quick one when a
+//! sync is. A put never wakes the lane. At most it brings the lane's alarm forward.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use ed_raft::Time;
+use parking_lot::Mutex;
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::net::unix::pipe;
+use tokio::sync::Notify;
+
+use crate::clock;
+use crate::shard::{Mark, Urgency};
+
+pub(crate) fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
+}
+
+static SLOW_BEAT: LazyLock<Duration> = LazyLock::new(|| Duration::from_micros(knob("EDKV_SLOW", 5000)));
+static QUICK_BEAT: LazyLock<Duration> = LazyLock::new(|| Duration::from_micros(knob("EDKV_QUICK", 1000)));
+
+pub(crate) struct Inbox {
+    news: Mutex<News>,
+    /// For what cannot wait.
+    bell: Notify,
+    /// For what can. The event loop's own timers count in whole milliseconds, and only its own thread can set them.
+    timer: OwnedFd,
+}
+
+/// Bounded, because a shard is stirred only when its urgency rises, and has one mark in each batch.
+struct News {
+    /// Shards, each with the time at which to collect from it.
+    stirred: Vec<(u32, Time)>,
+    flushed: Vec<(u32, Mark)>,
+    /// The earliest of those times.
+    due: Time,
+    /// When the timer will ring.
+    timer_at: Time,
+    is_asleep: bool,
+}
+
+/// The lane's end of its timer, which the event loop can wait for as if it were a pipe.
+pub(crate) struct Alarm(pipe::Receiver);
+
+impl Inbox {
+    pub(crate) fn new() -> io::Result<Self> {
+        let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
+        let (stirred, flushed) = Default::default();
+        let news = News { stirred, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false };
+        Ok(Self { news: Mutex::new(news), bell: Notify::new(), timer })
+    }
+
+    /// Asks for `shard` to be collected from.
+    pub(crate) fn stir(&self, shard: u32, urgency: Urgency) {
+        let due = match urgency {
+            Urgency::Idle => return,
+            Urgency::Writes => clock::now().time.next_multiple_of(*SLOW_BEAT),
+            Urgency::Awaited => clock::now().time.next_multiple_of(*QUICK_BEAT),
+            Urgency::News => Time::ZERO,
+        };
+        let mut news = self.news.lock();
+        news.stirred.push((shard, due));
+        self.wake_by(news, due);
+    }
+
+    /// Passes on marks that are now on disk.
+    pub(crate) fn flushed(&self, marks: impl Iterator<Item = (u32, Mark)>) {
+        let mut news = self.news.lock();
+        news.flushed.extend(marks);
+        if !news.flushed.is_empty() {
+            self.wake_by(news, Time::ZERO);
+        }
+    }
+
+    pub(crate) fn take_flushed(&self) -> Vec<(u32, Mark)> {
+        std::mem::take(&mut self.news.lock().flushed)
+    }
+
+    pub(crate) fn take_stirred(&self) -> Vec<(u32, Time)> {
+        let mut news = self.news.lock();
+        news.due = if news.flushed.is_empty() { Time::NEVER } else { Time::ZERO };
+        std::mem::take(&mut news.stirred)
+    }
+
+    pub(crate) fn alarm(&self) -> io::Result<Alarm> {
+        pipe::Receiver::from_owned_fd_unchecked(self.timer.try_clone()?).map(Alarm)
+    }
+
+    /// Sleeps until `due`, or until something else is. The thread's other tasks get a turn in any case.
+    pub(crate) async fn sleep_until(&self, alarm: &Alarm, due: Time) {
+        // Each ring is an event of its own, so the timer need never be read: the event loop has only to forget the last.
+        let _ = alarm.0.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        let must_sleep = {
+            let mut news = self.news.lock();
+            let due = due.min(news.due);
+            news.is_asleep = due > clock::now().time;
+            if news.is_asleep && due != news.timer_at {
+                self.set_timer(&mut news, due);
+            }
+            news.is_asleep
+        };
+        if !must_sleep {
+            return tokio::task::yield_now().await;
+        }
+        tokio::select! {
+            biased;
+            () = self.bell.notified() => {}
+            _ = alarm.0.readable() => {}
+        }
+        self.news.lock().is_asleep = false;
+    }
+
+    fn wake_by(&self, mut news: parking_lot::MutexGuard<News>, due: Time) {
+        news.due = news.due.min(due);
+        if news.is_asleep && due == Time::ZERO {
+            news.is_asleep = false;
+            drop(news);
+            self.bell.notify_one();
+        } else if news.is_asleep && due < news.timer_at {
+            self.set_timer(&mut news, due);
+        }
+    }
+
+    fn set_timer(&self, news: &mut News, at: Time) {
+        news.timer_at = at;
+        let it_value = Timespec { tv_sec: (at.0 / 1_000_000_000) as i64, tv_nsec: (at.0 % 1_000_000_000) as i64 };
+        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once).expect("the time is a valid one");
+    }
+}
