@@ -234,15 +234,14 @@ fn start_lanes(node: &Arc<Node>) -> io::Result<Vec<Attendant<Caller>>> {
 }
 
 fn start_client_threads(node: &Arc<Node>, count: NonZeroUsize) -> io::Result<Vec<Attendant<()>>> {
-    let start = |number| {
-        let node = node.clone();
-        start_event_loop(
-            format!("client-{number}"),
-            || async {},
-            move |stream, ()| clients::attend(node.clone(), stream),
-        )
+    let (owners, errands): (Vec<_>, Vec<_>) = (0..count.get()).map(|_| mpsc::unbounded_channel()).unzip();
+    crate::session::owner::OWNERS.get_or_init(|| owners);
+    let start = |(number, errands)| {
+        let (owner, node) = (node.clone(), node.clone());
+        let main = move || crate::session::owner::run_errands(owner, number, errands);
+        start_event_loop(format!("client-{number}"), main, move |stream, ()| clients::attend(node.clone(), stream))
     };
-    (0..count.get()).map(start).collect()
+    errands.into_iter().enumerate().map(start).collect()
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {
