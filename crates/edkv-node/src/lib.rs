@@ -16,6 +16,7 @@
 mod buffer;
 mod clients;
 mod clock;
+mod cores;
 mod http;
 mod inbox;
 mod lane;
