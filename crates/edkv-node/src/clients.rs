@@ -53,7 +53,6 @@ enum Turn {
 impl Connection<'_> {
     /// Runs, writes and reads until each of the three has to wait.
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<io::Result<Turn>> {
-        crate::cores::note_activity();
         let mut has_had_enough = false;
         loop {
             let consumed = self.session.run(self.input.unread());

@@ -16,7 +16,6 @@
 mod buffer;
 mod clients;
 mod clock;
-mod cores;
 mod http;
 mod inbox;
 mod lane;

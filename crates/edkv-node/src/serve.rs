@@ -181,13 +181,7 @@ fn protocol_config(cluster: &ClusterFile) -> Config {
 }
 
 fn spawn_thread(name: String, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let builder = std::thread::Builder::new().name(name.clone());
-    builder
-        .spawn(move || {
-            crate::cores::settle_thread(&name);
-            work();
-        })
-        .map(drop)
+    std::thread::Builder::new().name(name).spawn(work).map(drop)
 }
 
 /// Returns where a failure of the disk will be reported.
@@ -240,29 +234,15 @@ fn start_lanes(node: &Arc<Node>) -> io::Result<Vec<Attendant<Caller>>> {
 }
 
 fn start_client_threads(node: &Arc<Node>, count: NonZeroUsize) -> io::Result<Vec<Attendant<()>>> {
-    if crate::inbox::knob("EDKV_STEAL", 0) == 1 {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let builder = builder.worker_threads(count.get()).on_thread_start(|| crate::cores::settle_thread("client-0"));
-        let (runtime, node) = (Box::leak(Box::new(builder.enable_all().build()?)), node.clone());
-        let (attendant, mut connections): (Attendant<()>, _) = mpsc::channel(MAX_UNATTENDED);
-        runtime.spawn(async move {
-            while let Some((stream, ())) = connections.recv().await {
-                tokio::spawn(clients::attend(node.clone(), TcpStream::from_std(stream)?));
-            }
-            io::Result::Ok(())
-        });
-        return Ok(vec![attendant]);
-    }
-    let (owners, errands): (Vec<_>, Vec<_>) = (0..count.get()).map(|_| mpsc::unbounded_channel()).unzip();
-    crate::session::owner::OWNERS.get_or_init(|| owners);
-    let start = |(number, errands)| {
-        let (owner, node) = (node.clone(), node.clone());
-        let main = move || async move {
-            tokio::join!(crate::session::owner::run_errands(owner, number, errands), crate::cores::linger());
-        };
-        start_event_loop(format!("client-{number}"), main, move |stream, ()| clients::attend(node.clone(), stream))
+    let start = |number| {
+        let node = node.clone();
+        start_event_loop(
+            format!("client-{number}"),
+            || async {},
+            move |stream, ()| clients::attend(node.clone(), stream),
+        )
     };
-    errands.into_iter().enumerate().map(start).collect()
+    (0..count.get()).map(start).collect()
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {

@@ -8,7 +8,6 @@ mod bell;
 mod catalog;
 mod cluster;
 mod keyed;
-pub(crate) mod owner;
 mod replies;
 mod server;
 mod transaction;
@@ -179,8 +178,6 @@ impl<'a> Session<'a> {
 
     fn perform(&mut self, command: Command, args: Args) -> Result<(), Stop> {
         match command.action {
-            Action::Data(spec) if self.pass_to_owner(spec, args, false) => Ok(()),
-            Action::Receipted(spec) if self.pass_to_owner(spec, args, true) => Ok(()),
             Action::Data(spec) => self.data(spec, args),
             Action::Receipted(spec) => self.receipted(spec, args),
             Action::Mark => self.mark(args),

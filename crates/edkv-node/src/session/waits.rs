@@ -22,7 +22,6 @@ pub(super) struct Waiter {
     deadline: Time,
     /// Set when the shard first refuses the question. It is then held, like any command, but it holds up no other.
     held_until: Option<Time>,
-    errand: Option<std::sync::Arc<parking_lot::Mutex<edkv_wire::resp::Writer>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,18 +69,6 @@ impl Session<'_> {
         self.begin_wait(slot, kind, Question::Durable(receipt), DEFAULT_TIMEOUT, draft);
     }
 
-    pub(super) fn await_errand(
-        &mut self,
-        slot: u16,
-        reply: std::sync::Arc<parking_lot::Mutex<edkv_wire::resp::Writer>>,
-    ) -> u64 {
-        let (wait, draft) = (Wait::new(Question::Sync(None)), self.out().len());
-        self.replies.leave_gap(
-            Waiter { slot, kind: Kind::Sync, wait, deadline: Time::NEVER, held_until: None, errand: Some(reply) },
-            draft,
-        )
-    }
-
     /// Goes on with each command that a shard has rung for.
     pub(super) fn answer_bell(&mut self) {
         let tickets = self.bell.take();
@@ -106,14 +93,8 @@ impl Session<'_> {
     }
 
     fn begin_wait(&mut self, slot: u16, kind: Kind, question: Question, timeout: Duration, draft: usize) {
-        let waiter = Waiter {
-            slot,
-            kind,
-            wait: Wait::new(question),
-            deadline: self.now.time + timeout,
-            held_until: None,
-            errand: None,
-        };
+        let waiter =
+            Waiter { slot, kind, wait: Wait::new(question), deadline: self.now.time + timeout, held_until: None };
         let number = self.replies.leave_gap(waiter, draft);
         self.pursue(number);
     }
@@ -121,10 +102,6 @@ impl Session<'_> {
     /// Asks the shard, and either writes the reply or arranges to be rung.
     fn pursue(&mut self, number: u64) {
         let Some(mut waiter) = self.replies.take_waiter(number) else { return };
-        if let Some(reply) = waiter.errand {
-            std::mem::swap(self.replies.reply_in(number), &mut reply.lock());
-            return self.replies.close_gaps();
-        }
         let shard = self.shard_of(waiter.slot);
         let ask = |shard: &mut Shard| {
             let (awaited, until) = match waiter.ask(shard, self.now.time, self.hold) {
