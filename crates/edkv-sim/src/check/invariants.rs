@@ -1,0 +1,68 @@
+//! What must hold among the replicas of one shard at every moment.
+
+use std::collections::BTreeMap;
+
+use ed_raft::{Incarnation, Ledger, NodeId, Replica, Term};
+
+use super::{Rule, Violations};
+use crate::world::Words;
+
+#[derive(Default)]
+pub(crate) struct Invariants {
+    leaders: BTreeMap<Term, (NodeId, Incarnation)>,
+    /// The furthest that any replica has committed.
+    durable: Ledger,
+    latest_served: Term,
+}
+
+impl Invariants {
+    pub(crate) fn durable(&self) -> &Ledger {
+        &self.durable
+    }
+
+    /// `replica` has just become a leader.
+    pub(crate) fn on_elected(&mut self, replica: &Replica, violations: &mut Violations) {
+        let (term, id) = (replica.term(), replica.id());
+        let earlier = self.leaders.insert(term, (id, replica.standing().incarnation));
+        violations.require(earlier.is_none(), Rule::OneLeader, || {
+            format!("n{id} leads term {term}, which n{} has led", earlier.unwrap_or_default().0)
+        });
+    }
+
+    /// `replica` has committed more, or has just started.
+    pub(crate) fn on_committed(&mut self, replica: &Replica, violations: &mut Violations) {
+        let ledger = replica.ledger();
+        let is_ahead = ledger.last() > self.durable.last();
+        let (earlier, later) = if is_ahead { (&self.durable, ledger) } else { (ledger, &self.durable) };
+        violations.require(is_prefix(earlier, later), Rule::Durable, || {
+            let (ours, theirs) = (Words(&ledger.last()), Words(&self.durable.last()));
+            format!("n{} committed {ours}, in a log that parts from the one committed to {theirs}", replica.id())
+        });
+        if is_ahead {
+            self.durable.clone_from(ledger);
+        }
+    }
+
+    /// Whether `epoch` is later than any that has been able to serve.
+    pub(crate) fn is_new(&self, epoch: Term) -> bool {
+        epoch > self.latest_served
+    }
+
+    /// The leader of `epoch` would answer a client now.
+    pub(crate) fn on_serving(&mut self, epoch: Term, violations: &mut Violations) {
+        let latest = self.latest_served;
+        violations.require(epoch >= latest, Rule::OneEpoch, || format!("epoch {epoch} serves after {latest} began to"));
+        self.latest_served = latest.max(epoch);
+    }
+}
+
+/// Whether `later` continues `earlier`. One leader made all of an epoch's entries, so comparing the tables of epochs
+/// compares the logs, and every verdict with them.
+fn is_prefix(earlier: &Ledger, later: &Ledger) -> bool {
+    let Some((open, ended)) = earlier.epochs().split_last() else { return true };
+    let Some([same, next @ ..]) = later.epochs().strip_prefix(ended) else { return false };
+    let end = next.first().map_or(later.last().index, |next| next.first.previous());
+    earlier.history() == later.history()
+        && (same.term, same.first) == (open.term, open.first)
+        && earlier.last().index <= end
+}

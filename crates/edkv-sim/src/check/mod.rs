@@ -1,0 +1,64 @@
+//! What must hold. [`invariants`] looks inside the replicas after every event. [`promises`] looks at what clients were
+//! told, once the run is over and it is known what survived.
+
+mod invariants;
+mod promises;
+
+use std::fmt;
+
+pub(crate) use invariants::Invariants;
+pub(crate) use promises::{Answer, Call, check_promises};
+
+/// Something that must hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Rule {
+    /// Promises 1 and 4: all that a successful sync covers is durable by then, and stays so.
+    Sync,
+    /// Promise 2: an epoch's writes are in the log in the order acknowledged, so its losses are a suffix.
+    Suffix,
+    /// Promises 3 and 4: every answer comes from the one history, which has all surviving puts and no lost ones.
+    History,
+    /// Promise 5: no sync succeeds unless a majority was reached after it arrived.
+    Majority,
+    /// Promise 5: what one failure erases fits in the window.
+    Window,
+    /// Every verdict, and every receipt, is exact and never changes.
+    Fate,
+    /// A term has at most one leader.
+    OneLeader,
+    /// An epoch never serves once a later one has.
+    OneEpoch,
+    /// A durable entry is never replaced.
+    Durable,
+    /// Once the faults end, every member recovers and the group serves.
+    Progress,
+    /// The code under test never panics.
+    NoPanic,
+}
+
+/// A breach of a rule.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The rule.
+    pub rule: Rule,
+    /// What happened.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "[{:?}] {}", self.rule, self.detail)
+    }
+}
+
+/// The first breach of each rule. A run goes on after one, to show what harm it leads to.
+#[derive(Debug, Default)]
+pub(crate) struct Violations(pub(crate) Vec<Violation>);
+
+impl Violations {
+    pub(crate) fn require(&mut self, holds: bool, rule: Rule, detail: impl FnOnce() -> String) {
+        if !holds && self.0.iter().all(|violation| violation.rule != rule) {
+            self.0.push(Violation { rule, detail: detail() });
+        }
+    }
+}

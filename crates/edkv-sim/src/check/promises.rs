@@ -1,0 +1,184 @@
+//! The five promises, checked against all that one shard's clients were told.
+//!
+//! The final table of epochs is the shard's own claim about where each epoch ended. Nothing else is taken from inside.
+//! If that claim were false, the values read afterwards would not match those of the model, which replays exactly the
+//! writes that are said to have survived.
+
+use std::collections::BTreeMap;
+
+use ed_raft::{Cut, Ending, Index, Ledger, Receipt, Term, Time, Window};
+
+use super::{Rule, Violations};
+use crate::model::{Keys, Reply, Request, Step};
+use crate::world::Words;
+use crate::{Count, Tally};
+
+/// A request that reached a host.
+pub(crate) struct Call {
+    pub(crate) request: Request,
+    /// The true time when it did.
+    pub(crate) arrived: Time,
+    /// How many answers had been given by then.
+    pub(crate) answers_before: usize,
+}
+
+/// A reply, and how things stood when it was given.
+pub(crate) struct Answer {
+    pub(crate) call: usize,
+    pub(crate) reply: Reply,
+    /// The clock of the host that gave it.
+    pub(crate) clock: Time,
+    pub(crate) now_ms: u64,
+    /// The furthest that any replica had committed.
+    pub(crate) committed: Index,
+}
+
+/// An answer to some steps.
+struct Ran<'a> {
+    answer: &'a Answer,
+    steps: &'a [Step],
+    results: &'a [Option<i64>],
+    receipt: Receipt,
+}
+
+struct Checker<'a> {
+    truth: &'a Ledger,
+    window: Window,
+    violations: &'a mut Violations,
+    tally: &'a mut Tally,
+}
+
+/// `answers` are in the order in which they were given, and `truth` is the last word on what is committed.
+pub(crate) fn check_promises(
+    (calls, answers): (&[Call], &[Answer]),
+    truth: &Ledger,
+    window: Window,
+    violations: &mut Violations,
+    tally: &mut Tally,
+) {
+    let mut checker = Checker { truth, window, violations, tally };
+    let mut epochs: BTreeMap<Term, Vec<Ran>> = BTreeMap::new();
+    for answer in answers {
+        let call = &calls[answer.call];
+        match (&call.request, &answer.reply) {
+            (Request::Run(steps), Reply::Ran(results, receipt)) => {
+                epochs.entry(receipt.epoch).or_default().push(Ran { answer, steps, results, receipt: *receipt });
+            }
+            (&Request::Sync(from), _) => checker.check_sync(from, answer, &answers[..call.answers_before]),
+            (&Request::Fate(receipt), _) => checker.check_fate(receipt, answer),
+            (request, reply) => panic!("{request:?} was answered with {reply:?}"),
+        }
+    }
+    epochs.values().fold(Keys::default(), |inherited, epoch| checker.check_epoch(inherited, epoch));
+    for ending in truth.epochs().iter().filter_map(|epoch| epoch.ending) {
+        checker.tally.count(if ending == Ending::Cut { Count::Cuts } else { Count::Wholes });
+    }
+}
+
+impl Checker<'_> {
+    /// Replays one epoch on top of what survived those before it, and returns what survives of this one too.
+    fn check_epoch(&mut self, inherited: Keys, epoch: &[Ran]) -> Keys {
+        let (mut keys, mut surviving, mut last_write) = (inherited, inherited, Index(0));
+        let mut lost = Vec::new();
+        for &Ran { answer, steps, results, receipt } in epoch {
+            let expected = keys.run(steps, receipt.index, answer.now_ms);
+            let said = || format!("request {}, {steps:?}, got {results:?} with {}", answer.call, Words(&receipt));
+            self.violations.require(results == expected.results, Rule::History, || {
+                format!("{}, but the history says {:?}", said(), expected.results)
+            });
+            self.violations.require(receipt.index >= expected.rests_on, Rule::Fate, || {
+                format!("{}, but it rests on entry {}", said(), expected.rests_on)
+            });
+            self.tally.count(if expected.wrote { Count::Puts } else { Count::Gets });
+            if !expected.wrote {
+                continue;
+            }
+            self.violations.require(receipt.index > last_write, Rule::Suffix, || {
+                format!("{}, after a write at {last_write}", said())
+            });
+            last_write = receipt.index;
+            if self.survived(receipt) {
+                surviving = keys;
+            } else {
+                lost.push((receipt, answer.clock));
+                self.tally.count(Count::PutsLost);
+            }
+        }
+        self.check_window(&lost);
+        surviving
+    }
+
+    fn check_window(&mut self, lost: &[(Receipt, Time)]) {
+        /// The least that an entry counts for.
+        const ENTRY_BYTES: u64 = 56;
+        let (Some(&(first, began)), Some(&(last, ended))) = (lost.first(), lost.last()) else { return };
+        // The last of them was taken while all the others were in the tail.
+        let (tail, age, window) = (last.index.since(first.index), ended - began, self.window);
+        let fits = tail < window.entries && tail * ENTRY_BYTES < window.bytes && age < window.age;
+        self.violations.require(fits, Rule::Window, || {
+            format!("{} to {} were lost, acknowledged over {age:?}, despite {window:?}", Words(&first), Words(&last))
+        });
+    }
+
+    fn check_sync(&mut self, from: Option<Receipt>, answer: &Answer, earlier: &[Answer]) {
+        let from = from.map_or(Term(0), |receipt| receipt.epoch);
+        if !matches!(answer.reply, Reply::Synced(_)) {
+            self.tally.count(Count::SyncsLost);
+            let first_cut =
+                self.truth.epochs().iter().find_map(|epoch| self.cut_of(epoch.term).filter(|_| epoch.term >= from));
+            return self.require_verdict(answer, first_cut.map(Reply::Lost));
+        }
+        self.tally.count(Count::Syncs);
+        let covered = earlier.iter().chain([answer]).filter_map(|earlier| match earlier.reply {
+            Reply::Ran(_, receipt) | Reply::Synced(receipt) if receipt.epoch >= from => Some(receipt),
+            _ => None,
+        });
+        let mut covered = covered.map(|receipt| (receipt, self.survived(receipt)));
+        if let Some((receipt, survived)) =
+            covered.find(|&(receipt, survived)| !survived || receipt.index > answer.committed)
+        {
+            let state = if survived { "was not durable yet" } else { "is lost" };
+            self.violations.require(false, Rule::Sync, || {
+                format!(
+                    "request {}, a sync from epoch {from}, succeeded over {}, which {state}",
+                    answer.call,
+                    Words(&receipt)
+                )
+            });
+        }
+    }
+
+    fn check_fate(&mut self, receipt: Receipt, answer: &Answer) {
+        if self.survived(receipt) {
+            self.tally.count(Count::FatesDurable);
+            self.require_verdict(answer, (receipt.index <= answer.committed).then_some(Reply::Durable));
+        } else {
+            self.tally.count(Count::FatesLost);
+            self.require_verdict(answer, self.cut_of(receipt.epoch).map(Reply::Lost));
+        }
+    }
+
+    fn require_verdict(&mut self, answer: &Answer, truth: Option<Reply>) {
+        self.violations.require(Some(&answer.reply) == truth.as_ref(), Rule::Fate, || {
+            format!("request {} got the verdict {:?}, but the truth was {truth:?}", answer.call, answer.reply)
+        });
+    }
+
+    // The ledger's own verdicts are under test, so these work them out again from its table.
+
+    fn survived(&self, receipt: Receipt) -> bool {
+        Some(receipt.history) == self.truth.history()
+            && self.end_of(receipt.epoch).is_some_and(|end| receipt.index <= end.0)
+    }
+
+    fn cut_of(&self, epoch: Term) -> Option<Cut> {
+        self.end_of(epoch).filter(|end| end.1 == Some(Ending::Cut)).map(|(last, _)| Cut { epoch, last })
+    }
+
+    fn end_of(&self, epoch: Term) -> Option<(Index, Option<Ending>)> {
+        let epochs = self.truth.epochs();
+        let place = epochs.binary_search_by_key(&epoch, |epoch| epoch.term).ok()?;
+        let last = epochs.get(place + 1).map_or(self.truth.last().index, |next| next.first.previous());
+        Some((last, epochs[place].ending))
+    }
+}

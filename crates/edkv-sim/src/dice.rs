@@ -1,0 +1,43 @@
+//! The ways in which the simulator draws things. All are in whole numbers, so a seed means the same on every machine.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+pub(crate) trait Dice {
+    /// True so many times in a hundred.
+    fn percent(&mut self, chance: u32) -> bool;
+    /// One of `options`.
+    fn pick<T: Copy>(&mut self, options: &[T]) -> T;
+    /// One of `options`, each as likely as its weight says, unless every weight is zero.
+    fn weighted<T: Copy>(&mut self, options: &[(T, u32)]) -> Option<T>;
+    /// Any span up to `most`, evenly.
+    fn up_to(&mut self, most: Duration) -> Duration;
+    /// A span up to `most`, but as likely to be about a half of it, a quarter, and so on for `halvings` halvings.
+    fn scaled(&mut self, most: Duration, halvings: u32) -> Duration;
+}
+
+impl Dice for Rng {
+    fn percent(&mut self, chance: u32) -> bool {
+        chance > 0 && self.u32(..100) < chance
+    }
+
+    fn pick<T: Copy>(&mut self, options: &[T]) -> T {
+        options[self.u32(..options.len() as u32) as usize]
+    }
+
+    fn weighted<T: Copy>(&mut self, options: &[(T, u32)]) -> Option<T> {
+        let total: u32 = options.iter().map(|&(_, weight)| weight).sum();
+        let mut left = self.u32(..total.max(1));
+        options.iter().find(|&&(_, weight)| left.checked_sub(weight).map(|rest| left = rest).is_none()).map(|o| o.0)
+    }
+
+    fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_nanos(self.u64(..=most.as_nanos() as u64))
+    }
+
+    fn scaled(&mut self, most: Duration, halvings: u32) -> Duration {
+        let most = most.as_nanos() as u64 >> self.u32(..=halvings);
+        Duration::from_nanos(self.u64(most / 2..=most))
+    }
+}

@@ -1,0 +1,214 @@
+//! The smallest host that does all that `ed-raft` asks of one. Its state machine is the model itself.
+
+use std::collections::VecDeque;
+use std::fmt;
+
+use ed_raft::{
+    Barrier, Change, Config, Fate, Message, NodeId, Offer, Passage, Receipt, Refusal, Replica, Stored, SyncError, Term,
+    Time, WriteId,
+};
+use fastrand::Rng;
+
+use super::bare_disk::{BareDisk, Record};
+use super::{Host, Io, Ticket};
+use crate::Count;
+use crate::dice::Dice;
+use crate::model::{Keys, Reply, Request, Step};
+use crate::scenario::Scenario;
+use crate::world::Words;
+
+pub(crate) struct Bare {
+    replica: Replica,
+    committed: Keys,
+    /// The state that clients see, and the term that it belongs to.
+    speculative: Option<(Term, Keys)>,
+    /// Syncs and fates, in the order of their barriers.
+    waiting: VecDeque<(Barrier, Ticket, Request)>,
+    /// The keys of a snapshot that the next write must store.
+    installed: Option<Keys>,
+    /// The snapshots on their way, each with the time at which to give it up.
+    transfers: Vec<(NodeId, Time)>,
+    unflushed: Vec<Record>,
+    /// The last write collected, and the last put on the disk.
+    collected: WriteId,
+    on_disk: WriteId,
+    /// Kept for its memory.
+    messages: Vec<Message>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Packet {
+    Message(Message),
+    Snapshot(Box<(Offer, Keys)>),
+}
+
+impl Host for Bare {
+    type Disk = BareDisk;
+    type Packet = Packet;
+    const MOST_SHARDS: usize = 1;
+
+    fn start(id: NodeId, scenario: &Scenario, disk: &mut BareDisk, io: &mut Io<Packet>) -> Self {
+        let blank = if id.0 < scenario.founders { Stored::founding(scenario.founders()) } else { Stored::default() };
+        let (stored, committed, boot) = disk.open(blank, &mut io.rng);
+        let config = Config { favoured: io.rng.percent(20), ..scenario.config.clone() };
+        Self {
+            replica: Replica::start(id, config, stored, boot, io.now),
+            committed,
+            speculative: None,
+            waiting: VecDeque::new(),
+            installed: None,
+            transfers: Vec::new(),
+            unflushed: Vec::new(),
+            collected: WriteId(0),
+            on_disk: WriteId(0),
+            messages: Vec::new(),
+        }
+    }
+
+    fn die(self, disk: &mut BareDisk, rng: &mut Rng) {
+        let kept = if rng.bool() { 0 } else { rng.u32(..=self.unflushed.len() as u32) };
+        self.unflushed.into_iter().take(kept as usize).for_each(|record| disk.store(record));
+    }
+
+    fn receive(&mut self, _: NodeId, packet: Packet, io: &mut Io<Packet>) {
+        match packet {
+            Packet::Message(message) => self.replica.step(io.now, message),
+            Packet::Snapshot(snapshot) => {
+                let (offer, keys) = *snapshot;
+                if self.replica.install(io.now, offer) {
+                    (self.committed, self.installed) = (keys, Some(keys));
+                    io.tally.count(Count::Snapshots);
+                }
+            }
+        }
+    }
+
+    fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Packet>) {
+        if let Request::Run(steps) = request {
+            match self.run(steps, io) {
+                Ok(reply) => io.replies.push((ticket, reply)),
+                Err(Refusal::WindowFull) => io.tally.count(Count::WindowRefusals),
+                Err(_) => {}
+            }
+        } else if let Ok(barrier) = self.replica.barrier() {
+            self.waiting.push_back((barrier, ticket, request.clone()));
+        }
+    }
+
+    fn hand_over(&mut self, _: usize, successor: NodeId, io: &mut Io<Packet>) -> bool {
+        self.replica.hand_over(io.now, successor).is_ok()
+    }
+
+    fn change(&mut self, _: usize, change: Change, io: &mut Io<Packet>) -> bool {
+        self.replica.change(io.now, change).is_ok()
+    }
+
+    fn work(&mut self, io: &mut Io<Packet>) {
+        self.replica.tick(io.now);
+        self.replica.poll_messages(io.now, &mut self.messages);
+        io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));
+        self.apply_committed();
+        while let Some((id, write)) = self.replica.poll_write() {
+            self.unflushed.push(Record::Write(write, self.installed.take()));
+            self.collected = id;
+        }
+        if self.has_writes() && io.rng.percent(2) {
+            self.unflushed.push(Record::Checkpoint(self.replica.image(), self.committed));
+            io.tally.count(Count::Checkpoints);
+        }
+        self.send_snapshots(io);
+        self.answer_waiting(io);
+    }
+
+    fn deadline(&self) -> Time {
+        self.replica.deadline()
+    }
+
+    fn has_writes(&self) -> bool {
+        !self.unflushed.is_empty()
+    }
+
+    fn flush(&mut self, disk: &mut BareDisk, _: &mut Io<Packet>) {
+        self.unflushed.drain(..).for_each(|record| disk.store(record));
+        disk.raise_witness();
+        self.on_disk = self.collected;
+    }
+
+    fn flushed(&mut self, io: &mut Io<Packet>) {
+        self.replica.flushed(io.now, self.on_disk);
+    }
+
+    fn replica(&self, _: usize) -> &Replica {
+        &self.replica
+    }
+}
+
+impl Bare {
+    fn run(&mut self, steps: &[Step], io: &Io<Packet>) -> Result<Reply, Refusal> {
+        let committed = self.replica.serving(io.now)?;
+        self.apply_committed();
+        let mut keys =
+            self.speculative.filter(|(term, _)| *term == committed.epoch).map_or(self.committed, |own| own.1);
+        let outcome = keys.run(steps, self.replica.last().index + 1, io.now_ms);
+        let receipt = if outcome.wrote {
+            self.replica.propose(io.now, postcard::to_stdvec(&(steps, io.now_ms)).expect("steps encode").into())?
+        } else {
+            Receipt { index: committed.index.max(outcome.rests_on), ..committed }
+        };
+        self.speculative = Some((committed.epoch, keys));
+        Ok(Reply::Ran(outcome.results, receipt))
+    }
+
+    fn apply_committed(&mut self) {
+        self.replica.apply_committed(|index, data| {
+            let (steps, now_ms): (Vec<Step>, u64) = postcard::from_bytes(data).expect("entries decode");
+            self.committed.run(&steps, index, now_ms);
+        });
+    }
+
+    fn send_snapshots(&mut self, io: &mut Io<Packet>) {
+        for (to, _) in self.transfers.extract_if(.., |(_, limit)| *limit <= io.now) {
+            if self.replica.is_awaiting_snapshot(to) {
+                self.replica.abandon_snapshot(to);
+            }
+        }
+        while let Some(to) = self.replica.snapshot_wanted(io.now) {
+            let offer = self.replica.offer_snapshot(to, size_of::<Keys>() as u64).expect("it was wanted");
+            io.packets.push((to, Packet::Snapshot(Box::new((offer, self.committed)))));
+            self.transfers.retain(|&(other, _)| other != to);
+            self.transfers.push((to, io.now + self.replica.config().lease));
+        }
+    }
+
+    fn answer_waiting(&mut self, io: &mut Io<Packet>) {
+        let (replica, ledger) = (&self.replica, self.replica.ledger());
+        while let Some((barrier, ticket, request)) =
+            self.waiting.pop_front_if(|(barrier, ..)| replica.passage(*barrier) != Passage::Waiting)
+        {
+            let reply = match request {
+                _ if replica.passage(barrier) == Passage::Void => continue,
+                Request::Sync(from) => match ledger.sync(from) {
+                    Ok(receipt) => Reply::Synced(receipt),
+                    Err(SyncError::Lost(cut)) => Reply::Lost(cut),
+                    Err(SyncError::NeverIssued) => Reply::NeverIssued,
+                },
+                Request::Fate(receipt) => match ledger.fate(receipt) {
+                    Fate::Durable => Reply::Durable,
+                    Fate::Lost(cut) => Reply::Lost(cut),
+                    Fate::Open => Reply::NeverIssued,
+                },
+                Request::Run(_) => unreachable!("steps never wait"),
+            };
+            io.replies.push((ticket, reply));
+        }
+    }
+}
+
+impl fmt::Display for Packet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Message(message) => Words(message).fmt(f),
+            Self::Snapshot(snapshot) => write!(f, "snapshot at {}", Words(&snapshot.0.ledger.last())),
+        }
+    }
+}

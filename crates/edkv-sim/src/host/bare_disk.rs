@@ -1,0 +1,105 @@
+//! The bare host's disk and witness: what `edkv-log` promises, without its files.
+
+use ed_raft::{Boot, Stored, Write};
+use fastrand::Rng;
+
+use super::Disk;
+use crate::dice::Dice;
+use crate::model::Keys;
+
+/// One thing to store, whole or not at all.
+pub(super) enum Record {
+    /// A write, with the keys of the snapshot that it installs, if it installs one.
+    Write(Write, Option<Keys>),
+    /// Takes the place of all before it.
+    Checkpoint(Stored, Keys),
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct BareDisk {
+    contents: Option<Contents>,
+    witness: Option<Mark>,
+}
+
+#[derive(Clone)]
+struct Contents {
+    stored: Stored,
+    /// The state as of `stored.ledger`.
+    keys: Keys,
+    mark: Mark,
+    boot: Boot,
+    is_damaged: bool,
+}
+
+/// How far a disk has got.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    start: u64,
+    records: u64,
+}
+
+impl BareDisk {
+    /// Judges the disk against its witness. A blank disk holds `blank`.
+    pub(super) fn open(&mut self, blank: Stored, rng: &mut Rng) -> (Stored, Keys, Boot) {
+        let fresh = Boot { run: rng.u64(..), loss: None, seed: rng.u64(..) };
+        let witness = self.witness.filter(|_| self.contents.is_some());
+        let disk = self.contents.get_or_insert_with(|| Contents {
+            stored: blank,
+            keys: Keys::default(),
+            mark: Mark::default(),
+            boot: fresh,
+            is_damaged: false,
+        });
+        let is_behind = witness.is_some_and(|seen| seen.start != disk.mark.start || seen.records > disk.mark.records);
+        disk.boot = match witness {
+            _ if is_behind || disk.is_damaged => Boot { loss: Some(rng.u64(..)), ..fresh },
+            Some(_) => Boot { seed: fresh.seed, ..disk.boot },
+            None => Boot { loss: disk.boot.loss, ..fresh },
+        };
+        (disk.mark.start, disk.is_damaged) = (rng.u64(..), false);
+        self.witness = Some(disk.mark);
+        (disk.stored.clone(), disk.keys, disk.boot)
+    }
+
+    pub(super) fn store(&mut self, record: Record) {
+        let disk = self.contents.as_mut().expect("the disk is open");
+        disk.mark.records += 1;
+        match record {
+            Record::Checkpoint(stored, keys) => (disk.stored, disk.keys) = (stored, keys),
+            Record::Write(write, keys) => {
+                disk.stored.apply(write).expect("each write continues the last");
+                disk.keys = keys.unwrap_or(disk.keys);
+            }
+        }
+    }
+
+    pub(super) fn raise_witness(&mut self) {
+        self.witness = self.contents.as_ref().map(|disk| disk.mark);
+    }
+}
+
+impl Disk for BareDisk {
+    fn back_up(&self) -> Self {
+        Self { contents: self.contents.clone(), witness: None }
+    }
+
+    fn restore(&mut self, backup: Self) {
+        self.contents = backup.contents;
+    }
+
+    fn damage(&mut self, rng: &mut Rng) {
+        let Some(Contents { stored, is_damaged, .. }) = &mut self.contents else { return };
+        *is_damaged = true;
+        stored.entries.truncate(rng.u32(..=stored.entries.len() as u32) as usize);
+        stored.commit = stored.commit.min(stored.ledger.last().index + stored.entries.len() as u64);
+        // What is left is a prefix of the records, so its term is no earlier than that of its last entry.
+        if let Some(hard) = stored.hard.as_mut().filter(|_| rng.percent(50)) {
+            hard.term = stored.entries.last().map_or(stored.ledger.last().term, |entry| entry.term);
+            hard.vote = None;
+        }
+    }
+
+    fn lose_power(&mut self, _: &mut Rng) {
+        self.witness = None;
+    }
+}

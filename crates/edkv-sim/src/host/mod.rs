@@ -1,0 +1,79 @@
+//! The code under test on one machine, as the world sees it.
+
+mod bare;
+mod bare_disk;
+
+use std::fmt::Display;
+
+pub(crate) use bare::Bare;
+use ed_raft::{Change, NodeId, Replica, Time};
+use fastrand::Rng;
+
+use crate::Tally;
+use crate::model::{Reply, Request};
+use crate::scenario::Scenario;
+
+/// A process that holds one replica of every shard. It acts only when the world calls it.
+pub(crate) trait Host: Sized {
+    /// What outlives the process.
+    type Disk: Disk;
+    /// What hosts send each other.
+    type Packet: Clone + Display;
+    /// The most shards that it can hold.
+    const MOST_SHARDS: usize;
+
+    fn start(id: NodeId, scenario: &Scenario, disk: &mut Self::Disk, io: &mut Io<Self::Packet>) -> Self;
+    /// Ends the process, perhaps in the middle of a write.
+    fn die(self, disk: &mut Self::Disk, rng: &mut Rng);
+
+    fn receive(&mut self, from: NodeId, packet: Self::Packet, io: &mut Io<Self::Packet>);
+    fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Self::Packet>);
+    /// Returns whether it began.
+    fn hand_over(&mut self, shard: usize, successor: NodeId, io: &mut Io<Self::Packet>) -> bool;
+    /// Returns whether it began.
+    fn change(&mut self, shard: usize, change: Change, io: &mut Io<Self::Packet>) -> bool;
+
+    /// Acts on the time, and collects all that its inputs have led to.
+    fn work(&mut self, io: &mut Io<Self::Packet>);
+    /// When, by its own clock, it must next work.
+    fn deadline(&self) -> Time;
+
+    fn has_writes(&self) -> bool;
+    /// Puts its writes on the disk. It does not know that until [`Host::flushed`].
+    fn flush(&mut self, disk: &mut Self::Disk, io: &mut Io<Self::Packet>);
+    fn flushed(&mut self, io: &mut Io<Self::Packet>);
+
+    /// Shows a replica to the checks.
+    fn replica(&self, shard: usize) -> &Replica;
+}
+
+/// A machine's disk together with its witness. The default is a new machine's.
+pub(crate) trait Disk: Default {
+    /// A copy of the disk. No backup holds the witness.
+    fn back_up(&self) -> Self;
+    /// Swaps the disk for a backup or a blank one. The witness stays.
+    fn restore(&mut self, backup: Self);
+    /// Spoils some of the disk, in a way that checksums show.
+    fn damage(&mut self, rng: &mut Rng);
+    /// Loses the witness, and whatever was not flushed.
+    fn lose_power(&mut self, rng: &mut Rng);
+}
+
+/// Names one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket {
+    pub(crate) shard: usize,
+    pub(crate) number: usize,
+}
+
+/// What a host may read and write during one call.
+pub(crate) struct Io<P> {
+    /// Its own clock, read after the input was.
+    pub(crate) now: Time,
+    /// The time of day, by which keys expire.
+    pub(crate) now_ms: u64,
+    pub(crate) rng: Rng,
+    pub(crate) tally: Tally,
+    pub(crate) packets: Vec<(NodeId, P)>,
+    pub(crate) replies: Vec<(Ticket, Reply)>,
+}

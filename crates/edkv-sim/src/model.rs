@@ -1,0 +1,108 @@
+//! What clients ask and are told, and what a shard that never failed would answer.
+
+use ed_raft::{Cut, Index, Receipt};
+use serde::{Deserialize, Serialize};
+
+/// The keys of one shard. They are few, so that nearly every write is soon read.
+pub(crate) const KEYS: u8 = 6;
+
+/// One command on one key. Values are numbers, so that a key which is added to sums up every write that survived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Get(u8),
+    Set(u8, i64),
+    Add(u8, i64),
+    Delete(u8),
+    /// Sets a time to live, in milliseconds.
+    Expire(u8, u64),
+}
+
+impl Step {
+    pub(crate) fn key(self) -> u8 {
+        let (Self::Get(key) | Self::Set(key, _) | Self::Add(key, _) | Self::Delete(key) | Self::Expire(key, _)) = self;
+        key
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Request {
+    /// Steps that happen all together or not at all.
+    Run(Vec<Step>),
+    Sync(Option<Receipt>),
+    Fate(Receipt),
+}
+
+/// An answer that says something. Refusals promise nothing, so they are left out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Reply {
+    /// What each step returned.
+    Ran(Vec<Option<i64>>, Receipt),
+    Synced(Receipt),
+    Durable,
+    Lost(Cut),
+    NeverIssued,
+}
+
+/// The state of one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Keys([Key; KEYS as usize]);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Key {
+    value: Option<i64>,
+    expires_ms: Option<u64>,
+    /// The entry that last changed it.
+    written: Index,
+}
+
+/// What some steps came to.
+pub(crate) struct Outcome {
+    pub(crate) results: Vec<Option<i64>>,
+    pub(crate) wrote: bool,
+    /// The last entry that the results depend on.
+    pub(crate) rests_on: Index,
+}
+
+impl Keys {
+    /// Runs `steps` as the entry at `index`.
+    pub(crate) fn run(&mut self, steps: &[Step], index: Index, now_ms: u64) -> Outcome {
+        let mut outcome = Outcome { results: Vec::with_capacity(steps.len()), wrote: false, rests_on: Index(0) };
+        for &step in steps {
+            let key = &mut self.0[usize::from(step.key())];
+            let (result, wrote) = key.run(step, now_ms);
+            if wrote {
+                key.written = index;
+            }
+            outcome.results.push(result);
+            outcome.wrote |= wrote;
+            outcome.rests_on = outcome.rests_on.max(key.written);
+        }
+        outcome
+    }
+}
+
+impl Key {
+    /// What Redis would reply, and whether the key changed.
+    fn run(&mut self, step: Step, now_ms: u64) -> (Option<i64>, bool) {
+        if self.expires_ms.take_if(|deadline| *deadline <= now_ms).is_some() {
+            self.value = None;
+        }
+        let existed = self.value.is_some();
+        match step {
+            Step::Get(_) => (self.value, false),
+            Step::Set(_, value) => {
+                (self.value, self.expires_ms) = (Some(value), None);
+                (None, true)
+            }
+            Step::Add(_, amount) => (Some(*self.value.insert(self.value.unwrap_or(0) + amount)), true),
+            Step::Delete(_) => {
+                (self.value, self.expires_ms) = (None, None);
+                (Some(existed.into()), existed)
+            }
+            Step::Expire(_, life_ms) => {
+                self.expires_ms = existed.then_some(now_ms + life_ms);
+                (Some(existed.into()), existed)
+            }
+        }
+    }
+}

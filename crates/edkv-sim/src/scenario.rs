@@ -1,0 +1,111 @@
+//! What a seed decides before its run begins.
+//!
+//! Each seed switches most kinds of fault off and turns a few up. A bug that needs three particular faults in a row is
+//! found far sooner by the seeds that have only those three than by an even mix, where the others get in the way.
+
+use std::time::Duration;
+
+use ed_raft::{Config, NodeId, Window};
+use fastrand::Rng;
+
+use crate::dice::Dice;
+use crate::world::{Fault, Moment};
+
+#[derive(Debug)]
+pub(crate) struct Scenario {
+    /// The group's first voters are the machines numbered below this.
+    pub(crate) founders: u32,
+    /// The others are spares, which changes of members may bring in.
+    pub(crate) machines: u32,
+    /// No change of members leaves fewer voters than this.
+    pub(crate) fewest_voters: u32,
+    pub(crate) shards: usize,
+    pub(crate) config: Config,
+    /// How long the faults go on.
+    pub(crate) length: Duration,
+    /// Whether clocks may do anything but go back. Otherwise their rates differ by just under a tenth at most.
+    pub(crate) wild_clocks: bool,
+    /// The longest that a packet usually takes.
+    pub(crate) latency: Duration,
+    /// Packets in a hundred that are lost, that are repeated, and that come very late.
+    pub(crate) loss: u32,
+    pub(crate) repeats: u32,
+    pub(crate) stragglers: u32,
+    /// The longest that a flush usually takes.
+    pub(crate) flush: Duration,
+    /// Inputs in a hundred after which a host waits for more before it collects its output.
+    pub(crate) batching: u32,
+    /// The longest gap between requests.
+    pub(crate) request_gap: Duration,
+    /// The longest gap between faults that come at no particular moment.
+    pub(crate) fault_gap: Duration,
+    /// The weight of each fault.
+    pub(crate) faults: Vec<(Fault, u32)>,
+    /// For each kind of moment, the chance in a hundred that it brings on faults.
+    pub(crate) ambushes: [u32; Moment::COUNT],
+}
+
+impl Scenario {
+    pub(crate) fn draw(rng: &mut Rng, most_shards: usize) -> Self {
+        let founders = rng.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5]);
+        let config = draw_config(rng);
+        let lease = config.lease;
+        let faults = draw_faults(rng);
+        let changes_members = faults.iter().any(|&(fault, _)| fault == Fault::ChangeMembers);
+        Self {
+            founders,
+            machines: founders + if changes_members { rng.u32(1..=2) } else { 0 },
+            fewest_voters: if changes_members && rng.percent(30) { rng.u32(1..=founders) } else { founders },
+            shards: rng.u32(1..=most_shards as u32) as usize,
+            length: lease * rng.u32(15..60),
+            wild_clocks: rng.percent(20),
+            latency: rng.scaled(lease / 16, 5),
+            loss: rng.pick(&[0, 0, 0, 1, 5, 25]),
+            repeats: rng.pick(&[0, 0, 2, 20]),
+            stragglers: rng.pick(&[0, 0, 1, 10]),
+            flush: rng.scaled(lease / 8, 6),
+            batching: rng.pick(&[0, 0, 20, 80]),
+            request_gap: rng.scaled(lease / 2, 3),
+            fault_gap: rng.scaled(lease * 8, 3),
+            faults,
+            ambushes: std::array::from_fn(|_| rng.pick(&[0, 0, 0, 10, 50])),
+            config,
+        }
+    }
+
+    pub(crate) fn founders(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.founders).map(NodeId)
+    }
+
+    pub(crate) fn machines(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        (0..self.machines).map(NodeId)
+    }
+}
+
+/// Bounds in bytes are often only a few entries' worth, so that windows fill and followers need snapshots.
+fn draw_config(rng: &mut Rng) -> Config {
+    let lease = Duration::from_millis(rng.pick(&[100, 200, 200, 500]));
+    Config {
+        lease,
+        heartbeat: lease / rng.pick(&[3, 4, 8]),
+        spread: lease / rng.pick(&[2, 4, 16]),
+        favoured: false,
+        window: Window {
+            age: rng.scaled(lease * 2, 3),
+            entries: rng.pick(&[1, 4, 16, 50_000]),
+            bytes: rng.pick(&[200, 2_000, 16 << 20]),
+        },
+        batch_bytes: rng.pick(&[1, 200, 256 << 10]),
+        in_flight_bytes: rng.pick(&[200, 1_000, 2 << 20]),
+        buffer_bytes: rng.pick(&[0, 300, 3_000, 4 << 20]),
+    }
+}
+
+fn draw_faults(rng: &mut Rng) -> Vec<(Fault, u32)> {
+    let share = rng.pick(&[20, 35, 70]);
+    let mut weigh = |fault| match fault {
+        Fault::Disaster => rng.percent(8).then_some((fault, 2)),
+        _ => rng.percent(share).then(|| (fault, rng.pick(&[1, 3, 9]))),
+    };
+    Fault::ALL.into_iter().filter_map(&mut weigh).collect()
+}

@@ -1,0 +1,82 @@
+//! Counts of what runs reached. A clean run means little unless it got somewhere dangerous.
+
+use std::fmt;
+
+macro_rules! counts {
+    ($($name:ident $words:literal,)*) => {
+        /// Something worth counting.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Count {
+            $(#[doc = $words] $name,)*
+        }
+
+        impl Count {
+            /// Every one, with what it counts.
+            pub const ALL: &[(Count, &str)] = &[$((Count::$name, $words),)*];
+        }
+    };
+}
+
+counts! {
+    Seeds "seeds",
+    WildSeeds "seeds with clocks arbitrarily wrong",
+    Events "events",
+    Puts "puts acknowledged",
+    PutsLost "puts lost",
+    Gets "gets answered",
+    WindowRefusals "puts that met a full window",
+    Syncs "syncs that succeeded",
+    SyncsLost "syncs that reported a loss",
+    FatesDurable "fates found durable",
+    FatesLost "fates found lost",
+    Elections "elections won",
+    Cuts "epochs that ended cut",
+    Wholes "epochs that ended whole",
+    Admissions "incarnations proved",
+    Snapshots "snapshots installed",
+    Checkpoints "checkpoints written",
+    Handovers "handovers begun",
+    Changes "changes of members begun",
+    Partitions "partitions and stalled links",
+    Pauses "pauses",
+    Crashes "crashes",
+    Reboots "reboots",
+    PowerCuts "power cuts of every machine",
+    OldDisks "old disks",
+    EmptyDisks "empty disks",
+    DamagedDisks "damaged disks",
+    Returns "replaced machines that came back",
+    Disasters "losses of a majority of disks",
+    Stops "groups that stopped after one",
+}
+
+/// A number for each [`Count`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tally([u64; Count::ALL.len()]);
+
+impl Tally {
+    /// How many there were.
+    pub fn get(&self, count: Count) -> u64 {
+        self.0[count as usize]
+    }
+
+    pub(crate) fn count(&mut self, count: Count) {
+        self.0[count as usize] += 1;
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours += theirs);
+    }
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self([0; Count::ALL.len()])
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Count::ALL.iter().try_for_each(|&(count, words)| writeln!(f, "{:>14}  {words}", self.get(count)))
+    }
+}

@@ -1,0 +1,44 @@
+//! True time, and what is due to happen.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use ed_raft::Time;
+
+/// Events in order of time, and then of planning.
+pub(super) struct Agenda<E> {
+    pub(super) now: Time,
+    /// The events stay where they are, because they are large and the heap moves its items about.
+    order: BinaryHeap<Reverse<(Time, u32, u32)>>,
+    events: Vec<Option<E>>,
+    vacant: Vec<u32>,
+    planned: u32,
+}
+
+impl<E> Agenda<E> {
+    pub(super) fn new() -> Self {
+        Self { now: Time::ZERO, order: BinaryHeap::new(), events: Vec::new(), vacant: Vec::new(), planned: 0 }
+    }
+
+    pub(super) fn plan(&mut self, at: Time, event: E) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() as u32 - 1
+        });
+        self.events[place as usize] = Some(event);
+        self.planned += 1;
+        self.order.push(Reverse((at.max(self.now), self.planned, place)));
+    }
+
+    /// Moves time on to the next event, or to `limit` if that comes first.
+    pub(super) fn next_until(&mut self, limit: Time) -> Option<E> {
+        if self.order.peek().is_none_or(|Reverse((at, ..))| *at > limit) {
+            self.now = limit;
+            return None;
+        }
+        let Reverse((at, _, place)) = self.order.pop()?;
+        self.now = at;
+        self.vacant.push(place);
+        self.events[place as usize].take()
+    }
+}

@@ -1,0 +1,102 @@
+//! Clients. They know no better than to ask whoever thinks that it leads, so a deposed leader gets its share.
+
+use ed_raft::{NodeId, Receipt, Time};
+
+use super::machine::Input;
+use super::{Event, Moment, Words, World, trace};
+use crate::check::{Answer, Call, Invariants, Rule};
+use crate::dice::Dice;
+use crate::host::{Host, Ticket};
+use crate::model::{KEYS, Reply, Request, Step};
+
+/// All that is known of one shard.
+#[derive(Default)]
+pub(super) struct Shard {
+    pub(super) invariants: Invariants,
+    pub(super) calls: Vec<Call>,
+    pub(super) answers: Vec<Answer>,
+    /// Every receipt that clients have been given.
+    pub(super) receipts: Vec<Receipt>,
+}
+
+impl Shard {
+    pub(super) fn note_call(&mut self, shard: usize, request: Request, now: Time) -> (Ticket, &Request) {
+        let number = self.calls.len();
+        self.calls.push(Call { request, arrived: now, answers_before: self.answers.len() });
+        (Ticket { shard, number }, &self.calls[number].request)
+    }
+}
+
+impl<H: Host> World<H> {
+    /// Sends a request or a burst of them, and plans the next.
+    pub(super) fn on_client(&mut self) {
+        let shard = self.any_shard();
+        let burst = if self.io.rng.percent(10) { self.io.rng.u32(2..8) } else { 1 };
+        let id = self.any_leader(shard).filter(|_| self.io.rng.percent(95)).unwrap_or_else(|| self.any_machine());
+        for _ in 0..burst {
+            let request = self.draw_request(shard);
+            self.feed(id, Input::Request(shard, request));
+        }
+        if !self.is_healed {
+            let next = self.agenda.now + self.io.rng.up_to(self.scenario.request_gap);
+            self.agenda.plan(next, Event::Client);
+        }
+    }
+
+    fn draw_request(&mut self, shard: usize) -> Request {
+        match (self.io.rng.u32(..100), self.draw_receipt(shard)) {
+            (0..2, _) => Request::Sync(None),
+            (2..20, Some(receipt)) => Request::Sync(Some(receipt)),
+            (20..30, Some(receipt)) => Request::Fate(receipt),
+            (30..45, _) => Request::Run((0..self.io.rng.u32(2..5)).map(|_| self.draw_step()).collect()),
+            _ => Request::Run(vec![self.draw_step()]),
+        }
+    }
+
+    /// Mostly a recent one.
+    fn draw_receipt(&mut self, shard: usize) -> Option<Receipt> {
+        let reach = self.io.rng.pick(&[1, 1, 8, 40, usize::MAX]);
+        let receipts = &self.shards[shard].receipts;
+        let recent = &receipts[receipts.len().saturating_sub(reach)..];
+        (!recent.is_empty()).then(|| self.io.rng.pick(recent))
+    }
+
+    fn draw_step(&mut self) -> Step {
+        let rng = &mut self.io.rng;
+        let (key, number) = (rng.u8(..KEYS), rng.i64(1..1_000_000));
+        match rng.u32(..100) {
+            0..35 => Step::Get(key),
+            // Key 0 is only ever added to, so one wrong write or loss shows in it for ever.
+            35..55 => Step::Add(0, number),
+            _ if key == 0 => Step::Get(key),
+            55..65 => Step::Add(key, number),
+            65..87 => Step::Set(key, number),
+            87..94 => Step::Delete(key),
+            _ => Step::Expire(key, rng.u64(1..300)),
+        }
+    }
+
+    pub(super) fn record_replies(&mut self, id: NodeId) {
+        for (Ticket { shard, number }, reply) in std::mem::take(&mut self.io.replies) {
+            trace!(self, "n{id} answers request {number} for shard {shard}: {}", Words(&reply));
+            if let Reply::Synced(_) = reply {
+                self.check_majority(id, self.shards[shard].calls[number].arrived, number);
+                self.ambush(id, Moment::Confirmed);
+            }
+            let shard = &mut self.shards[shard];
+            if let Reply::Ran(_, receipt) | Reply::Synced(receipt) = reply {
+                shard.receipts.push(receipt);
+            }
+            let committed = shard.invariants.durable().last().index;
+            shard.answers.push(Answer { call: number, reply, clock: self.io.now, now_ms: self.io.now_ms, committed });
+        }
+    }
+
+    fn check_majority(&mut self, id: NodeId, since: Time, request: usize) {
+        let reached =
+            self.scenario.machines().filter(|&other| other == id || self.link(other, id).heard >= since).count();
+        self.violations.require(2 * reached > self.scenario.fewest_voters as usize, Rule::Majority, || {
+            format!("request {request}, a sync, succeeded at n{id}, which had reached only {reached} since it came")
+        });
+    }
+}

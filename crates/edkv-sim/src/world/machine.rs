@@ -1,0 +1,224 @@
+//! One machine: its process, disk and clock, and the way in which inputs reach them.
+
+use ed_raft::{Change, NodeId, Time};
+
+use super::clock::{Clock, HONEST_RATES};
+use super::{Event, Moment, World, trace};
+use crate::Count;
+use crate::dice::Dice;
+use crate::host::Host;
+use crate::model::Request;
+
+pub(super) struct Machine<H: Host> {
+    pub(super) process: Option<Process<H>>,
+    /// Counts its processes, so that events meant for one never reach the next.
+    life: u32,
+    pub(super) disk: H::Disk,
+    pub(super) backup: Option<H::Disk>,
+    pub(super) clock: Clock,
+    /// Until then, its flushes are slow.
+    pub(super) slow_until: Time,
+    /// Whether it has lost data, and has not been proved since.
+    pub(super) is_suspect: bool,
+    /// Whether it has flushed since it was first proved, so that its disk shows that the group has served.
+    pub(super) is_veteran: bool,
+}
+
+pub(super) struct Process<H> {
+    pub(super) host: H,
+    pub(super) paused_until: Time,
+    /// When it is next due to work.
+    wakes_at: Time,
+    is_flushing: bool,
+    /// Whether each of its replicas was proved when it last collected its writes.
+    was_proved: bool,
+    /// Each replica as it was after the last input.
+    pub(super) seen: Vec<super::watch::Seen>,
+}
+
+pub(super) enum Input<P> {
+    Packet(NodeId, P),
+    Request(usize, Request),
+    HandOver(usize, NodeId),
+    Change(usize, Change),
+    Wake,
+    Flush,
+    Flushed,
+}
+
+impl<H: Host> Machine<H> {
+    pub(super) fn new(clock: Clock) -> Self {
+        let (disk, slow_until) = (H::Disk::default(), Time::ZERO);
+        Self { process: None, life: 0, disk, backup: None, clock, slow_until, is_suspect: false, is_veteran: false }
+    }
+}
+
+impl<H: Host> World<H> {
+    pub(super) fn machine(&mut self, id: NodeId) -> &mut Machine<H> {
+        &mut self.machines[id.0 as usize]
+    }
+
+    pub(super) fn start(&mut self, id: NodeId) {
+        if self.machine(id).process.is_some() {
+            return;
+        }
+        trace!(self, "n{id} starts");
+        self.read_clock(id);
+        let machine = &mut self.machines[id.0 as usize];
+        machine.life += 1;
+        machine.process = Some(Process {
+            host: H::start(id, &self.scenario, &mut machine.disk, &mut self.io),
+            paused_until: Time::ZERO,
+            wakes_at: Time::NEVER,
+            is_flushing: false,
+            was_proved: false,
+            seen: vec![Default::default(); self.scenario.shards],
+        });
+        self.wake_by(id, self.agenda.now);
+        self.ambush(id, Moment::Started);
+    }
+
+    pub(super) fn kill(&mut self, id: NodeId) {
+        let machine = &mut self.machines[id.0 as usize];
+        if let Some(process) = machine.process.take() {
+            process.host.die(&mut machine.disk, &mut self.io.rng);
+        }
+    }
+
+    /// A machine that boots has a clock with a new origin.
+    pub(super) fn reset_clock(&mut self, id: NodeId) {
+        let (origin, rate) = (Time(self.io.rng.u64(..1 << 34)), self.io.rng.pick(&HONEST_RATES));
+        self.machine(id).clock = Clock::new(self.agenda.now, origin, rate);
+    }
+
+    pub(super) fn on_input(&mut self, id: NodeId, life: u32, input: Input<H::Packet>) {
+        if self.machine(id).life == life {
+            self.feed(id, input);
+        }
+    }
+
+    /// Gives a machine's process an input, as soon as it is not paused.
+    pub(super) fn feed(&mut self, id: NodeId, input: Input<H::Packet>) {
+        let now = self.agenda.now;
+        let Some(process) = &mut self.machines[id.0 as usize].process else { return };
+        if now < process.paused_until {
+            // What piled up during a pause is met in any order.
+            let at = Time(process.paused_until.0 + self.io.rng.u64(..4));
+            return self.plan_input(at, id, input);
+        }
+        let is_wake = matches!(input, Input::Wake);
+        if is_wake {
+            if now < process.wakes_at {
+                return;
+            }
+            process.wakes_at = Time::NEVER;
+        }
+        self.read_clock(id);
+        self.hand_in(id, input);
+        if !is_wake && self.io.rng.percent(self.scenario.batching) {
+            let delay = self.io.rng.scaled(self.scenario.latency, 3);
+            self.wake_by(id, now + delay);
+        } else {
+            self.work(id);
+        }
+        self.watch(id);
+        self.record_replies(id);
+        self.send_packets(id);
+    }
+
+    fn read_clock(&mut self, id: NodeId) {
+        let now = self.agenda.now;
+        (self.io.now, self.io.now_ms) = (self.machine(id).clock.read(now), now.0 / 1_000_000);
+    }
+
+    fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
+        let Machine { process: Some(process), disk, is_veteran, .. } = &mut self.machines[id.0 as usize] else {
+            return;
+        };
+        let (host, io) = (&mut process.host, &mut self.io);
+        match input {
+            Input::Packet(from, packet) => {
+                trace!(self, "n{id} hears n{from}: {packet}");
+                host.receive(from, packet, io);
+            }
+            Input::Request(shard, request) => {
+                let (ticket, request) = self.shards[shard].note_call(shard, request, self.agenda.now);
+                trace!(self, "n{id} gets request {} for shard {shard}: {}", ticket.number, super::Words(request));
+                host.request(ticket, request, io);
+            }
+            Input::HandOver(shard, successor) if host.hand_over(shard, successor, io) => {
+                trace!(self, "n{id} begins to hand shard {shard} over to n{successor}");
+                io.tally.count(Count::Handovers);
+                self.ambush(id, Moment::Released);
+            }
+            Input::Change(shard, change) if host.change(shard, change, io) => {
+                trace!(self, "n{id} begins to change shard {shard}: {change:?}");
+                io.tally.count(Count::Changes);
+            }
+            Input::Flush => {
+                trace!(self, "n{id} flushes");
+                host.flush(disk, io);
+                *is_veteran |= process.was_proved;
+                let done = self.agenda.now + self.disk_delay(id) / 4;
+                self.plan_input(done, id, Input::Flushed);
+            }
+            Input::Flushed => {
+                host.flushed(io);
+                process.is_flushing = false;
+            }
+            Input::HandOver(..) | Input::Change(..) | Input::Wake => {}
+        }
+    }
+
+    fn work(&mut self, id: NodeId) {
+        let Machine { process: Some(process), clock, .. } = &mut self.machines[id.0 as usize] else { return };
+        process.host.work(&mut self.io);
+        process.was_proved = (0..self.scenario.shards).all(|shard| process.host.replica(shard).is_proved());
+        let deadline = clock.reaches(process.host.deadline());
+        if process.host.has_writes() && !std::mem::replace(&mut process.is_flushing, true) {
+            let done = self.agenda.now + self.disk_delay(id);
+            self.plan_input(done, id, Input::Flush);
+        }
+        self.wake_by(id, deadline);
+    }
+
+    /// Now and then a process pauses between deciding and sending, so what it says arrives long after it was true.
+    fn send_packets(&mut self, id: NodeId) {
+        let mut leaves = self.agenda.now;
+        if let Some((_, span)) = self.pause_before_sending.take_if(|(who, _)| *who == id && !self.io.packets.is_empty())
+        {
+            leaves = leaves + span;
+            self.pause(id, leaves);
+        }
+        let mut packets = std::mem::take(&mut self.io.packets);
+        packets.drain(..).for_each(|(to, packet)| self.send(id, to, packet, leaves));
+        self.io.packets = packets;
+    }
+
+    pub(super) fn pause(&mut self, id: NodeId, until: Time) {
+        if let Some(process) = &mut self.machine(id).process {
+            process.paused_until = process.paused_until.max(until);
+            self.io.tally.count(Count::Pauses);
+        }
+    }
+
+    fn disk_delay(&mut self, id: NodeId) -> std::time::Duration {
+        match self.agenda.now < self.machines[id.0 as usize].slow_until {
+            true => self.io.rng.scaled(self.scenario.config.lease * 3, 3),
+            false => self.io.rng.scaled(self.scenario.flush, 2),
+        }
+    }
+
+    pub(super) fn wake_by(&mut self, id: NodeId, at: Time) {
+        let at = at.max(self.agenda.now);
+        if let Some(process) = self.machine(id).process.as_mut().filter(|process| at < process.wakes_at) {
+            process.wakes_at = at;
+            self.plan_input(at, id, Input::Wake);
+        }
+    }
+
+    fn plan_input(&mut self, at: Time, id: NodeId, input: Input<H::Packet>) {
+        let life = self.machine(id).life;
+        self.agenda.plan(at, Event::Input { id, life, input });
+    }
+}

@@ -1,0 +1,203 @@
+//! The world in which hosts run: one loop that takes the next event from the agenda and lets it happen.
+//!
+//! A run has two parts. First [`clients`] send requests while [`faults`] strike, some at random and some at the
+//! moments that [`watch`] picks out. Then comes [`healing`], and last the check of all that clients were told.
+
+mod agenda;
+mod clients;
+mod clock;
+mod faults;
+mod healing;
+mod machine;
+mod network;
+mod watch;
+mod words;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use ed_raft::{NodeId, Replica, Time};
+use fastrand::Rng;
+
+use self::agenda::Agenda;
+use self::clients::Shard;
+use self::clock::{Clock, TRUE_RATE};
+pub(crate) use self::faults::Fault;
+use self::machine::{Input, Machine};
+use self::network::Link;
+pub(crate) use self::watch::Moment;
+pub(crate) use self::words::Words;
+use crate::check::{Rule, Violation, Violations, check_promises};
+use crate::dice::Dice;
+use crate::host::{Host, Io};
+use crate::scenario::Scenario;
+use crate::{Count, Tally};
+
+/// A run that takes more events than this is going round in circles.
+const MAX_EVENTS: u64 = 5_000_000;
+
+/// Prints a line of the trace, if one is wanted.
+macro_rules! trace {
+    ($world:expr, $($words:tt)*) => {
+        if $world.is_traced {
+            println!("{:>10.3} ms  {}", $world.agenda.now.0 as f64 / 1e6, format_args!($($words)*))
+        }
+    };
+}
+use trace;
+
+pub(crate) struct World<H: Host> {
+    scenario: Scenario,
+    agenda: Agenda<Event<H::Packet>>,
+    io: Io<H::Packet>,
+    machines: Vec<Machine<H>>,
+    links: Vec<Link>,
+    shards: Vec<Shard>,
+    /// A process that will pause for so long, just before it next sends something.
+    pause_before_sending: Option<(NodeId, Duration)>,
+    /// The disk and witness of a machine that was replaced, and may come back.
+    replaced: Option<(NodeId, H::Disk)>,
+    /// Whether the last machine to be replaced has come back.
+    has_returned: bool,
+    had_disaster: bool,
+    ambushes: u32,
+    is_healed: bool,
+    is_traced: bool,
+    violations: Violations,
+}
+
+enum Event<P> {
+    Arrival {
+        from: NodeId,
+        to: NodeId,
+        packet: P,
+        sent: Time,
+    },
+    /// For one process of one machine.
+    Input {
+        id: NodeId,
+        life: u32,
+        input: Input<P>,
+    },
+    Start(NodeId),
+    Client,
+    /// A fault, and perhaps its victim.
+    Fault(Option<NodeId>),
+    /// A fault at no particular moment, which plans the next.
+    Misfortune,
+}
+
+impl<H: Host> World<H> {
+    pub(crate) fn new(seed: u64, is_traced: bool) -> Self {
+        let mut rng = Rng::with_seed(seed).fork();
+        let scenario = Scenario::draw(&mut rng, H::MOST_SHARDS);
+        let (packets, replies) = (Vec::new(), Vec::new());
+        Self {
+            agenda: Agenda::new(),
+            io: Io { now: Time::ZERO, now_ms: 0, rng, tally: Tally::default(), packets, replies },
+            machines: scenario
+                .machines()
+                .map(|_| Machine::new(Clock::new(Time::ZERO, Time::ZERO, TRUE_RATE)))
+                .collect(),
+            links: vec![Link::default(); scenario.machines.pow(2) as usize],
+            shards: (0..scenario.shards).map(|_| Shard::default()).collect(),
+            pause_before_sending: None,
+            replaced: None,
+            has_returned: false,
+            had_disaster: false,
+            ambushes: 0,
+            is_healed: false,
+            is_traced,
+            violations: Violations::default(),
+            scenario,
+        }
+    }
+
+    pub(crate) fn run(mut self) -> (Vec<Violation>, Tally) {
+        trace!(self, "{:?}", self.scenario);
+        self.io.tally.count(Count::Seeds);
+        if self.scenario.wild_clocks {
+            self.io.tally.count(Count::WildSeeds);
+        }
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| self.live())) {
+            let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            self.violations.require(false, Rule::NoPanic, || words.unwrap_or("a panic").to_owned());
+        }
+        for shard in &self.shards {
+            let (truth, window) = (shard.invariants.durable(), self.scenario.config.window);
+            check_promises((&shard.calls, &shard.answers), truth, window, &mut self.violations, &mut self.io.tally);
+        }
+        (self.violations.0, self.io.tally)
+    }
+
+    fn live(&mut self) {
+        for id in self.scenario.machines() {
+            self.reset_clock(id);
+            self.agenda.plan(Time::ZERO, Event::Start(id));
+        }
+        self.agenda.plan(Time::ZERO, Event::Client);
+        // A founding needs every member, so most runs leave it alone: there would be little else in them.
+        let calm = if self.io.rng.percent(20) { Duration::ZERO } else { self.scenario.config.lease * 3 };
+        self.agenda.plan(Time::ZERO + calm, Event::Misfortune);
+        self.run_for(self.scenario.length);
+        self.heal();
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let limit = self.agenda.now + span;
+        while let Some(event) = self.agenda.next_until(limit) {
+            self.io.tally.count(Count::Events);
+            assert!(self.io.tally.get(Count::Events) < MAX_EVENTS, "the run is going round in circles");
+            let violations = self.violations.0.len();
+            self.happen(event);
+            for violation in &self.violations.0[violations..] {
+                trace!(self, "VIOLATION {violation}");
+            }
+        }
+    }
+
+    fn happen(&mut self, event: Event<H::Packet>) {
+        match event {
+            Event::Arrival { from, to, packet, sent } => self.on_arrival(from, to, packet, sent),
+            Event::Input { id, life, input } => self.on_input(id, life, input),
+            Event::Start(id) => self.start(id),
+            Event::Client => self.on_client(),
+            Event::Fault(_) | Event::Misfortune if self.is_healed => {}
+            Event::Fault(victim) => self.strike(victim),
+            Event::Misfortune => {
+                let (id, gap) = (self.any_machine(), self.io.rng.up_to(self.scenario.fault_gap));
+                self.back_up(id);
+                self.strike(None);
+                self.agenda.plan(self.agenda.now + gap, Event::Misfortune);
+            }
+        }
+    }
+
+    /// True so many times in a hundred, until the healing.
+    fn unlucky(&mut self, chance: u32) -> bool {
+        !self.is_healed && self.io.rng.percent(chance)
+    }
+
+    fn replica(&self, id: NodeId, shard: usize) -> Option<&Replica> {
+        Some(self.machines[id.0 as usize].process.as_ref()?.host.replica(shard))
+    }
+
+    fn is_paused(&self, id: NodeId) -> bool {
+        self.machines[id.0 as usize].process.as_ref().is_some_and(|process| self.agenda.now < process.paused_until)
+    }
+
+    fn any_machine(&mut self) -> NodeId {
+        NodeId(self.io.rng.u32(..self.scenario.machines))
+    }
+
+    fn any_shard(&mut self) -> usize {
+        self.io.rng.u32(..self.scenario.shards as u32) as usize
+    }
+
+    /// One of those that think that they lead.
+    fn any_leader(&mut self, shard: usize) -> Option<NodeId> {
+        let (first, machines) = (self.any_machine().0, self.scenario.machines);
+        let mut ids = (first..first + machines).map(|number| NodeId(number % machines));
+        ids.find(|&id| self.replica(id, shard).is_some_and(|replica| replica.leading().is_some()))
+    }
+}

@@ -1,0 +1,167 @@
+//! Watching the replicas after every input: for broken invariants, and for the moments at which a fault hurts most.
+
+use ed_raft::{Index, NodeId, Position, Replica, RoleName, Status, Term};
+
+use super::{Event, Words, World, trace};
+use crate::Count;
+use crate::dice::Dice;
+use crate::host::Host;
+
+/// Faults bring on moments, and moments faults. Without a limit some runs would be one chain reaction.
+const MAX_AMBUSHES: u32 = 60;
+
+/// A moment at which a replica is halfway through something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Moment {
+    Started,
+    /// It has entered a new term as a follower, most likely to vote in it.
+    Voted,
+    Campaigned,
+    Elected,
+    Settled,
+    Released,
+    /// It leads, and has appended a roster.
+    ChangedRoster,
+    /// Its log was cut back.
+    Truncated,
+    /// Its status has changed.
+    Recovered,
+    /// It has told a client that something is durable.
+    Confirmed,
+}
+
+impl Moment {
+    pub(crate) const COUNT: usize = Self::Confirmed as usize + 1;
+}
+
+/// What is noted of a replica, to tell what the next input changes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Seen {
+    term: Term,
+    role: Option<RoleName>,
+    status: Option<Status>,
+    last: Index,
+    commit: Position,
+    is_changing_roster: bool,
+}
+
+impl Seen {
+    fn of(replica: &Replica) -> Self {
+        Self {
+            term: replica.term(),
+            role: Some(replica.role()),
+            status: Some(replica.standing().status),
+            last: replica.last().index,
+            commit: replica.ledger().last(),
+            is_changing_roster: replica.leading().is_some() && replica.roster() != replica.ledger().roster(),
+        }
+    }
+
+    /// The most notable thing to have happened since `before`.
+    fn moment_since(self, before: Self) -> Option<Moment> {
+        let is_new_role = (self.role, self.term) != (before.role, before.term);
+        match self.role? {
+            RoleName::Leader if is_new_role => Some(Moment::Elected),
+            _ if before.role.is_none() => None,
+            RoleName::Leader if self.commit.term > before.commit.term => Some(Moment::Settled),
+            RoleName::Candidate if is_new_role => Some(Moment::Campaigned),
+            RoleName::Follower if self.term > before.term => Some(Moment::Voted),
+            _ if self.is_changing_roster && !before.is_changing_roster => Some(Moment::ChangedRoster),
+            _ if self.status != before.status => Some(Moment::Recovered),
+            _ if self.last < before.last => Some(Moment::Truncated),
+            _ => None,
+        }
+    }
+}
+
+impl<H: Host> World<H> {
+    pub(super) fn watch(&mut self, id: NodeId) {
+        for shard in 0..self.scenario.shards {
+            if let Some(moment) = self.watch_replica(id, shard) {
+                self.ambush(id, moment);
+            }
+            if !self.scenario.wild_clocks {
+                self.watch_serving(id, shard);
+            }
+        }
+        if self.machine(id).is_suspect && self.is_proved(id) {
+            trace!(self, "n{id} is proved again");
+            self.machine(id).is_suspect = false;
+        }
+    }
+
+    fn watch_replica(&mut self, id: NodeId, shard: usize) -> Option<Moment> {
+        let process = self.machines[id.0 as usize].process.as_mut()?;
+        let (replica, invariants) = (process.host.replica(shard), &mut self.shards[shard].invariants);
+        let seen = Seen::of(replica);
+        let before = std::mem::replace(&mut process.seen[shard], seen);
+        if seen == before {
+            return None;
+        }
+        trace!(self, "n{id} shard {shard} is now {}", Words(replica));
+        let moment = seen.moment_since(before);
+        if moment == Some(Moment::Elected) {
+            invariants.on_elected(replica, &mut self.violations);
+            self.io.tally.count(Count::Elections);
+        }
+        if seen.commit != before.commit {
+            invariants.on_committed(replica, &mut self.violations);
+        }
+        if before.status.is_some_and(|status| Some(status) != seen.status) && replica.is_proved() {
+            self.io.tally.count(Count::Admissions);
+        }
+        moment
+    }
+
+    /// A lease only runs out between inputs. So it is enough to look at a leader after each of its own inputs, and at
+    /// all the others when a new epoch first serves.
+    fn watch_serving(&mut self, id: NodeId, shard: usize) {
+        let Some(epoch) = self.serving(id, shard) else { return };
+        let is_new = self.shards[shard].invariants.is_new(epoch);
+        self.shards[shard].invariants.on_serving(epoch, &mut self.violations);
+        for other in self.scenario.machines().filter(|_| is_new) {
+            if let Some(epoch) = self.serving(other, shard) {
+                self.shards[shard].invariants.on_serving(epoch, &mut self.violations);
+            }
+        }
+    }
+
+    /// The epoch in which a machine would answer a client now.
+    fn serving(&self, id: NodeId, shard: usize) -> Option<Term> {
+        let replica = self.replica(id, shard).filter(|replica| replica.leading().is_some())?;
+        Some(replica.serving(self.machines[id.0 as usize].clock.read(self.agenda.now)).ok()?.epoch)
+    }
+
+    /// Whether the committed roster of every shard has a machine as proved.
+    pub(super) fn is_proved(&self, id: NodeId) -> bool {
+        self.shards.iter().enumerate().all(|(number, shard)| {
+            let member = shard.invariants.durable().roster().member(id);
+            member
+                .zip(self.replica(id, number))
+                .is_some_and(|(member, replica)| member.is_proved_by(replica.standing()))
+        })
+    }
+
+    /// Perhaps plans a few faults for the next moments.
+    pub(super) fn ambush(&mut self, id: NodeId, moment: Moment) {
+        if matches!(moment, Moment::Voted | Moment::Campaigned) && self.io.rng.percent(50) {
+            // The vote is not on the disk yet, so this backup is the most treacherous there can be.
+            self.back_up(id);
+        }
+        let chance = self.scenario.ambushes[moment as usize];
+        // Confirmations are far commoner than the other moments.
+        if self.ambushes == MAX_AMBUSHES || !self.unlucky(chance) || (moment == Moment::Confirmed && self.io.rng.percent(80)) {
+            return;
+        }
+        self.ambushes += 1;
+        let step = self.scenario.latency + self.scenario.flush;
+        let mut at = self.agenda.now;
+        for _ in 0..self.io.rng.u32(1..=3) {
+            if self.io.rng.bool() {
+                at = at + self.io.rng.scaled(step * 2, 3);
+            }
+            let victim = self.io.rng.percent(70).then_some(id);
+            self.agenda.plan(at, Event::Fault(victim));
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Short forms for traces. An entry is written `term.index`, and an incarnation as its last four hex digits.
+
+use std::fmt::{Display, Formatter, Result};
+
+use ed_raft::{Body, Message, Outcome, Payload, Position, Receipt, Release, Replica, Roster, Standing, Status};
+
+use crate::model::{Reply, Request};
+
+pub(crate) struct Words<'a, T>(pub(crate) &'a T);
+
+impl Display for Words<'_, Position> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        write!(f, "{}.{}", self.0.term, self.0.index)
+    }
+}
+
+impl Display for Words<'_, Receipt> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        write!(f, "receipt {}.{}", self.0.epoch, self.0.index)
+    }
+}
+
+impl Display for Words<'_, Standing> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        write!(f, "#{:04x} ", self.0.incarnation.0 as u16)?;
+        match self.0.status {
+            Status::Proved(index) => write!(f, "proved at {index}"),
+            Status::Unproved => f.write_str("unproved"),
+            Status::Empty => f.write_str("empty"),
+            Status::Damaged => f.write_str("damaged"),
+        }
+    }
+}
+
+impl Display for Words<'_, Roster> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        self.0.members().iter().try_for_each(|member| {
+            write!(f, " n{}{}", member.id, if member.voter { "" } else { "(learner)" })?;
+            member.admission.map_or(Ok(()), |it| write!(f, "#{:04x}@{}", it.incarnation.0 as u16, it.index))
+        })
+    }
+}
+
+impl Display for Words<'_, Replica> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let replica = self.0;
+        write!(f, "{:?} in term {}, {}, ", replica.role(), replica.term(), Words(&replica.standing()))?;
+        write!(f, "log to {}, committed to {}, ", Words(&replica.last()), Words(&replica.ledger().last()))?;
+        write!(f, "roster{}", Words(replica.roster()))
+    }
+}
+
+impl Display for Words<'_, Message> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Message { header, body, .. } = self.0;
+        let pre = |pre: bool| if pre { "pre-vote" } else { "vote" };
+        write!(f, "(term {}, {}) ", header.term, Words(&header.standing))?;
+        match body {
+            Body::Append(append) => {
+                write!(
+                    f,
+                    "round {}, commit {}, after {}:",
+                    append.stamp.round,
+                    append.commit,
+                    Words(&append.previous)
+                )?;
+                append.entries.iter().try_for_each(|entry| match &entry.payload {
+                    Payload::Data(_) => f.write_str(" put"),
+                    Payload::Settle { previous, .. } => write!(f, " settle({previous:?})"),
+                    Payload::Roster(_) => f.write_str(" roster"),
+                })
+            }
+            Body::Answer(answer) => match answer.outcome {
+                Outcome::Matched { held, flushed } => {
+                    write!(f, "to round {}: holds {held}, flushed {flushed}", answer.stamp.round)
+                }
+                Outcome::Missing(last) => write!(f, "to round {}: try after {}", answer.stamp.round, Words(&last)),
+            },
+            Body::Canvass(canvass) => write!(f, "asks a {}, log to {}", pre(canvass.pre), Words(&canvass.last)),
+            Body::Vote { pre: is_pre, .. } => write!(f, "gives a {}", pre(*is_pre)),
+            Body::Release { release: Release(last), successor } => {
+                write!(f, "released at {} to {successor:?}", Words(last))
+            }
+            Body::Outdated => f.write_str("outdated"),
+        }
+    }
+}
+
+impl Display for Words<'_, Request> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        match self.0 {
+            Request::Run(steps) => write!(f, "{steps:?}"),
+            Request::Sync(None) => f.write_str("sync of everything"),
+            Request::Sync(Some(receipt)) => write!(f, "sync from {}", Words(receipt)),
+            Request::Fate(receipt) => write!(f, "fate of {}", Words(receipt)),
+        }
+    }
+}
+
+impl Display for Words<'_, Reply> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        match self.0 {
+            Reply::Ran(results, receipt) => write!(f, "{results:?}, {}", Words(receipt)),
+            Reply::Synced(receipt) => write!(f, "synced, {}", Words(receipt)),
+            Reply::Lost(cut) => write!(f, "lost after {}.{}", cut.epoch, cut.last),
+            Reply::Durable => f.write_str("durable"),
+            Reply::NeverIssued => f.write_str("never issued"),
+        }
+    }
+}
