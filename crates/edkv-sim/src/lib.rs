@@ -25,7 +25,7 @@ pub use check::{Rule, Violation};
 pub use sweep::{Sweep, sweep};
 pub use tally::{Count, Tally};
 
-use crate::host::{Bare, Host};
+use crate::host::{Bare, Host, Node};
 use crate::world::World;
 
 /// The code that a run puts to the test.
@@ -33,6 +33,8 @@ use crate::world::World;
 pub enum Target {
     /// `ed-raft` alone, under the smallest host that does its duties.
     Raft,
+    /// The node's shards, store, log and witness, on disks in memory.
+    Node,
 }
 
 /// What came of one seed.
@@ -56,6 +58,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
     }
     match target {
         Target::Raft => on::<Bare>(target, seed, trace),
+        Target::Node => on::<Node>(target, seed, trace),
     }
 }
 

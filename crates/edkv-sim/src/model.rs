@@ -15,12 +15,18 @@ pub(crate) enum Step {
     Delete(u8),
     /// Sets a time to live, in milliseconds.
     Expire(u8, u64),
+    /// Gets a key, and watches it for as long as the epoch lasts. It comes alone.
+    Watch(u8),
+    /// Comes first. The other steps happen only if the key is watched and has not changed since.
+    IfUnchanged(u8),
 }
 
 impl Step {
     pub(crate) fn key(self) -> u8 {
-        let (Self::Get(key) | Self::Set(key, _) | Self::Add(key, _) | Self::Delete(key) | Self::Expire(key, _)) = self;
-        key
+        match self {
+            Self::Get(key) | Self::Delete(key) | Self::Watch(key) | Self::IfUnchanged(key) => key,
+            Self::Set(key, _) | Self::Add(key, _) | Self::Expire(key, _) => key,
+        }
     }
 }
 
@@ -53,6 +59,7 @@ struct Key {
     expires_ms: Option<u64>,
     /// The entry that last changed it.
     written: Index,
+    is_watched: bool,
 }
 
 /// What some steps came to.
@@ -71,25 +78,38 @@ impl Keys {
             let key = &mut self.0[usize::from(step.key())];
             let (result, wrote) = key.run(step, now_ms);
             if wrote {
-                key.written = index;
+                (key.written, key.is_watched) = (index, false);
             }
             outcome.results.push(result);
             outcome.wrote |= wrote;
             outcome.rests_on = outcome.rests_on.max(key.written);
+            if matches!(step, Step::IfUnchanged(_)) && result == Some(0) {
+                break;
+            }
         }
         outcome
+    }
+
+    /// The state that the next epoch begins with.
+    pub(crate) fn unwatched(self) -> Self {
+        Self(self.0.map(|key| Key { is_watched: false, ..key }))
     }
 }
 
 impl Key {
     /// What Redis would reply, and whether the key changed.
     fn run(&mut self, step: Step, now_ms: u64) -> (Option<i64>, bool) {
-        if self.expires_ms.take_if(|deadline| *deadline <= now_ms).is_some() {
-            self.value = None;
+        if self.expires_ms.take_if(|deadline| *deadline < now_ms).is_some() {
+            (self.value, self.is_watched) = (None, false);
         }
         let existed = self.value.is_some();
         match step {
             Step::Get(_) => (self.value, false),
+            Step::Watch(_) => {
+                self.is_watched = true;
+                (self.value, false)
+            }
+            Step::IfUnchanged(_) => (Some(self.is_watched.into()), false),
             Step::Set(_, value) => {
                 (self.value, self.expires_ms) = (Some(value), None);
                 (None, true)

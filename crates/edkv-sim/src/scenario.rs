@@ -27,6 +27,8 @@ pub(crate) struct Scenario {
     pub(crate) wild_clocks: bool,
     /// The longest that a packet usually takes.
     pub(crate) latency: Duration,
+    /// Whether packets may overtake each other as a matter of course.
+    pub(crate) reorders: bool,
     /// Packets in a hundred that are lost, that are repeated, and that come very late.
     pub(crate) loss: u32,
     pub(crate) repeats: u32,
@@ -35,6 +37,8 @@ pub(crate) struct Scenario {
     pub(crate) flush: Duration,
     /// Inputs in a hundred after which a host waits for more before it collects its output.
     pub(crate) batching: u32,
+    /// Whether puts keep away from leaders that are deposed or cut off.
+    pub(crate) puts_find_the_leader: bool,
     /// The longest gap between requests.
     pub(crate) request_gap: Duration,
     /// The longest gap between faults that come at no particular moment.
@@ -60,17 +64,23 @@ impl Scenario {
             length: lease * rng.u32(15..60),
             wild_clocks: rng.percent(20),
             latency: rng.scaled(lease / 16, 5),
+            reorders: rng.bool(),
             loss: rng.pick(&[0, 0, 0, 1, 5, 25]),
             repeats: rng.pick(&[0, 0, 2, 20]),
             stragglers: rng.pick(&[0, 0, 1, 10]),
             flush: rng.scaled(lease / 8, 6),
             batching: rng.pick(&[0, 0, 20, 80]),
+            puts_find_the_leader: rng.percent(30),
             request_gap: rng.scaled(lease / 2, 3),
             fault_gap: rng.scaled(lease * 8, 3),
             faults,
             ambushes: std::array::from_fn(|_| rng.pick(&[0, 0, 0, 10, 50])),
             config,
         }
+    }
+
+    pub(crate) fn has(&self, fault: Fault) -> bool {
+        self.faults.iter().any(|&(other, _)| other == fault)
     }
 
     pub(crate) fn founders(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -104,7 +114,7 @@ fn draw_config(rng: &mut Rng) -> Config {
 fn draw_faults(rng: &mut Rng) -> Vec<(Fault, u32)> {
     let share = rng.pick(&[20, 35, 70]);
     let mut weigh = |fault| match fault {
-        Fault::Disaster => rng.percent(8).then_some((fault, 2)),
+        Fault::Disaster => rng.percent(15).then_some((fault, 2)),
         _ => rng.percent(share).then(|| (fault, rng.pick(&[1, 3, 9]))),
     };
     Fault::ALL.into_iter().filter_map(&mut weigh).collect()

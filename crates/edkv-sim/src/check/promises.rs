@@ -10,6 +10,7 @@ use ed_raft::{Cut, Ending, Index, Ledger, Receipt, Term, Time, Window};
 
 use super::{Rule, Violations};
 use crate::model::{Keys, Reply, Request, Step};
+use crate::scenario::Scenario;
 use crate::world::Words;
 use crate::{Count, Tally};
 
@@ -52,16 +53,19 @@ struct Checker<'a> {
 pub(crate) fn check_promises(
     (calls, answers): (&[Call], &[Answer]),
     truth: &Ledger,
-    window: Window,
+    scenario: &Scenario,
     violations: &mut Violations,
     tally: &mut Tally,
 ) {
-    let mut checker = Checker { truth, window, violations, tally };
+    let mut checker = Checker { truth, window: scenario.config.window, violations, tally };
     let mut epochs: BTreeMap<Term, Vec<Ran>> = BTreeMap::new();
     for answer in answers {
         let call = &calls[answer.call];
         match (&call.request, &answer.reply) {
             (Request::Run(steps), Reply::Ran(results, receipt)) => {
+                if let Some((&latest, _)) = epochs.last_key_value().filter(|_| !scenario.wild_clocks) {
+                    checker.check_order(answer.call, steps, *receipt, latest);
+                }
                 epochs.entry(receipt.epoch).or_default().push(Ran { answer, steps, results, receipt: *receipt });
             }
             (&Request::Sync(from), _) => checker.check_sync(from, answer, &answers[..call.answers_before]),
@@ -105,7 +109,15 @@ impl Checker<'_> {
             }
         }
         self.check_window(&lost);
-        surviving
+        surviving.unwatched()
+    }
+
+    /// Once a later epoch has answered, a put that it lacks is lost, and must not be read again.
+    fn check_order(&mut self, call: usize, steps: &[Step], receipt: Receipt, latest: Term) {
+        let reappeared = receipt.epoch < latest && matches!(steps, [Step::Get(_)]) && !self.survived(receipt);
+        self.violations.require(!reappeared, Rule::History, || {
+            format!("request {call} read a lost put, with {}, after epoch {latest} had answered", Words(&receipt))
+        });
     }
 
     fn check_window(&mut self, lost: &[(Receipt, Time)]) {

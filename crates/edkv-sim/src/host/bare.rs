@@ -95,8 +95,16 @@ impl Host for Bare {
         }
     }
 
-    fn hand_over(&mut self, _: usize, successor: NodeId, io: &mut Io<Packet>) -> bool {
-        self.replica.hand_over(io.now, successor).is_ok()
+    fn hand_over(&mut self, _: usize, successor: NodeId, io: &mut Io<Packet>) {
+        // Most attempts are refused, as they should be.
+        let _ = self.replica.hand_over(io.now, successor);
+    }
+
+    fn retire(&mut self, io: &mut Io<Packet>) {
+        self.replica.retire();
+        if io.rng.bool() {
+            self.replica.abdicate(io.now);
+        }
     }
 
     fn change(&mut self, _: usize, change: Change, io: &mut Io<Packet>) -> bool {
@@ -147,10 +155,12 @@ impl Bare {
     fn run(&mut self, steps: &[Step], io: &Io<Packet>) -> Result<Reply, Refusal> {
         let committed = self.replica.serving(io.now)?;
         self.apply_committed();
-        let mut keys =
-            self.speculative.filter(|(term, _)| *term == committed.epoch).map_or(self.committed, |own| own.1);
+        let own = self.speculative.filter(|(term, _)| *term == committed.epoch);
+        let mut keys = own.map_or(self.committed, |(_, keys)| keys);
         let outcome = keys.run(steps, self.replica.last().index + 1, io.now_ms);
         let receipt = if outcome.wrote {
+            // Watches are the leader's own affair.
+            let steps: Vec<_> = steps.iter().filter(|step| !matches!(step, Step::IfUnchanged(_))).collect();
             self.replica.propose(io.now, postcard::to_stdvec(&(steps, io.now_ms)).expect("steps encode").into())?
         } else {
             Receipt { index: committed.index.max(outcome.rests_on), ..committed }

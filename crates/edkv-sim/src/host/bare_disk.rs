@@ -87,7 +87,7 @@ impl Disk for BareDisk {
         self.contents = backup.contents;
     }
 
-    fn damage(&mut self, rng: &mut Rng) {
+    fn damage(&mut self, _: bool, rng: &mut Rng) {
         let Some(Contents { stored, is_damaged, .. }) = &mut self.contents else { return };
         *is_damaged = true;
         stored.entries.truncate(rng.u32(..=stored.entries.len() as u32) as usize);

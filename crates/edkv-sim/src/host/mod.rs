@@ -2,12 +2,16 @@
 
 mod bare;
 mod bare_disk;
+mod commands;
+mod node;
+mod node_disk;
 
 use std::fmt::Display;
 
 pub(crate) use bare::Bare;
 use ed_raft::{Change, NodeId, Replica, Time};
 use fastrand::Rng;
+pub(crate) use node::Node;
 
 use crate::Tally;
 use crate::model::{Reply, Request};
@@ -28,8 +32,10 @@ pub(crate) trait Host: Sized {
 
     fn receive(&mut self, from: NodeId, packet: Self::Packet, io: &mut Io<Self::Packet>);
     fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Self::Packet>);
-    /// Returns whether it began.
-    fn hand_over(&mut self, shard: usize, successor: NodeId, io: &mut Io<Self::Packet>) -> bool;
+    /// Asks that `successor` should lead.
+    fn hand_over(&mut self, shard: usize, successor: NodeId, io: &mut Io<Self::Packet>);
+    /// Warns that it will be stopped. The second warning is the last.
+    fn retire(&mut self, io: &mut Io<Self::Packet>);
     /// Returns whether it began.
     fn change(&mut self, shard: usize, change: Change, io: &mut Io<Self::Packet>) -> bool;
 
@@ -53,8 +59,8 @@ pub(crate) trait Disk: Default {
     fn back_up(&self) -> Self;
     /// Swaps the disk for a backup or a blank one. The witness stays.
     fn restore(&mut self, backup: Self);
-    /// Spoils some of the disk, in a way that checksums show.
-    fn damage(&mut self, rng: &mut Rng);
+    /// Spoils some of the disk. Unless `must_show`, it may come to look like an older one.
+    fn damage(&mut self, must_show: bool, rng: &mut Rng);
     /// Loses the witness, and whatever was not flushed.
     fn lose_power(&mut self, rng: &mut Rng);
 }

@@ -35,6 +35,9 @@ impl<H: Host> World<H> {
         let id = self.any_leader(shard).filter(|_| self.io.rng.percent(95)).unwrap_or_else(|| self.any_machine());
         for _ in 0..burst {
             let request = self.draw_request(shard);
+            if self.is_turned_away(id, shard, &request) {
+                continue;
+            }
             self.feed(id, Input::Request(shard, request));
         }
         if !self.is_healed {
@@ -43,12 +46,24 @@ impl<H: Host> World<H> {
         }
     }
 
+    /// A deposed leader that takes a put can never sync again. So in some runs it gets only the other requests.
+    fn is_turned_away(&self, id: NodeId, shard: usize, request: &Request) -> bool {
+        let latest = self.shards[shard].invariants.durable().last().term;
+        let is_deposed = self.replica(id, shard).is_some_and(|replica| replica.term() < latest);
+        let writes = matches!(request, Request::Run(steps) if !matches!(steps[..], [Step::Get(_)]));
+        self.scenario.puts_find_the_leader && writes && (is_deposed || self.is_cut_off(id))
+    }
+
     fn draw_request(&mut self, shard: usize) -> Request {
+        let key = self.io.rng.u8(..KEYS);
         match (self.io.rng.u32(..100), self.draw_receipt(shard)) {
             (0..2, _) => Request::Sync(None),
             (2..20, Some(receipt)) => Request::Sync(Some(receipt)),
             (20..30, Some(receipt)) => Request::Fate(receipt),
             (30..45, _) => Request::Run((0..self.io.rng.u32(2..5)).map(|_| self.draw_step()).collect()),
+            (45..49, _) => Request::Run(vec![Step::Watch(key)]),
+            (49..53, _) => Request::Run(vec![Step::IfUnchanged(key), self.draw_step()]),
+            (53..56, _) => Request::Run((1..4).map(|key| Step::Set(key, self.io.rng.i64(1..1_000_000))).collect()),
             _ => Request::Run(vec![self.draw_step()]),
         }
     }

@@ -1,7 +1,7 @@
 //! Everything that goes wrong. Each fault ends by itself, after a span that is drawn around the length of a lease.
 //!
 //! Any number of machines may crash, reboot, pause or be cut off. Only the loss of *data* is rationed, to what the
-//! promises allow: see [`World::may_lose_data`].
+//! promises allow: see [`disks`](super::disks).
 
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub(crate) enum Fault {
     Pause,
     SlowDisk,
     Drift,
+    /// An orderly stop, with a limit on the time it may take, and a restart.
+    Stop,
     Crash,
     Reboot,
     PowerCut,
@@ -37,33 +39,17 @@ pub(crate) enum Fault {
     Replace,
     HandOver,
     ChangeMembers,
-    /// A majority of the disks lose data at once, each in a way that shows.
+    /// A majority of the disks lose data, each in a way that shows.
     Disaster,
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 17] = {
-        use Fault::*;
-        [
-            Isolate,
-            Split,
-            Fray,
-            Stall,
-            Pause,
-            SlowDisk,
-            Drift,
-            Crash,
-            Reboot,
-            PowerCut,
-            OldDisk,
-            EmptyDisk,
-            DamagedDisk,
-            Replace,
-            HandOver,
-            ChangeMembers,
-            Disaster,
-        ]
-    };
+    #[rustfmt::skip]
+    pub(crate) const ALL: [Self; 18] = [
+        Self::Isolate, Self::Split, Self::Fray, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
+        Self::Crash, Self::Reboot, Self::PowerCut, Self::OldDisk, Self::EmptyDisk, Self::DamagedDisk, Self::Replace,
+        Self::HandOver, Self::ChangeMembers, Self::Disaster,
+    ];
 }
 
 impl<H: Host> World<H> {
@@ -82,26 +68,25 @@ impl<H: Host> World<H> {
             Fault::Pause => self.pause_before_sending = Some((id, span)),
             Fault::SlowDisk => self.machine(id).slow_until = until,
             Fault::Drift => self.drift(id),
+            Fault::Stop => {
+                self.feed(id, Input::Retire);
+                self.plan_input(self.agenda.now + span / 4, id, Input::Retire);
+                self.agenda.plan(self.agenda.now + span / 2, Event::Stop(id));
+            }
             Fault::Crash => self.crash(id),
             Fault::Reboot => self.reboot(id),
             Fault::PowerCut => {
                 self.io.tally.count(Count::PowerCuts);
                 self.scenario.machines().for_each(|id| self.reboot(id));
             }
-            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk if self.may_lose_data(id) => {
-                self.lose_data(fault, id);
-                if self.io.rng.percent(30) {
-                    self.reboot(id);
-                }
-            }
-            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => trace!(self, "n{id} is spared"),
+            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => self.spoil_disk(fault, id),
             Fault::Replace => self.replace(id),
             Fault::HandOver => {
                 let successor = self.any_machine();
-                self.feed(leader.unwrap_or(id), Input::HandOver(shard, successor));
+                self.scenario.machines().for_each(|id| self.feed(id, Input::HandOver(shard, successor)));
             }
             Fault::ChangeMembers => self.change_members(leader.unwrap_or(id), shard),
-            Fault::Disaster => self.disaster(id),
+            Fault::Disaster => self.disaster(shard),
         }
         if self.scenario.wild_clocks && self.io.rng.bool() {
             self.drift(id);
@@ -151,7 +136,7 @@ impl<H: Host> World<H> {
     }
 
     /// Half of all restarts come at once, while the old process's packets are still on their way.
-    fn crash(&mut self, id: NodeId) {
+    pub(super) fn crash(&mut self, id: NodeId) {
         self.io.tally.count(Count::Crashes);
         self.kill(id);
         let longest = if self.io.rng.bool() { self.scenario.latency } else { self.scenario.config.lease * 4 };
@@ -159,64 +144,10 @@ impl<H: Host> World<H> {
         self.agenda.plan(back, Event::Start(id));
     }
 
-    fn reboot(&mut self, id: NodeId) {
+    pub(super) fn reboot(&mut self, id: NodeId) {
         self.io.tally.count(Count::Reboots);
         self.crash(id);
         self.machines[id.0 as usize].disk.lose_power(&mut self.io.rng);
-        self.reset_clock(id);
-    }
-
-    pub(super) fn back_up(&mut self, id: NodeId) {
-        if self.scenario.faults.iter().any(|&(fault, _)| fault == Fault::OldDisk) {
-            let machine = self.machine(id);
-            machine.backup = Some(machine.disk.back_up());
-        }
-    }
-
-    /// Only a minority may have lost data and not have been proved since.
-    fn may_lose_data(&self, id: NodeId) -> bool {
-        let others =
-            self.scenario.machines().filter(|&other| other != id && self.machines[other.0 as usize].is_suspect);
-        2 * (others.count() as u32 + 1) < self.scenario.fewest_voters && !self.had_disaster
-    }
-
-    fn lose_data(&mut self, fault: Fault, id: NodeId) {
-        trace!(self, "  n{id} loses data: {fault:?}");
-        self.crash(id);
-        let (machine, io) = (&mut self.machines[id.0 as usize], &mut self.io);
-        (machine.is_suspect, machine.is_veteran) = (true, false);
-        match (fault, &machine.backup) {
-            (Fault::DamagedDisk, _) => {
-                io.tally.count(Count::DamagedDisks);
-                machine.disk.damage(&mut io.rng);
-            }
-            (Fault::OldDisk, Some(backup)) => {
-                io.tally.count(Count::OldDisks);
-                machine.disk.restore(backup.back_up());
-            }
-            _ => {
-                io.tally.count(Count::EmptyDisks);
-                machine.disk.restore(H::Disk::default());
-            }
-        }
-    }
-
-    /// Only one replaced machine is kept, and only while the voters stay the same. Two that came back, or one and a
-    /// removed member, could make a majority with a laggard, and nothing within it could show that it was out of date.
-    fn replace(&mut self, victim: NodeId) {
-        let id = self.replaced.as_ref().map_or(victim, |&(id, _)| id);
-        if !self.may_lose_data(id) || (self.has_returned && self.machines.iter().any(|machine| machine.is_suspect)) {
-            return;
-        }
-        self.crash(id);
-        let returning = self.replaced.take().map(|(_, disk)| disk);
-        self.has_returned = returning.is_some();
-        trace!(self, "  n{id} {}", if self.has_returned { "is the old machine again" } else { "is a new machine" });
-        self.io.tally.count(if self.has_returned { Count::Returns } else { Count::EmptyDisks });
-        let machine = self.machine(id);
-        (machine.is_suspect, machine.is_veteran) = (true, false);
-        let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
-        self.replaced = (!self.has_returned).then_some((id, leaving));
         self.reset_clock(id);
     }
 
@@ -230,30 +161,10 @@ impl<H: Host> World<H> {
             Some(true) if !has_spare_voter => return,
             Some(_) => Change::Remove(id),
         };
-        let has_stray = self.has_returned && self.machines.iter().any(|machine| machine.is_suspect);
         // A paused leader would act on this later, when the count of voters may be another.
-        if !has_stray && !self.had_disaster && !self.is_paused(leader) {
+        if !self.has_stray() && !self.is_paused(leader) {
             self.replaced = None;
             self.feed(leader, Input::Change(shard, change));
-        }
-    }
-
-    /// One disk at least is left to show that the group has served: without it, this would be a new group.
-    fn disaster(&mut self, survivor: NodeId) {
-        let is_steady = self.scenario.machines == self.scenario.founders
-            && self.machines.iter().all(|machine| machine.is_veteran && !machine.is_suspect);
-        if !is_steady || self.had_disaster || self.scenario.founders == 1 {
-            return;
-        }
-        self.had_disaster = true;
-        self.io.tally.count(Count::Disasters);
-        let mut victims: Vec<NodeId> = self.scenario.machines().filter(|&id| id != survivor).collect();
-        if victims.len() > 2 && self.io.rng.bool() {
-            victims.remove(self.io.rng.u32(..victims.len() as u32) as usize);
-        }
-        for id in victims {
-            let fault = self.io.rng.pick(&[Fault::EmptyDisk, Fault::DamagedDisk]);
-            self.lose_data(fault, id);
         }
     }
 }

@@ -3,6 +3,7 @@
 use ed_raft::{Change, NodeId, Time};
 
 use super::clock::{Clock, HONEST_RATES};
+use super::disks::Loss;
 use super::{Event, Moment, World, trace};
 use crate::Count;
 use crate::dice::Dice;
@@ -18,8 +19,8 @@ pub(super) struct Machine<H: Host> {
     pub(super) clock: Clock,
     /// Until then, its flushes are slow.
     pub(super) slow_until: Time,
-    /// Whether it has lost data, and has not been proved since.
-    pub(super) is_suspect: bool,
+    /// How it has lost data, if it has not been proved since.
+    pub(super) loss: Option<Loss>,
     /// Whether it has flushed since it was first proved, so that its disk shows that the group has served.
     pub(super) is_veteran: bool,
 }
@@ -41,6 +42,7 @@ pub(super) enum Input<P> {
     Request(usize, Request),
     HandOver(usize, NodeId),
     Change(usize, Change),
+    Retire,
     Wake,
     Flush,
     Flushed,
@@ -49,7 +51,7 @@ pub(super) enum Input<P> {
 impl<H: Host> Machine<H> {
     pub(super) fn new(clock: Clock) -> Self {
         let (disk, slow_until) = (H::Disk::default(), Time::ZERO);
-        Self { process: None, life: 0, disk, backup: None, clock, slow_until, is_suspect: false, is_veteran: false }
+        Self { process: None, life: 0, disk, backup: None, clock, slow_until, loss: None, is_veteran: false }
     }
 }
 
@@ -146,11 +148,8 @@ impl<H: Host> World<H> {
                 trace!(self, "n{id} gets request {} for shard {shard}: {}", ticket.number, super::Words(request));
                 host.request(ticket, request, io);
             }
-            Input::HandOver(shard, successor) if host.hand_over(shard, successor, io) => {
-                trace!(self, "n{id} begins to hand shard {shard} over to n{successor}");
-                io.tally.count(Count::Handovers);
-                self.ambush(id, Moment::Released);
-            }
+            Input::HandOver(shard, successor) => host.hand_over(shard, successor, io),
+            Input::Retire => host.retire(io),
             Input::Change(shard, change) if host.change(shard, change, io) => {
                 trace!(self, "n{id} begins to change shard {shard}: {change:?}");
                 io.tally.count(Count::Changes);
@@ -166,7 +165,7 @@ impl<H: Host> World<H> {
                 host.flushed(io);
                 process.is_flushing = false;
             }
-            Input::HandOver(..) | Input::Change(..) | Input::Wake => {}
+            Input::Change(..) | Input::Wake => {}
         }
     }
 
@@ -217,7 +216,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    fn plan_input(&mut self, at: Time, id: NodeId, input: Input<H::Packet>) {
+    pub(super) fn plan_input(&mut self, at: Time, id: NodeId, input: Input<H::Packet>) {
         let life = self.machine(id).life;
         self.agenda.plan(at, Event::Input { id, life, input });
     }

@@ -6,6 +6,7 @@
 mod agenda;
 mod clients;
 mod clock;
+mod disks;
 mod faults;
 mod healing;
 mod machine;
@@ -57,8 +58,6 @@ pub(crate) struct World<H: Host> {
     pause_before_sending: Option<(NodeId, Duration)>,
     /// The disk and witness of a machine that was replaced, and may come back.
     replaced: Option<(NodeId, H::Disk)>,
-    /// Whether the last machine to be replaced has come back.
-    has_returned: bool,
     had_disaster: bool,
     ambushes: u32,
     is_healed: bool,
@@ -80,6 +79,8 @@ enum Event<P> {
         input: Input<P>,
     },
     Start(NodeId),
+    /// The end of an orderly stop.
+    Stop(NodeId),
     Client,
     /// A fault, and perhaps its victim.
     Fault(Option<NodeId>),
@@ -103,7 +104,6 @@ impl<H: Host> World<H> {
             shards: (0..scenario.shards).map(|_| Shard::default()).collect(),
             pause_before_sending: None,
             replaced: None,
-            has_returned: false,
             had_disaster: false,
             ambushes: 0,
             is_healed: false,
@@ -124,8 +124,8 @@ impl<H: Host> World<H> {
             self.violations.require(false, Rule::NoPanic, || words.unwrap_or("a panic").to_owned());
         }
         for shard in &self.shards {
-            let (truth, window) = (shard.invariants.durable(), self.scenario.config.window);
-            check_promises((&shard.calls, &shard.answers), truth, window, &mut self.violations, &mut self.io.tally);
+            let (truth, scenario) = (shard.invariants.durable(), &self.scenario);
+            check_promises((&shard.calls, &shard.answers), truth, scenario, &mut self.violations, &mut self.io.tally);
         }
         (self.violations.0, self.io.tally)
     }
@@ -161,6 +161,7 @@ impl<H: Host> World<H> {
             Event::Arrival { from, to, packet, sent } => self.on_arrival(from, to, packet, sent),
             Event::Input { id, life, input } => self.on_input(id, life, input),
             Event::Start(id) => self.start(id),
+            Event::Stop(id) => self.crash(id),
             Event::Client => self.on_client(),
             Event::Fault(_) | Event::Misfortune if self.is_healed => {}
             Event::Fault(victim) => self.strike(victim),

@@ -1,4 +1,4 @@
-//! The network. Each packet has a delay of its own, so any may overtake another.
+//! The network: packets are delayed, lost, repeated and overtaken, and links are cut or stall.
 
 use ed_raft::{NodeId, Time};
 
@@ -16,11 +16,19 @@ pub(super) struct Link {
     pub(super) stalled_until: Time,
     /// When the latest packet to get through was sent.
     pub(super) heard: Time,
+    /// When the last packet to keep its place in the queue will arrive.
+    queue_ends: Time,
 }
 
 impl<H: Host> World<H> {
     pub(super) fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
         &mut self.links[(from.0 * self.scenario.machines + to.0) as usize]
+    }
+
+    /// Whether some machine cannot hear this one.
+    pub(super) fn is_cut_off(&self, id: NodeId) -> bool {
+        let mut links = self.links.chunks(self.scenario.machines as usize).nth(id.0 as usize).into_iter().flatten();
+        links.any(|link| self.agenda.now < link.cut_until.max(link.stalled_until))
     }
 
     /// Sends a packet that leaves its machine at `sent`.
@@ -34,11 +42,15 @@ impl<H: Host> World<H> {
     }
 
     fn dispatch(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
-        let delay = match self.unlucky(self.scenario.stragglers) {
-            true => self.io.rng.scaled(self.scenario.config.lease * 8, 5),
-            false => self.io.rng.scaled(self.scenario.latency, 1),
-        };
-        self.agenda.plan(sent + delay, Event::Arrival { from, to, packet, sent });
+        let mut arrives = sent + self.io.rng.scaled(self.scenario.latency, 1);
+        if self.unlucky(self.scenario.stragglers) {
+            arrives = arrives + self.io.rng.scaled(self.scenario.config.lease * 8, 5);
+        } else if self.is_healed || !self.scenario.reorders {
+            let link = self.link(from, to);
+            arrives = arrives.max(link.queue_ends);
+            link.queue_ends = arrives;
+        }
+        self.agenda.plan(arrives, Event::Arrival { from, to, packet, sent });
     }
 
     /// A packet reaches the far end of its link. Judging the link only now lets a fault catch packets in flight.

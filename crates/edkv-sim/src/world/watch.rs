@@ -1,6 +1,6 @@
 //! Watching the replicas after every input: for broken invariants, and for the moments at which a fault hurts most.
 
-use ed_raft::{Index, NodeId, Position, Replica, RoleName, Status, Term};
+use ed_raft::{Index, NodeId, Position, Refusal, Replica, RoleName, Status, Term, Time};
 
 use super::{Event, Words, World, trace};
 use crate::Count;
@@ -43,6 +43,7 @@ pub(super) struct Seen {
     last: Index,
     commit: Position,
     is_changing_roster: bool,
+    is_handing_over: bool,
 }
 
 impl Seen {
@@ -53,6 +54,7 @@ impl Seen {
             status: Some(replica.standing().status),
             last: replica.last().index,
             commit: replica.ledger().last(),
+            is_handing_over: replica.serving(Time::ZERO) == Err(Refusal::HandingOver),
             is_changing_roster: replica.leading().is_some() && replica.roster() != replica.ledger().roster(),
         }
     }
@@ -63,6 +65,7 @@ impl Seen {
         match self.role? {
             RoleName::Leader if is_new_role => Some(Moment::Elected),
             _ if before.role.is_none() => None,
+            _ if self.is_handing_over && !before.is_handing_over => Some(Moment::Released),
             RoleName::Leader if self.commit.term > before.commit.term => Some(Moment::Settled),
             RoleName::Candidate if is_new_role => Some(Moment::Campaigned),
             RoleName::Follower if self.term > before.term => Some(Moment::Voted),
@@ -84,9 +87,9 @@ impl<H: Host> World<H> {
                 self.watch_serving(id, shard);
             }
         }
-        if self.machine(id).is_suspect && self.is_proved(id) {
+        if self.machine(id).loss.is_some() && self.is_proved(id) {
             trace!(self, "n{id} is proved again");
-            self.machine(id).is_suspect = false;
+            self.machine(id).loss = None;
         }
     }
 
@@ -103,6 +106,9 @@ impl<H: Host> World<H> {
         if moment == Some(Moment::Elected) {
             invariants.on_elected(replica, &mut self.violations);
             self.io.tally.count(Count::Elections);
+        }
+        if moment == Some(Moment::Released) {
+            self.io.tally.count(Count::Handovers);
         }
         if seen.commit != before.commit {
             invariants.on_committed(replica, &mut self.violations);
@@ -150,7 +156,10 @@ impl<H: Host> World<H> {
         }
         let chance = self.scenario.ambushes[moment as usize];
         // Confirmations are far commoner than the other moments.
-        if self.ambushes == MAX_AMBUSHES || !self.unlucky(chance) || (moment == Moment::Confirmed && self.io.rng.percent(80)) {
+        if self.ambushes == MAX_AMBUSHES
+            || !self.unlucky(chance)
+            || (moment == Moment::Confirmed && self.io.rng.percent(80))
+        {
             return;
         }
         self.ambushes += 1;

@@ -1,0 +1,90 @@
+//! The model's steps as real commands, and their replies as the model's results.
+
+use ed_raft::Refusal;
+use edkv_node::shard::{Now, Shard};
+use edkv_store::{Watch, lookup};
+use edkv_wire::Receipt;
+use edkv_wire::resp::{Reply, Writer};
+
+use crate::model::{KEYS, Step};
+
+/// The keys from this one on are hashes, which keep their value in a field.
+const FIRST_HASH: u8 = 4;
+
+/// A client's watches on one shard.
+#[derive(Default)]
+pub(super) struct Connection([Option<Watch>; KEYS as usize]);
+
+impl Connection {
+    /// Runs `steps` as one `MULTI`.
+    pub(super) fn run(
+        &mut self,
+        shard: &mut Shard,
+        now: Now,
+        steps: &[Step],
+    ) -> Result<(Vec<Option<i64>>, Receipt), Refusal> {
+        let watch = &mut self.0[usize::from(steps[0].key())];
+        let is_unchanged = watch.as_ref().is_some_and(|watch| shard.store().is_unchanged(watch, now.unix_ms));
+        let steps = if matches!(steps[0], Step::IfUnchanged(_)) && !is_unchanged { &steps[..1] } else { steps };
+
+        let mut results = Vec::new();
+        let receipt = shard.execute(now, true, &mut Writer::default(), |transaction, out| {
+            let mut call = |command: &str| {
+                let args: Vec<&[u8]> = command.split(' ').map(str::as_bytes).collect();
+                let start = out.len();
+                transaction.run(lookup(args[0]).expect("the store has the command"), &args, out);
+                number_in(&out.as_bytes()[start..])
+            };
+            results = match as_mset(steps) {
+                Some(mset) => vec![call(&mset); steps.len()],
+                None => steps.iter().map(|&step| perform(step, is_unchanged, &mut call)).collect(),
+            };
+        })?;
+
+        if let [Step::Watch(key)] = steps {
+            let new = shard.watch_key(now, format!("k{key}").as_bytes())?;
+            watch.replace(new).into_iter().for_each(|old| shard.unwatch_key(old));
+        }
+        Ok((results, receipt))
+    }
+}
+
+fn perform(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<i64>) -> Option<i64> {
+    match (step, step.key() >= FIRST_HASH) {
+        (Step::Get(key) | Step::Watch(key), false) => call(&format!("GET k{key}")),
+        (Step::Get(key) | Step::Watch(key), true) => call(&format!("HGET k{key} f")),
+        (Step::Set(key, value), false) => call(&format!("SET k{key} {value}")),
+        (Step::Set(key, value), true) => {
+            call(&format!("HSET k{key} f {value}"));
+            call(&format!("PERSIST k{key}"));
+            None
+        }
+        (Step::Add(key, amount), false) => call(&format!("INCRBY k{key} {amount}")),
+        (Step::Add(key, amount), true) => call(&format!("HINCRBY k{key} f {amount}")),
+        (Step::Delete(key), false) => call(&format!("DEL k{key}")),
+        (Step::Delete(key), true) => call(&format!("HDEL k{key} f")),
+        (Step::Expire(key, life_ms), _) => call(&format!("PEXPIRE k{key} {life_ms}")),
+        (Step::IfUnchanged(key), _) => {
+            call(&format!("EXISTS k{key}"));
+            Some(is_unchanged.into())
+        }
+    }
+}
+
+/// One command for several steps that all set strings.
+fn as_mset(steps: &[Step]) -> Option<String> {
+    let pair = |step: &Step| match step {
+        Step::Set(key, value) if *key < FIRST_HASH && steps.len() > 1 => Some(format!(" k{key} {value}")),
+        _ => None,
+    };
+    Some(format!("MSET{}", steps.iter().map(pair).collect::<Option<String>>()?))
+}
+
+fn number_in(reply: &[u8]) -> Option<i64> {
+    // A transaction that needs the window while it is full writes no more replies.
+    match Reply::parse(reply).expect("the reply is RESP")?.0 {
+        Reply::Int(number) => Some(number),
+        Reply::Nil | Reply::Simple(_) => None,
+        reply => Some(reply.as_str().and_then(|text| text.parse().ok()).unwrap_or_else(|| panic!("got {reply:?}"))),
+    }
+}

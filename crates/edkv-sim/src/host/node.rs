@@ -1,0 +1,250 @@
+//! The node's own shards, store, log and witness, with several shards sharing one log on a disk in memory.
+//!
+//! This file stands in for the node's threads and sockets, and nothing more.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Wake;
+
+use ed_raft::{Boot, Change, Cut, History, Index, NodeId, Receipt, Refusal, Replica, Term, Time};
+use edkv_log::{Batch, Chores, Log, Options};
+use edkv_node::shard::{Awaited, Checkpoint, Letter, Mark, Now, Output, Question, Shard, Start, Verdict, Wait};
+use fastrand::Rng;
+
+use super::commands::Connection;
+use super::node_disk::NodeDisk;
+use super::{Host, Io, Ticket};
+use crate::Count;
+use crate::dice::Dice;
+use crate::model::{Reply, Request};
+use crate::scenario::Scenario;
+use crate::world::Words;
+
+/// A client gives up waiting for a verdict after this many leases.
+const PATIENCE: u32 = 10;
+
+pub(crate) struct Node {
+    shards: Vec<(Shard, Connection)>,
+    log: Log,
+    output: Output,
+    batch: Batch,
+    /// The marks of what is in the batch, and of what was in the last one.
+    collected: Vec<(usize, Mark)>,
+    on_disk: Vec<(usize, Mark)>,
+    /// What the node's background thread has yet to do.
+    checkpoint: Option<(usize, Checkpoint)>,
+    chores: Vec<Chores>,
+    waiting: Vec<Waiter>,
+    deadline: Time,
+    is_retiring: bool,
+}
+
+/// A client that waits for a verdict. It asks again only when the shard wakes it.
+struct Waiter {
+    ticket: Ticket,
+    is_sync: bool,
+    wait: Wait,
+    until: Time,
+    alarm: Arc<Alarm>,
+}
+
+#[derive(Default)]
+struct Alarm(AtomicBool);
+
+#[derive(Clone)]
+pub(crate) struct Packet(usize, Letter);
+
+impl Host for Node {
+    type Disk = NodeDisk;
+    type Packet = Packet;
+    const MOST_SHARDS: usize = 3;
+
+    fn start(id: NodeId, scenario: &Scenario, disk: &mut NodeDisk, io: &mut Io<Packet>) -> Self {
+        let segment_bytes = io.rng.pick(&[1 << 10, 8 << 10]);
+        let (log, recovered) = disk.open(id, Options { segment_bytes, min_log_bytes: 2 * segment_bytes }, &mut io.rng);
+        let recover = |shard| {
+            let start = Start {
+                shard,
+                node: id,
+                founders: scenario.founders().filter(|_| id.0 < scenario.founders).collect(),
+                config: scenario.config.clone(),
+                boot: Boot { run: recovered.incarnation, loss: recovered.loss, seed: io.rng.u64(..) },
+            };
+            let shard = Shard::recover(start, Some(&recovered), || now(io)).expect("a shard recovers from its log");
+            (shard, Connection::default())
+        };
+        Self {
+            shards: (0..scenario.shards as u32).map(recover).collect(),
+            log,
+            output: Output::default(),
+            batch: Batch::new(),
+            collected: Vec::new(),
+            on_disk: Vec::new(),
+            checkpoint: None,
+            chores: Vec::new(),
+            waiting: Vec::new(),
+            deadline: io.now,
+            is_retiring: false,
+        }
+    }
+
+    fn die(mut self, disk: &mut NodeDisk, rng: &mut Rng) {
+        disk.crash_during(rng, || {
+            self.log.write([&self.batch])?;
+            self.chores.drain(..).try_for_each(Chores::run)?;
+            self.checkpoint.map_or(Ok(()), |(_, mut checkpoint)| checkpoint.write(&self.log.checkpoints()))
+        });
+    }
+
+    fn receive(&mut self, from: NodeId, Packet(number, letter): Packet, io: &mut Io<Packet>) {
+        let shard = &mut self.shards[number].0;
+        let is_part = matches!(letter, Letter::Part { .. });
+        let committed = shard.replica().ledger().last();
+        shard.receive(now(io), from, letter);
+        if is_part && shard.replica().ledger().last() > committed {
+            io.tally.count(Count::Snapshots);
+        }
+    }
+
+    fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Packet>) {
+        let (shard, connection) = &mut self.shards[ticket.shard];
+        let stamp = |receipt| stamp(ticket.shard, receipt);
+        let question = match request {
+            Request::Run(steps) => {
+                return match connection.run(shard, now(io), steps) {
+                    Ok((results, receipt)) => io.replies.push((ticket, Reply::Ran(results, unstamp(receipt)))),
+                    Err(Refusal::WindowFull) => io.tally.count(Count::WindowRefusals),
+                    Err(_) => {}
+                };
+            }
+            Request::Sync(from) => Question::Sync(from.map(stamp)),
+            Request::Fate(receipt) if io.rng.bool() => Question::Durable(stamp(*receipt)),
+            Request::Fate(receipt) => Question::Fate(stamp(*receipt)),
+        };
+        let until = io.now + shard.replica().config().lease * PATIENCE;
+        let is_sync = matches!(question, Question::Sync(_));
+        self.ask(Waiter { ticket, is_sync, wait: Wait::new(question), until, alarm: Arc::default() }, io);
+    }
+
+    fn hand_over(&mut self, shard: usize, successor: NodeId, _: &mut Io<Packet>) {
+        self.shards[shard].0.set_home(successor);
+    }
+
+    fn retire(&mut self, _: &mut Io<Packet>) {
+        let step = if std::mem::replace(&mut self.is_retiring, true) { Shard::close } else { Shard::retire };
+        self.shards.iter_mut().for_each(|(shard, _)| step(shard));
+    }
+
+    fn change(&mut self, shard: usize, change: Change, io: &mut Io<Packet>) -> bool {
+        self.shards[shard].0.change(now(io), change).is_ok()
+    }
+
+    fn work(&mut self, io: &mut Io<Packet>) {
+        self.deadline = Time::NEVER;
+        for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
+            self.deadline = self.deadline.min(shard.collect(now(io), true, &mut self.output));
+            let send = |to, letter| io.packets.push((to, Packet(number, letter)));
+            let mark = self.output.deliver(shard.number(), &mut self.batch, send);
+            self.collected.extend(mark.map(|mark| (number, mark)));
+            self.output.take_garbage();
+        }
+        let woken: Vec<Waiter> = self.waiting.extract_if(.., |waiter| waiter.alarm.0.swap(false, Relaxed)).collect();
+        for waiter in woken {
+            self.ask(waiter, io);
+            self.deadline = io.now;
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    fn has_writes(&self) -> bool {
+        !self.batch.is_empty()
+    }
+
+    fn flush(&mut self, _: &mut NodeDisk, io: &mut Io<Packet>) {
+        self.log.write([&self.batch]).expect("the disk works");
+        self.batch.clear();
+        self.on_disk.append(&mut self.collected);
+        self.chores.extend(self.log.chores());
+        if io.rng.percent(30) {
+            self.work_in_the_background(io);
+        }
+    }
+
+    fn flushed(&mut self, io: &mut Io<Packet>) {
+        self.on_disk.drain(..).for_each(|(number, mark)| self.shards[number].0.flushed(now(io), mark));
+    }
+
+    fn replica(&self, shard: usize) -> &Replica {
+        self.shards[shard].0.replica()
+    }
+}
+
+impl Node {
+    fn ask(&mut self, mut waiter: Waiter, io: &mut Io<Packet>) {
+        let shard = &mut self.shards[waiter.ticket.shard].0;
+        let awaited = match shard.ask(&mut waiter.wait) {
+            Ok(Some(verdict)) => return io.replies.push((waiter.ticket, reply(verdict, waiter.is_sync))),
+            Ok(None) => Awaited::Verdict(waiter.wait),
+            Err(refusal) => Awaited::EndOf(refusal),
+        };
+        if io.now < waiter.until {
+            shard.wake_for(awaited, waiter.until, waiter.alarm.clone().into());
+            self.waiting.push(waiter);
+        }
+    }
+
+    /// Does the log's chores, and one step of a checkpoint.
+    fn work_in_the_background(&mut self, io: &mut Io<Packet>) {
+        io.rng.shuffle(&mut self.chores);
+        self.chores.drain(..).try_for_each(Chores::run).expect("the disk works");
+        if let Some((number, mut checkpoint)) = self.checkpoint.take() {
+            checkpoint.write(&self.log.checkpoints()).expect("the disk works");
+            self.shards[number].0.finish_checkpoint(&checkpoint);
+            io.tally.count(Count::Checkpoints);
+        } else if let Some(number) = self.log.in_the_way().first().map(|&group| group as usize) {
+            self.checkpoint = self.shards[number].0.begin_checkpoint().map(|checkpoint| (number, checkpoint));
+        }
+    }
+}
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+fn now(io: &Io<Packet>) -> Now {
+    Now { time: io.now, unix_ms: io.now_ms }
+}
+
+fn reply(verdict: Verdict, is_sync: bool) -> Reply {
+    match verdict {
+        Verdict::Durable(receipt) if is_sync => Reply::Synced(unstamp(receipt)),
+        Verdict::Durable(_) => Reply::Durable,
+        Verdict::Lost(loss) => Reply::Lost(Cut { epoch: Term(loss.epoch), last: Index(loss.last_index) }),
+        Verdict::NeverIssued => Reply::NeverIssued,
+    }
+}
+
+fn stamp(shard: usize, Receipt { history, epoch, index }: Receipt) -> edkv_wire::Receipt {
+    edkv_wire::Receipt { history: history.0, shard: shard as u32, epoch: epoch.0, index: index.0 }
+}
+
+fn unstamp(edkv_wire::Receipt { history, epoch, index, .. }: edkv_wire::Receipt) -> Receipt {
+    Receipt { history: History(history), epoch: Term(epoch), index: Index(index) }
+}
+
+impl fmt::Display for Packet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "shard {}, ", self.0)?;
+        match &self.1 {
+            Letter::Raft(message) => Words(message).fmt(f),
+            Letter::Part { number, .. } => write!(f, "part {number} of a snapshot"),
+            Letter::Stored { parts, .. } => write!(f, "has stored {parts} parts of a snapshot"),
+        }
+    }
+}

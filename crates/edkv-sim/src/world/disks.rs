@@ -1,0 +1,120 @@
+//! The faults that lose data, and the limits within which the promises must hold all the same.
+//!
+//! Only a minority may have lost data and not been proved since. A *disaster* goes beyond that, with losses that all
+//! show: the group may then stop, but must still give no false answer.
+
+use ed_raft::{NodeId, Time};
+
+use super::{Fault, World, trace};
+use crate::Count;
+use crate::dice::Dice;
+use crate::host::{Disk, Host};
+
+/// How a machine has lost data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    /// It can tell.
+    Plain,
+    /// It may take it for a reboot.
+    Hidden,
+    /// It is a replaced machine that has come back, and takes it for a restart.
+    Stray,
+}
+
+impl<H: Host> World<H> {
+    pub(super) fn back_up(&mut self, id: NodeId) {
+        if self.scenario.has(Fault::OldDisk) {
+            let machine = self.machine(id);
+            machine.backup = Some(machine.disk.back_up());
+        }
+    }
+
+    pub(super) fn has_stray(&self) -> bool {
+        self.machines.iter().any(|machine| machine.loss == Some(Loss::Stray))
+    }
+
+    fn may_lose_data(&self, id: NodeId) -> bool {
+        let others =
+            self.scenario.machines().zip(&self.machines).filter(|(other, it)| *other != id && it.loss.is_some());
+        2 * (others.count() as u32 + 1) < self.scenario.fewest_voters && !self.had_disaster
+    }
+
+    pub(super) fn spoil_disk(&mut self, fault: Fault, id: NodeId) {
+        if self.may_lose_data(id) {
+            let must_show = self.io.rng.bool();
+            self.lose_data(fault, id, must_show);
+            if self.io.rng.percent(30) {
+                self.reboot(id);
+            }
+        }
+    }
+
+    fn lose_data(&mut self, fault: Fault, id: NodeId, must_show: bool) {
+        trace!(self, "  n{id} loses data: {fault:?}");
+        self.crash(id);
+        let (machine, io) = (&mut self.machines[id.0 as usize], &mut self.io);
+        let (count, loss) = match (fault, &machine.backup) {
+            (Fault::DamagedDisk, _) => {
+                machine.disk.damage(must_show, &mut io.rng);
+                (Count::DamagedDisks, if must_show { Loss::Plain } else { Loss::Hidden })
+            }
+            (Fault::OldDisk, Some(backup)) => {
+                machine.disk.restore(backup.back_up());
+                (Count::OldDisks, Loss::Hidden)
+            }
+            _ => {
+                machine.disk.restore(H::Disk::default());
+                (Count::EmptyDisks, Loss::Plain)
+            }
+        };
+        io.tally.count(count);
+        (machine.loss, machine.is_veteran) = (machine.loss.max(Some(loss)), false);
+    }
+
+    /// Only one replaced machine is kept, and only while the members stay the same. Two that came back, or one and a
+    /// removed member, could make a majority with a laggard, and nothing in it could show that it was out of date.
+    pub(super) fn replace(&mut self, victim: NodeId) {
+        let id = self.replaced.as_ref().map_or(victim, |&(id, _)| id);
+        if !self.may_lose_data(id) || self.has_stray() {
+            return;
+        }
+        self.crash(id);
+        self.reset_clock(id);
+        let returning = self.replaced.take().map(|(_, disk)| disk);
+        let (count, loss) = match returning {
+            Some(_) => (Count::Returns, Loss::Stray),
+            None => (Count::EmptyDisks, Loss::Plain),
+        };
+        trace!(self, "  n{id} is {}", if loss == Loss::Stray { "the old machine again" } else { "a new machine" });
+        self.io.tally.count(count);
+        let machine = self.machine(id);
+        (machine.loss, machine.is_veteran) = (Some(loss), false);
+        let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
+        self.replaced = (loss == Loss::Plain).then_some((id, leaving));
+    }
+
+    /// Takes the count of plain losses to a majority. The one that is furthest behind is spared, and shows that the
+    /// group has served: without that, this would be a new group.
+    pub(super) fn disaster(&mut self, shard: usize) {
+        let has_hidden_loss = self.machines.iter().any(|machine| machine.loss > Some(Loss::Plain));
+        if self.had_disaster || has_hidden_loss || self.scenario.machines != self.scenario.founders {
+            return;
+        }
+        let is_intact = |id: &NodeId| self.machines[id.0 as usize].loss.is_none();
+        let mut intact: Vec<NodeId> = self.scenario.machines().filter(is_intact).collect();
+        self.io.rng.shuffle(&mut intact);
+        intact.sort_by_key(|&id| self.replica(id, shard).map(|replica| replica.ledger().last()));
+        let spared = self.io.rng.u32(1..=(self.scenario.founders / 2).max(1)) as usize;
+        if intact.len() <= spared || !self.machine(intact[0]).is_veteran {
+            return;
+        }
+        self.had_disaster = true;
+        self.io.tally.count(Count::Disasters);
+        for &id in &intact[spared..] {
+            let fault = self.io.rng.pick(&[Fault::EmptyDisk, Fault::DamagedDisk]);
+            self.lose_data(fault, id, true);
+        }
+        // Whoever was cut off comes back to find the others changed.
+        self.links.iter_mut().for_each(|link| (link.cut_until, link.stalled_until) = (Time::ZERO, Time::ZERO));
+    }
+}
