@@ -37,3 +37,37 @@ its promise. It could then vote while the leader's lease still ran. A release in
 replicas of the same history.
 
 Found by reading, and shown by `histories/a_release_of_another_history_frees_nobody`.
+
+## ed-raft: two wiped disks confirmed a deposed leader
+
+Only candidates counted the disks that had lost data. A leader that was cut off and had not noticed, whose two
+followers had since elected another and then both been wiped, got an answer from every member, and confirmed syncs over
+a log that lacked durable puts. Now a leader counts too: with half of the disks lost it commits nothing, renews no
+lease, and steps down. That also stops a leader that was *not* deposed, which cannot know the difference.
+
+Found by reading, while writing the simulator's disasters. The simulator had passed 30,000 seeds with it in place.
+Held by `data_loss/wiped_disks_do_not_confirm_a_deposed_leader`.
+
+## ed-raft: a late append from the founding hid a loss
+
+A follower took any append whose commit index was zero as a sign that there had been nothing to lose. One that was
+held up since the founding reached a damaged replica, which then stopped owning up to its loss. With a second disk
+damaged the group should have stopped, and instead replaced a durable entry. Now the append must bring that
+incarnation's own admission, and a group's first commit waits until no member says that it is empty.
+
+Found by the simulator, after 27,188 seeds. Held by `data_loss/a_late_append_from_the_founding_mends_nothing`.
+
+## ed-raft: a crash could bring back a loss that had been mended
+
+A wiped replica called itself proved, and so ready, one flush before its disk stopped saying that it was empty. After a
+reboot in between it was empty again, and when a second disk was then lost the group stopped for an operator although
+nothing was missing. Now it owns up to the loss until that flush is done.
+
+Found by the simulator, after 14 seeds. Held by `data_loss/a_replica_is_proved_only_once_its_disk_no_longer_says_lost`.
+
+## edkv-node: a sync could spin on a node that was stopping
+
+A leader that was closed while it was still settling refused a sync for one reason, and then woke it at once because
+it now refused puts for another. The two went round until the leader settled or stepped down.
+
+Found by the simulator, after 11 seeds of the node's code. Held by `crates/edkv-node/tests/waiting.rs`.

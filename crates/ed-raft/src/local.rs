@@ -7,7 +7,7 @@ use crate::disk::Disk;
 use crate::log::Log;
 use crate::{
     Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Message, NodeId, Payload, Release,
-    Standing, Status, Stored, Term, Time, WriteId,
+    Roster, Standing, Status, Stored, Term, Time, WriteId,
 };
 
 /// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
@@ -32,6 +32,8 @@ pub(crate) struct Local {
     promise: (Term, Time),
     /// It may have made a promise before it started, to a term that it never stored. No release can void that one.
     starting_until: Time,
+    /// The loss that its disk still records, until this write is there.
+    ending_loss: Option<(Status, WriteId)>,
     /// Messages, each with the write that must be on disk before it goes.
     outbox: VecDeque<(WriteId, Message)>,
     seed: u64,
@@ -62,6 +64,7 @@ impl Local {
             retiring: false,
             promise: (Term(0), Time::ZERO),
             starting_until: now + config.lease,
+            ending_loss: None,
             outbox: VecDeque::new(),
             seed: rng.u64(..),
             config,
@@ -74,8 +77,12 @@ impl Local {
         self.hard.term
     }
 
+    /// It owns up to a loss for as long as a crash would bring that back, since others count the losses.
     pub(crate) fn standing(&self) -> Standing {
-        self.hard.standing
+        match self.ending_loss {
+            Some((status, write)) if !self.disk.has_completed(write) => Standing { status, ..self.hard.standing },
+            _ => self.hard.standing,
+        }
     }
 
     pub(crate) fn enter_term(&mut self, term: Term) {
@@ -145,23 +152,37 @@ impl Local {
 
     // Standing.
 
-    /// Notes that it holds the settle entry of a leader that knows of no commit, so there was nothing to forget. A
-    /// group's first commit needs every member, so a crash just after it cannot be taken for a loss of data.
+    /// Notes that its leader knows of no commit. If that leader has met this very incarnation, as a late message from
+    /// long ago would not have, then there was nothing to forget.
     ///
     /// At any other time only proof ends a known loss: entries may be unflushed, or come from a deposed leader.
     pub(crate) fn join_founding(&mut self) {
-        if self.hard.standing.status.has_forgotten() {
-            self.hard.standing.status = Status::Unproved;
+        if self.admission_in(self.log.roster()).is_some() {
+            self.end_loss();
         }
     }
 
     /// Becomes proved if its admission is both committed and flushed. Having caught up would not be enough: votes and
     /// answers of the earlier incarnation may still be on their way, and only a committed admission defeats them.
     pub(crate) fn try_prove(&mut self) {
-        let member = self.log.ledger().roster().member(self.id);
-        let admission = member.and_then(|member| member.admitted_at(self.standing().incarnation));
+        let admission = self.admission_in(self.log.ledger().roster());
         if let Some(index) = admission.filter(|&index| index <= self.disk.flushed()) {
-            self.hard.standing.status = Status::Proved(index);
+            self.end_loss();
+            if !self.standing().status.has_forgotten() {
+                self.hard.standing.status = Status::Proved(index);
+            }
+        }
+    }
+
+    fn admission_in(&self, roster: &Roster) -> Option<Index> {
+        roster.member(self.id)?.admitted_at(self.hard.standing.incarnation)
+    }
+
+    fn end_loss(&mut self) {
+        let loss = self.hard.standing.status;
+        if loss.has_forgotten() {
+            self.hard.standing.status = Status::Unproved;
+            self.ending_loss = Some((loss, self.disk.write_for(&self.hard)));
         }
     }
 

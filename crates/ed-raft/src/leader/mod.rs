@@ -105,10 +105,10 @@ impl Leader {
         local.append(Payload::Settle { history, previous });
 
         local.interregnum = Interregnum::default();
+        leader.admit(local, local.id, local.standing().incarnation);
         if local.log.commit() == Index(0) {
             local.join_founding();
         }
-        leader.admit(local, local.id, local.standing().incarnation);
         leader
     }
 
@@ -177,8 +177,24 @@ impl Leader {
         self.heartbeat_at
     }
 
+    /// How many voters say that their disks have lost data.
+    fn losses(&self, local: &Local) -> usize {
+        let standing = |id| self.followers.get(&id).map_or(Some(local.standing()), |progress| progress.standing);
+        local
+            .log
+            .roster()
+            .voters()
+            .filter_map(|member| standing(member.id))
+            .filter(|it| it.status.has_forgotten())
+            .count()
+    }
+
     /// What a quorum has reached, given this replica's own value and a way to read each follower's.
     fn agreed<T: Copy + Ord>(&self, local: &Local, own: T, theirs: impl Fn(&Progress) -> Option<T>) -> Option<T> {
+        // With half of the disks lost, all who knew of a later term may have forgotten it. Agreement shows nothing.
+        if local.log.commit() > Index(0) && 2 * self.losses(local) >= local.log.roster().voters().count() {
+            return None;
+        }
         let word = |id| -> Option<(Standing, T)> {
             if id == local.id {
                 return Some((local.standing(), own));

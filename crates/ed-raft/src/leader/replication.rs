@@ -68,7 +68,8 @@ impl Leader {
         let flushed = self.agreed(local, local.disk.flushed(), |progress| Some(progress.flushed));
         // An entry of an earlier term can be on a quorum and still be replaced, so it commits only behind one of ours.
         let ours = flushed.and_then(|index| local.log.position(index)).filter(|entry| entry.term == local.term());
-        if let Some(entry) = ours {
+        // Once a group has served, an empty disk is a loss. So its first commit waits until none says that it is empty.
+        if let Some(entry) = ours.filter(|_| local.log.commit() > Index(0) || self.losses(local) == 0) {
             // Tell the followers at once that the epoch has begun: the previous leader's clients are waiting to know.
             self.round_wanted |= local.log.ledger().last().term != local.term();
             local.log.commit_to(entry.index);

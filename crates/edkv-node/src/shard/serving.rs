@@ -18,10 +18,9 @@ impl Shard {
     /// Whether clients may be answered at `now`, which must have been read after their requests were. If so, a receipt
     /// for the committed state.
     pub fn serving(&self, now: Now) -> Result<Receipt, Refusal> {
-        if self.steering.is_closed() && self.leading.is_some() {
-            return Err(Refusal::HandingOver);
-        }
-        self.replica.serving(now.time).map(|receipt| self.stamp(receipt))
+        // The protocol's refusal comes first. A sync meets only those, and waits here for the one that it met to end.
+        let receipt = self.replica.serving(now.time)?;
+        if self.steering.is_closed() { Err(Refusal::HandingOver) } else { Ok(self.stamp(receipt)) }
     }
 
     /// A receipt for all that the shard has acknowledged so far.
