@@ -91,10 +91,19 @@ impl Pool {
             let node = self.node(position);
             let turn = timeout(self.patience, node.turns.acquire()).await;
             let _turn = turn.map_err(|_| Miss::refused("no free connection"))?;
+            if route.get() != position {
+                continue;
+            }
             let replies = timeout(self.patience, node.call(command, &follow_up)).await;
             match replies.unwrap_or(Err(Miss::unknown("timed out"))) {
                 Ok((Reply::Error(ErrorReply::Moved { address, .. }), _)) => route.set(self.find_or_add(&address)),
-                Ok((Reply::Error(error), _)) => return Err(Miss::from(&error)),
+                Ok((Reply::Error(error), _)) => {
+                    // A node that is cut off from its peers will never hear of the new leader.
+                    if matches!(error, ErrorReply::ClusterDown(_)) {
+                        self.abandon(position);
+                    }
+                    return Err(Miss::from(&error));
+                }
                 Ok((_, Some(Reply::Error(error)))) => return Err(Miss { may_apply: true, ..Miss::from(&error) }),
                 Ok(replies) => return Ok(replies),
                 Err(miss) => {

@@ -40,7 +40,10 @@ impl Report {
             .iter()
             .try_for_each(|&(_, fraction)| write!(f, "{:>10}", self.tally.lateness.quantile(fraction)))?;
         let Self { generators, bench_cores, stolen_cores, .. } = self;
-        writeln!(f, "\n  {generators} generators used {bench_cores:.1} cores; a hypervisor stole {stolen_cores:.2}")
+        writeln!(
+            f,
+            "\n  the benchmark: generators {generators}, cores {bench_cores:.1}, stolen_cores {stolen_cores:.2}"
+        )
     }
 
     fn write_answers(&self, f: &mut Formatter) -> fmt::Result {
