@@ -46,13 +46,21 @@ pub(crate) struct Rig {
 impl Cluster {
     /// Starts every node, and returns without waiting for them: see [`Cluster::wait_ready`].
     pub fn start(options: Options) -> Result<Self> {
-        let cluster = Self::prepare(options)?;
+        let cluster = Self::lay_out(options)?;
+        // Nodes first. The relay would take every call to a peer that is not up yet, and in a large cluster that is a storm.
         cluster.nodes.iter().try_for_each(Node::start)?;
+        cluster.open_peer_addresses()?;
         Ok(cluster)
     }
 
     /// Writes the cluster file and starts the network, but no node.
     pub fn prepare(options: Options) -> Result<Self> {
+        let cluster = Self::lay_out(options)?;
+        cluster.open_peer_addresses()?;
+        Ok(cluster)
+    }
+
+    fn lay_out(options: Options) -> Result<Self> {
         let rig = Arc::new(Rig::set_up(options)?);
         let file = cluster_file(&rig);
         file.validate()?;
@@ -63,14 +71,20 @@ impl Cluster {
         fs::write(&rig.cluster_path, file.to_toml())?;
 
         rig.relay.change(|network| file.nodes.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
-        let mut nodes = Vec::new();
-        for ((entry, placed), &addresses) in file.nodes.iter().zip(&placement.nodes).zip(&rig.addresses.nodes) {
-            let callers = placement.peers_of(placed.number).len() * rig.options.threads_per_node() + GOSSIP_CONNECTIONS;
-            let route = Route { from: None, to: entry.id.clone(), target: addresses.listen_peer };
-            rig.relay.listen(addresses.peer, route, callers)?;
-            nodes.push(Node::new(Arc::clone(&rig), entry, addresses));
-        }
+        let entries = file.nodes.iter().zip(&rig.addresses.nodes);
+        let nodes = entries.map(|(entry, &addresses)| Node::new(Arc::clone(&rig), entry, addresses)).collect();
         Ok(Self { nodes, file, placement, rig })
+    }
+
+    fn open_peer_addresses(&self) -> Result<()> {
+        let threads = self.options().threads_per_node();
+        for placed in &self.placement.nodes {
+            let addresses = self.node(&placed.id).addresses();
+            let callers = self.placement.peers_of(placed.number).len() * threads + GOSSIP_CONNECTIONS;
+            let route = Route { from: None, to: placed.id.clone(), target: addresses.listen_peer };
+            self.rig.relay.listen(addresses.peer, route, callers)?;
+        }
+        Ok(())
     }
 
     /// The options that it was started with.
