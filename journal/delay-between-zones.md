@@ -45,6 +45,12 @@ is dropped: otherwise a leader that was cut off and killed would replicate from 
 The first version read the clock and then the socket. Bytes that came in between were delivered early. The tests
 passed; the benchmark found it, when a lateness came out negative.
 
+A thousand nodes make about 10,000 connections, each of which costs the relay two descriptors, and our limit was 20,000 a
+process. So a large cluster's listeners are dealt over several relay processes. The first try with 1,002 nodes, at low
+priority on a machine that was already saturated, ran out of descriptors all the same and was not ready after a minute.
+Two things could have done that: the relay took every redial to a node that had not started yet, and up to 1,024 accepted
+connections could queue for each starved worker. Now the nodes start before the relay listens, and that queue holds 32.
+
 ## What it does not imitate
 
 The relay accepts a call even when the link is cut or the node is down, so a dialler never sees a connect fail or hang.

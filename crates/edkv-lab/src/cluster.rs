@@ -47,7 +47,7 @@ impl Cluster {
     /// Starts every node, and returns without waiting for them: see [`Cluster::wait_ready`].
     pub fn start(options: Options) -> Result<Self> {
         let cluster = Self::lay_out(options)?;
-        // Nodes first. The relay would take every call to a peer that is not up yet, and in a large cluster that is a storm.
+        // Nodes first: the relay would take every call to a peer that is not up yet, and many nodes make that a storm.
         cluster.nodes.iter().try_for_each(Node::start)?;
         cluster.open_peer_addresses()?;
         Ok(cluster)
@@ -174,6 +174,11 @@ impl Cluster {
             ensure!(leader.zone() == placed.home_zone, "shard {shard} is away from home, at {}", leader.id());
         }
         Ok(())
+    }
+
+    /// As [`Node::stop`], for every node at once.
+    pub fn stop_all(&self) -> Result<()> {
+        Node::stop_together(&self.nodes)
     }
 
     /// Kills every node at the same moment, as nearly as signals allow.

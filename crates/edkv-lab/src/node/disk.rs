@@ -58,7 +58,7 @@ impl Node {
         Ok(remove_tree(&self.witness_dir())?)
     }
 
-    /// Inverts a byte that a restart needs, `fraction` of the way through the newest segment or through each checkpoint.
+    /// Inverts a byte that a restart needs, `fraction` of the way through the newest segment or each checkpoint.
     pub fn damage_disk(&self, kind: DiskFile, fraction: f64) -> Result<()> {
         self.ensure_down()?;
         let targets: Vec<(PathBuf, u64)> = match kind {

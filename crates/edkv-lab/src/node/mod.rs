@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::slice;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -169,14 +170,7 @@ impl Node {
 
     /// SIGTERM. Returns once it has handed over and exited, and fails unless it exited well.
     pub fn stop(&self) -> Result<()> {
-        if self.pid().is_none() {
-            return Ok(());
-        }
-        self.resume();
-        self.signal(Signal::TERM);
-        let status = self.wait_for_exit()?;
-        ensure!(status.success(), "{} ended badly after SIGTERM ({status}):\n{}", self.id, self.log_tail());
-        Ok(())
+        Self::stop_together(slice::from_ref(self))
     }
 
     /// [`Node::stop`], and then [`Node::start`].
@@ -211,6 +205,19 @@ impl Node {
     /// Ends a pause or slowness.
     pub fn resume(&self) {
         self.signal(Signal::CONT);
+    }
+
+    pub(crate) fn stop_together(nodes: &[Self]) -> Result<()> {
+        let alive: Vec<&Self> = nodes.iter().filter(|node| node.pid().is_some()).collect();
+        for node in &alive {
+            node.resume();
+            node.signal(Signal::TERM);
+        }
+        for node in alive {
+            let status = node.wait_for_exit()?;
+            ensure!(status.success(), "{} ended badly after SIGTERM ({status}):\n{}", node.id, node.log_tail());
+        }
+        Ok(())
     }
 
     pub(crate) fn signal(&self, signal: Signal) {

@@ -29,8 +29,8 @@ pub use self::fleet::serve_relay;
 use self::worker::Worker;
 use crate::Network;
 
-/// Orders that may wait for one thread. Few, since a waiting connection holds descriptors: when the workers fall behind,
-/// calls should queue in the kernel.
+/// Orders that may wait for one thread. Few, since a waiting connection holds descriptors: when the workers fall
+/// behind, calls should queue in the kernel.
 const MAILBOX_CAPACITY: usize = 32;
 
 /// Marks, in a thread's poll, that its mailbox has something in it.

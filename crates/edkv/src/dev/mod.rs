@@ -9,8 +9,7 @@ mod console;
 use std::env;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use edkv_lab::{Cluster, Node, Options, Rtt, State};
@@ -20,9 +19,6 @@ use self::console::{Order, say};
 
 /// How often we look for nodes that have ended of their own accord.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
-
-/// How long the last puts get to become durable when we end. A shard without a majority never will.
-const MAX_DRAIN: Duration = Duration::from_secs(2);
 
 /// The flags of `edkv dev`.
 #[derive(clap::Args)]
@@ -74,10 +70,12 @@ fn run_cluster(args: Args) -> Result<()> {
     let orders = console::open(cluster.dir(), || say(welcome(&cluster)))?;
 
     let last_order = obey(&cluster, &orders)?;
-    drain(&cluster);
+    say("stopping the nodes".to_owned());
+    cluster.heal();
+    let outcome = cluster.stop_all();
     let farewell = format!("stopped; the data stays in {}", cluster.dir().display());
     drop(cluster);
-    last_order.answer(Ok(farewell));
+    last_order.answer(outcome.map(|()| farewell));
     Ok(())
 }
 
@@ -117,18 +115,6 @@ fn obey(cluster: &Cluster, orders: &Receiver<Order>) -> Result<Order> {
             }
             Err(RecvTimeoutError::Timeout) => {}
             Err(error) => return Err(error.into()),
-        }
-    }
-}
-
-/// Lets every acknowledged put become durable. SIGTERM would not do: with all nodes leaving, nobody can take over.
-fn drain(cluster: &Cluster) {
-    let deadline = Instant::now() + MAX_DRAIN;
-    let is_speculating =
-        |node: &Node| node.status().is_ok_and(|status| status.replicas.iter().any(|shard| shard.window_entries > 0));
-    for node in cluster.nodes() {
-        while Instant::now() < deadline && is_speculating(node) {
-            thread::sleep(Duration::from_millis(5));
         }
     }
 }
