@@ -3,6 +3,9 @@
 //! An operator describes the cluster in a [`ClusterFile`]. From it every node works out the same founding
 //! [`Placement`], which says where each shard's replicas live, without having to ask anybody.
 //!
+//! Later versions of the placement follow from an operator's [`Order`]s, and from the moves that
+//! [`Placement::advance`] plans to carry them out. They reach the nodes as [`Update`]s.
+//!
 //! ```
 //! use edkv_cluster::{ClusterFile, Placement};
 //!
@@ -24,10 +27,16 @@
 //! ```
 
 mod file;
+mod founding;
+mod order;
 mod placement;
+mod plan;
 mod size;
+mod update;
 mod validate;
 
 pub use file::{ClusterFile, Error, NodeEntry, Timing, Window};
-pub use placement::{Node, Placement, ShardPlacement};
+pub use order::{BadOrder, Order};
+pub use placement::{Duty, Node, Placement, RemovedNode, ShardPlacement};
+pub use update::Update;
 pub use validate::MAX_SHARDS;

@@ -1,9 +1,12 @@
 //! Which nodes hold which shards.
 //!
-//! The founding placement is dealt like cards, in two steps. First each shard gets its zones: its home, and then the
-//! zones whose nodes have least to carry. Then each zone deals its replicas round its nodes, those at home first.
-//! Dealing in that order evens out the leaders as well as the replicas. The obvious `shard % nodes` does not: with
-//! three zones of three nodes, it gives all of a zone's leaders to one node.
+//! A placement says where replicas *should* be. Who is in a shard is decided by that shard's own log, so a node whose
+//! placement is out of date may waste some work, but cannot make any answer wrong.
+//!
+//! The placement is itself kept by a replicated group, the **registry**. It is numbered after the last shard, and is
+//! placed and moved like any of them. A **group** is a shard or the registry.
+
+use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,10 +15,21 @@ use crate::{ClusterFile, NodeEntry};
 /// The nodes of a cluster, and the replicas of each shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
+    /// A digest of the founding placement, which names the cluster for life. Under another, a node's number would
+    /// mean another node.
+    pub identity: u32,
+    /// Counts the changes since the founding.
+    pub version: u64,
+    /// How many moves one node may take part in at once. At zero, none begins.
+    pub pace: u32,
     /// In order of number.
     pub nodes: Vec<Node>,
+    /// The nodes that there once were, in the order in which they went.
+    pub removed: Vec<RemovedNode>,
     /// Indexed by shard.
     pub shards: Vec<ShardPlacement>,
+    /// Where the placement itself is kept.
+    pub registry: ShardPlacement,
 }
 
 /// A member of the cluster.
@@ -33,39 +47,93 @@ pub struct Node {
     pub peer: String,
     /// Where it serves `/health`, `/ready` and `/metrics`, if anywhere.
     pub http: Option<String>,
+    /// Whether it should hold replicas.
+    pub duty: Duty,
+    /// The version in which this last changed.
+    pub revision: u64,
 }
 
-/// Where one shard lives.
+/// What an operator wants of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    /// It takes its share of its zone's replicas.
+    Active,
+    /// It gives up its replicas.
+    Draining,
+    /// It gives up its replicas, and is then removed.
+    Removing,
+}
+
+/// What is remembered of a node that has gone, so that neither its number nor its id is used again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemovedNode {
+    /// Its number.
+    pub number: u32,
+    /// Its id.
+    pub id: String,
+    /// The version in which it went.
+    pub revision: u64,
+}
+
+/// Where one group lives.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardPlacement {
-    /// The zone that its leadership returns to. One of the replicas is always there.
+    /// The zone that its leadership returns to.
     pub home_zone: String,
-    /// The numbers of the nodes that hold it, no two in one zone.
+    /// The numbers of the nodes that should hold it, no two in one zone.
     pub replicas: Vec<u32>,
+    /// During a move, those of `replicas` that may not be voters yet.
+    pub joining: Vec<u32>,
+    /// During a move, the other nodes that may still be members.
+    pub leaving: Vec<u32>,
+    /// The nodes that may found it. Its first move ends this: they could otherwise found it a second time.
+    pub founders: Vec<u32>,
+    /// The version in which this last changed.
+    pub revision: u64,
+}
+
+impl Node {
+    pub(crate) fn new(number: u32, NodeEntry { id, zone, client, peer, http }: NodeEntry) -> Self {
+        Self { number, id, zone, client, peer, http, duty: Duty::Active, revision: 0 }
+    }
+
+    pub(crate) fn take_addresses(&mut self, entry: &NodeEntry) {
+        (self.client, self.peer, self.http) = (entry.client.clone(), entry.peer.clone(), entry.http.clone());
+    }
+
+    pub(crate) fn is_active(&self) -> bool {
+        self.duty == Duty::Active
+    }
+}
+
+impl ShardPlacement {
+    /// Whether a move is under way.
+    pub fn is_moving(&self) -> bool {
+        !self.leaving.is_empty()
+    }
+
+    /// The numbers of the nodes that should hold it or still may.
+    pub fn holders(&self) -> impl Iterator<Item = u32> {
+        self.replicas.iter().chain(&self.leaving).copied()
+    }
+
+    /// Whether `node` is one of the [holders](Self::holders).
+    pub fn is_held_by(&self, node: u32) -> bool {
+        self.holders().any(|holder| holder == node)
+    }
+
+    /// Begins to move the replica on `from` to `to`. This may turn back, or redirect, a move that is under way.
+    pub(crate) fn begin_move(&mut self, from: u32, to: u32) {
+        self.replicas.iter_mut().filter(|replica| **replica == from).for_each(|replica| *replica = to);
+        self.joining.retain(|&node| node != from);
+        self.joining.push(to);
+        self.leaving.retain(|&node| node != to);
+        self.leaving.push(from);
+    }
 }
 
 impl Placement {
-    /// The placement that a cluster is born with. The order of the nodes in `file` makes no difference to it.
-    ///
-    /// # Panics
-    /// If `file` would not pass [`ClusterFile::validate`].
-    pub fn founding(file: &ClusterFile) -> Self {
-        let nodes = number_nodes(file);
-        let mut zones: Vec<Zone> = file.zones().into_iter().map(|name| Zone::new(name, &nodes)).collect();
-        choose_zones(file, &mut zones);
-
-        let mut shards = vec![ShardPlacement { home_zone: String::new(), replicas: Vec::new() }; file.shards as usize];
-        for zone in &zones {
-            for &shard in &zone.at_home {
-                shards[shard].home_zone = zone.name.to_owned();
-            }
-            for (&shard, &node) in zone.at_home.iter().chain(&zone.away).zip(zone.nodes.iter().cycle()) {
-                shards[shard].replicas.push(node);
-            }
-        }
-        Self { nodes, shards }
-    }
-
     /// The node with this number.
     pub fn node(&self, number: u32) -> Option<&Node> {
         let position = self.nodes.binary_search_by_key(&number, |node| node.number).ok()?;
@@ -77,79 +145,80 @@ impl Placement {
         self.nodes.iter().find(|node| node.id == id)
     }
 
-    /// The nodes that hold `shard`.
-    pub fn replicas(&self, shard: u32) -> impl Iterator<Item = &Node> {
-        self.shards[shard as usize].replicas.iter().filter_map(|&number| self.node(number))
+    /// Whether a node with this id has been removed.
+    pub fn has_removed(&self, id: &str) -> bool {
+        self.removed.iter().any(|node| node.id == id)
     }
 
-    /// The node that leads `shard` when all is well.
-    pub fn home_node(&self, shard: u32) -> &Node {
-        let home_zone = &self.shards[shard as usize].home_zone;
-        self.replicas(shard).find(|node| node.zone == *home_zone).expect("a shard has a replica in its home zone")
+    /// The number that the next node to be added will get.
+    pub fn next_number(&self) -> u32 {
+        (self.nodes.len() + self.removed.len()) as u32
     }
 
-    /// The shards of which `node` holds a replica, in order.
+    /// The registry's number as a group.
+    pub fn registry_number(&self) -> u32 {
+        self.shards.len() as u32
+    }
+
+    /// Where the group with this number lives.
+    pub fn group(&self, number: u32) -> &ShardPlacement {
+        self.shards.get(number as usize).unwrap_or(&self.registry)
+    }
+
+    pub(crate) fn group_mut(&mut self, number: u32) -> &mut ShardPlacement {
+        self.shards.get_mut(number as usize).unwrap_or(&mut self.registry)
+    }
+
+    /// Every group, with its number.
+    pub fn groups(&self) -> impl Iterator<Item = (u32, &ShardPlacement)> {
+        (0..).zip(self.shards.iter().chain([&self.registry]))
+    }
+
+    /// The nodes that should hold `group`.
+    pub fn replicas(&self, group: u32) -> impl Iterator<Item = &Node> {
+        self.group(group).replicas.iter().filter_map(|&number| self.node(number))
+    }
+
+    /// The same, and during a move also the nodes that it is leaving.
+    pub fn holders(&self, group: u32) -> impl Iterator<Item = &Node> {
+        self.group(group).holders().filter_map(|number| self.node(number))
+    }
+
+    /// The node that leads `group` when all is well: the one in its home zone, unless that whole zone is drained.
+    pub fn home_node(&self, group: u32) -> &Node {
+        let home_zone = &self.group(group).home_zone;
+        let is_home = |node: &Node| node.zone == *home_zone && (node.is_active() || self.has_active_node(home_zone));
+        let best = self.replicas(group).min_by_key(|node| (!is_home(node), !node.is_active()));
+        best.expect("a group has a replica")
+    }
+
+    /// The shards of which `node` should hold a replica, in order.
     pub fn shards_on(&self, node: u32) -> impl Iterator<Item = u32> {
         (0..).zip(&self.shards).filter(move |(_, placed)| placed.replicas.contains(&node)).map(|(shard, _)| shard)
     }
 
-    /// The numbers of the other nodes that share a shard with `node`, in order.
+    /// The groups of which `node` is a [holder](ShardPlacement::holders), in order.
+    pub fn groups_on(&self, node: u32) -> impl Iterator<Item = u32> {
+        self.groups().filter(move |(_, placed)| placed.is_held_by(node)).map(|(group, _)| group)
+    }
+
+    /// The numbers of the other nodes that share a group with `node`, in order.
     pub fn peers_of(&self, node: u32) -> Vec<u32> {
-        let members = self.shards_on(node).flat_map(|shard| &self.shards[shard as usize].replicas);
-        let mut peers: Vec<u32> = members.copied().filter(|&member| member != node).collect();
-        peers.sort_unstable();
-        peers.dedup();
-        peers
-    }
-}
-
-/// Numbers the nodes from zero by zone and id. Shorter ids come first, so that `a2` stands before `a10`.
-fn number_nodes(file: &ClusterFile) -> Vec<Node> {
-    let mut entries = file.nodes.clone();
-    entries.sort_by(|a, b| (&a.zone, a.id.len(), &a.id).cmp(&(&b.zone, b.id.len(), &b.id)));
-    (0..)
-        .zip(entries)
-        .map(|(number, NodeEntry { id, zone, client, peer, http })| Node { number, id, zone, client, peer, http })
-        .collect()
-}
-
-/// A zone, and the shards that it has been given so far.
-struct Zone<'a> {
-    name: &'a str,
-    nodes: Vec<u32>,
-    at_home: Vec<usize>,
-    away: Vec<usize>,
-}
-
-impl<'a> Zone<'a> {
-    fn new(name: &'a str, all_nodes: &[Node]) -> Self {
-        let nodes = all_nodes.iter().filter(|node| node.zone == name).map(|node| node.number).collect();
-        Self { name, nodes, at_home: Vec::new(), away: Vec::new() }
+        let members = self.groups_on(node).flat_map(|group| self.group(group).holders());
+        BTreeSet::from_iter(members.filter(|&member| member != node)).into_iter().collect()
     }
 
-    /// Replicas per node if it took one more, in fixed point: every machine must round alike.
-    fn load_with_one_more(&self) -> u64 {
-        (((self.at_home.len() + self.away.len() + 1) as u64) << 32) / self.nodes.len() as u64
-    }
-}
-
-fn choose_zones(file: &ClusterFile, zones: &mut [Zone]) {
-    let position = |name: &String| zones.iter().position(|zone| zone.name == name).expect("leader zones have nodes");
-    let leader_zones: Vec<usize> = match file.leader_zones.as_slice() {
-        [] => (0..zones.len()).collect(),
-        named => named.iter().map(position).collect(),
-    };
-    let homes = || leader_zones.iter().copied().cycle().take(file.shards as usize).enumerate();
-
-    // Homes leave no choice, so all of them are counted before any follower is placed.
-    for (shard, home) in homes() {
-        zones[home].at_home.push(shard);
-    }
-    for (shard, home) in homes() {
-        let mut others: Vec<usize> = (1..zones.len()).map(|step| (home + step) % zones.len()).collect();
-        others.sort_by_key(|&zone| zones[zone].load_with_one_more());
-        for &zone in &others[..file.replicas - 1] {
-            zones[zone].away.push(shard);
+    /// Gives each node that `file` lists the addresses that it has there.
+    pub fn take_addresses(&mut self, file: &ClusterFile) {
+        let entries: HashMap<_, _> = file.nodes.iter().map(|entry| (&entry.id, entry)).collect();
+        for node in &mut self.nodes {
+            if let Some(entry) = entries.get(&node.id) {
+                node.take_addresses(entry);
+            }
         }
+    }
+
+    pub(crate) fn has_active_node(&self, zone: &str) -> bool {
+        self.nodes.iter().any(|node| node.zone == zone && node.is_active())
     }
 }

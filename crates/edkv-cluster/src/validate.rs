@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::net::Ipv6Addr;
 
-use crate::{ClusterFile, Error};
+use crate::{ClusterFile, Error, NodeEntry};
 
 /// A shard owns at least one of Redis Cluster's slots.
 pub const MAX_SHARDS: u32 = 16_384;
@@ -50,14 +50,9 @@ impl ClusterFile {
         let mut address_users = HashMap::new();
         for (position, node) in self.nodes.iter().enumerate() {
             let field = |name| format!("node[{position}].{name}");
-            check_name(&field("id"), &node.id)?;
+            node.check(field)?;
             require(ids.insert(&node.id), &field("id"), format!("is {:?}, like an earlier node's", node.id))?;
-            check_name(&field("zone"), &node.zone)?;
-
-            let addresses = [("client", Some(&node.client)), ("peer", Some(&node.peer)), ("http", node.http.as_ref())];
-            for (name, address) in addresses {
-                let Some(address) = address else { continue };
-                require(is_address(address), &field(name), format!("is {address:?}, but must be host:port"))?;
+            for (name, address) in node.addresses() {
                 if let Some(earlier) = address_users.insert(address, field(name)) {
                     return Err(invalid(&field(name), format!("is {address:?}, the same as {earlier}")));
                 }
@@ -77,6 +72,22 @@ impl ClusterFile {
             Some(zone) => Err(invalid("leader_zones", format!("names {zone:?}, but the nodes' zones are {zones:?}"))),
             None => Ok(()),
         }
+    }
+}
+
+impl NodeEntry {
+    /// Checks the form of its names and addresses. `field` says what to call each in a refusal.
+    pub(crate) fn check(&self, field: impl Fn(&'static str) -> String) -> Result<(), Error> {
+        check_name(&field("id"), &self.id)?;
+        check_name(&field("zone"), &self.zone)?;
+        self.addresses().try_for_each(|(name, address)| {
+            require(is_address(address), &field(name), format!("is {address:?}, but must be host:port"))
+        })
+    }
+
+    /// Each of its addresses, with the name of its field.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = (&'static str, &String)> {
+        [("client", &self.client), ("peer", &self.peer)].into_iter().chain(self.http.iter().map(|http| ("http", http)))
     }
 }
 

@@ -1,0 +1,139 @@
+//! What an operator can ask for. An order only states a wish, and the [planner](crate::plan) finds the moves.
+//!
+//! Giving an order twice is the same as giving it once, so whoever is unsure whether it arrived sends it again.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Duty, Error, Node, NodeEntry, Placement};
+
+/// A wish about the cluster. Nodes are named by their ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    /// Adds a node, or gives one that is there new addresses.
+    Add(NodeEntry),
+    /// Takes a node's replicas away from it.
+    Drain(String),
+    /// Undoes a drain, or a removal that has not finished. The moves under way turn back.
+    Undrain(String),
+    /// Drains a node, dead or alive, and then forgets it.
+    Remove(String),
+    /// Removes one node and adds another in one step, so that the replicas move only once.
+    Replace {
+        /// The node to remove.
+        old: String,
+        /// The node to add.
+        new: NodeEntry,
+    },
+    /// Gives shards another home zone.
+    Home {
+        /// The shards.
+        shards: Vec<u32>,
+        /// Their home.
+        zone: String,
+    },
+    /// Sets [`Placement::pace`].
+    Pace(u32),
+}
+
+/// Why an order was refused.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadOrder(String);
+
+fn refuse<T>(why: String) -> Result<T, BadOrder> {
+    Err(BadOrder(why))
+}
+
+impl Placement {
+    /// The next version, or `None` if this one already says what `order` does.
+    pub fn obey(&self, order: &Order) -> Result<Option<Self>, BadOrder> {
+        let mut draft = self.clone();
+        match order {
+            Order::Add(entry) => draft.add(entry)?,
+            Order::Drain(id) => draft.node_mut(id)?.duty = Duty::Draining,
+            Order::Undrain(id) => draft.undrain(id)?,
+            Order::Remove(id) => draft.remove(id)?,
+            Order::Replace { old, new } if *old == new.id => {
+                return refuse(format!("the new node needs an id of its own; or just start {old} on an empty disk"));
+            }
+            Order::Replace { old, new } => draft.add(new).and_then(|()| draft.remove(old))?,
+            Order::Home { shards, zone } => draft.set_home(shards, zone)?,
+            Order::Pace(pace) => draft.pace = *pace,
+        }
+        Ok(self.succeeded_by(draft))
+    }
+
+    fn node_mut(&mut self, id: &str) -> Result<&mut Node, BadOrder> {
+        self.nodes.iter_mut().find(|node| node.id == id).ok_or_else(|| BadOrder(format!("there is no node {id:?}")))
+    }
+
+    fn add(&mut self, entry: &NodeEntry) -> Result<(), BadOrder> {
+        let NodeEntry { id, zone, .. } = entry;
+        if let Err(Error::Invalid { field, problem }) = entry.check(|field| format!("the node's {field}")) {
+            return refuse(format!("{field} {problem}"));
+        }
+        if self.has_removed(id) {
+            return refuse(format!("{id} was removed, and an id is never used again: its old disk might come back"));
+        }
+        let clashes = |node: &&Node| {
+            let taken = [Some(&node.client), Some(&node.peer), node.http.as_ref()];
+            node.id != *id && entry.addresses().any(|(_, address)| taken.contains(&Some(address)))
+        };
+        if let Some(other) = self.nodes.iter().find(clashes) {
+            return refuse(format!("{} already has one of those addresses", other.id));
+        }
+        let number = self.next_number();
+        match self.node_mut(id) {
+            Ok(node) if node.zone != *zone => return refuse(format!("{id} is in zone {}, for good", node.zone)),
+            Ok(node) => node.take_addresses(entry),
+            Err(_) => self.nodes.push(Node::new(number, entry.clone())),
+        }
+        Ok(())
+    }
+
+    fn undrain(&mut self, id: &str) -> Result<(), BadOrder> {
+        let node = self.node_mut(id)?;
+        if std::mem::replace(&mut node.duty, Duty::Active) == Duty::Active {
+            return Ok(());
+        }
+        let (number, zone) = (node.number, node.zone.clone());
+        for group in self.groups_on(number).collect::<Vec<_>>() {
+            let in_its_place = self.replicas(group).find(|other| other.zone == zone && other.number != number);
+            if let Some(other) = in_its_place.map(|other| other.number) {
+                self.group_mut(group).begin_move(other, number);
+            }
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, id: &str) -> Result<(), BadOrder> {
+        if self.has_removed(id) {
+            return Ok(());
+        }
+        let node = self.node_mut(id)?;
+        node.duty = Duty::Removing;
+        let (zone, needed) = (node.zone.clone(), self.registry.replicas.len());
+        let staying = self.nodes.iter().filter(|node| node.duty != Duty::Removing);
+        let zones: BTreeSet<&String> = staying.map(|node| &node.zone).collect();
+        if zones.len() < needed {
+            return refuse(format!("without {id} there would be fewer than {needed} zones; add a node to {zone} first"));
+        }
+        Ok(())
+    }
+
+    fn set_home(&mut self, shards: &[u32], zone: &str) -> Result<(), BadOrder> {
+        if !self.has_active_node(zone) {
+            return refuse(format!("there is no active node in a zone {zone:?}"));
+        }
+        for &shard in shards {
+            match self.shards.get_mut(shard as usize) {
+                Some(placed) => zone.clone_into(&mut placed.home_zone),
+                None => return refuse(format!("there is no shard {shard}")),
+            }
+        }
+        Ok(())
+    }
+}

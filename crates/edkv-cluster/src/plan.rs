@@ -1,0 +1,162 @@
+//! The planner: which replicas to move next.
+//!
+//! It keeps no plan. Each time it looks at the placement afresh, and begins the moves that are most wanted and that
+//! the [pace](Placement::pace) allows. So there is nothing to resume after a crash, and nothing to unwind when an
+//! operator has a change of mind. In order of need, it moves:
+//!
+//! 1. replicas off nodes that are draining, the leading ones first, and within their zone if it has another node;
+//! 2. a replica into a shard's home zone, if it has none there;
+//! 3. replicas within a zone, until its nodes lead alike and follow alike, give or take one shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Duty, Node, Placement, RemovedNode, ShardPlacement};
+
+impl Placement {
+    /// The next version, if there is anything to do. `has_arrived` says whether a group has *committed* just the
+    /// members that it is placed on, which ends its move.
+    pub fn advance(&self, has_arrived: impl Fn(u32, &ShardPlacement) -> bool) -> Option<Self> {
+        let mut draft = self.clone();
+        for (group, _) in self.groups().filter(|(group, placed)| placed.is_moving() && has_arrived(*group, placed)) {
+            let ShardPlacement { joining, leaving, founders, .. } = draft.group_mut(group);
+            [joining, leaving, founders].into_iter().for_each(Vec::clear);
+        }
+        for node in self.nodes.iter().filter(|node| node.duty == Duty::Removing) {
+            if draft.groups_on(node.number).next().is_none() {
+                draft.nodes.retain(|other| other.number != node.number);
+                draft.removed.push(RemovedNode { number: node.number, id: node.id.clone(), revision: 0 });
+            }
+        }
+        self.succeeded_by(Planner::new(draft).plan())
+    }
+
+    /// The placement that this one comes to if nobody gives another order.
+    pub fn outcome(&self) -> Self {
+        let hurried = Self { pace: u32::MAX, ..self.clone() };
+        let last = std::iter::successors(Some(hurried), |placement| placement.advance(|_, _| true)).last();
+        Self { pace: self.pace, ..last.expect("there is at least the first") }
+    }
+}
+
+/// What a replica is to its node. The two are evened out separately, because a leader costs far more.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Part {
+    Leader,
+    Follower,
+}
+
+impl Part {
+    fn of(placed: &ShardPlacement, zone: &str) -> Self {
+        if placed.home_zone == zone { Self::Leader } else { Self::Follower }
+    }
+}
+
+struct Planner {
+    draft: Placement,
+    /// For each node and part, the shards that it will hold once the moves so far are done.
+    shares: BTreeMap<(u32, Part), BTreeSet<u32>>,
+    /// For each node, how many moves it takes part in.
+    moves: BTreeMap<u32, u32>,
+}
+
+impl Planner {
+    fn new(draft: Placement) -> Self {
+        let (mut shares, mut moves) = (BTreeMap::<_, BTreeSet<u32>>::new(), BTreeMap::new());
+        for (shard, placed) in (0..).zip(&draft.shards) {
+            for node in draft.replicas(shard) {
+                shares.entry((node.number, Part::of(placed, &node.zone))).or_default().insert(shard);
+            }
+        }
+        for &node in draft.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving)) {
+            *moves.entry(node).or_default() += 1;
+        }
+        Self { draft, shares, moves }
+    }
+
+    fn plan(mut self) -> Placement {
+        let nodes = self.draft.nodes.clone();
+        let (active, draining): (Vec<&Node>, Vec<&Node>) = nodes.iter().partition(|node| node.is_active());
+        for node in &draining {
+            self.evacuate(node, &active);
+        }
+        for shard in 0..self.draft.registry_number() {
+            self.bring_home(shard, &active);
+        }
+        // Evening out waits for a zone's drains, or some replicas would move twice.
+        let mut zones: BTreeSet<&String> = active.iter().map(|node| &node.zone).collect();
+        for node in draining.iter().filter(|node| self.draft.shards_on(node.number).next().is_some()) {
+            zones.remove(&node.zone);
+        }
+        for zone in zones {
+            let nodes: Vec<&Node> = active.iter().copied().filter(|node| node.zone == *zone).collect();
+            for part in [Part::Leader, Part::Follower] {
+                while self.even_out(&nodes, part).is_some() {}
+            }
+        }
+        self.draft
+    }
+
+    fn evacuate(&mut self, from: &Node, active: &[&Node]) {
+        let held = self.draft.groups().filter(|(_, placed)| placed.replicas.contains(&from.number));
+        let in_order: BTreeSet<_> = held.map(|(group, placed)| (Part::of(placed, &from.zone), group)).collect();
+        for (_, group) in in_order {
+            let placed = self.draft.group(group);
+            let is_open =
+                |to: &&Node| to.zone == from.zone || self.draft.replicas(group).all(|other| other.zone != to.zone);
+            // A node that the group is just leaving has the data already.
+            let is_new = |to: &Node| !placed.leaving.contains(&to.number);
+            let cost = |to: &&Node| (to.zone != from.zone, is_new(to), self.share(to, Part::of(placed, &to.zone)));
+            let Some(to) = active.iter().copied().filter(is_open).min_by_key(cost) else { continue };
+            // A move to a node that has died must give way, however full of such moves that node is.
+            let may_leave = self.is_free(from) || placed.joining.contains(&from.number);
+            if may_leave && (self.is_free(to) || !is_new(to)) {
+                self.begin_move(group, from, to);
+            }
+        }
+    }
+
+    fn bring_home(&mut self, shard: u32, active: &[&Node]) -> Option<()> {
+        let placed = self.draft.group(shard);
+        if placed.is_moving() || self.draft.replicas(shard).any(|node| node.zone == placed.home_zone) {
+            return None;
+        }
+        let at_home = active.iter().filter(|node| node.zone == placed.home_zone);
+        let to = at_home.min_by_key(|node| self.share(node, Part::Leader))?;
+        let from = self.draft.replicas(shard).max_by_key(|node| self.share(node, Part::Follower))?.clone();
+        (self.is_free(&from) && self.is_free(to)).then(|| self.begin_move(shard, &from, to))
+    }
+
+    /// Begins one move from a node that has more than its share to one that has less, if there is such a pair.
+    fn even_out(&mut self, nodes: &[&Node], part: Part) -> Option<()> {
+        let total: usize = nodes.iter().map(|node| self.share(node, part)).sum();
+        let free = || nodes.iter().filter(|node| self.is_free(node)).map(|node| (self.share(node, part), *node));
+        let (most, from) = free().max_by_key(|(share, _)| *share)?;
+        let (least, to) = free().min_by_key(|(share, _)| *share)?;
+        if most <= least + 1 || most <= total / nodes.len() || least >= total.div_ceil(nodes.len()) {
+            return None;
+        }
+        let shard = *self.shares[&(from.number, part)].iter().find(|&&shard| !self.draft.group(shard).is_moving())?;
+        self.begin_move(shard, from, to);
+        Some(())
+    }
+
+    fn share(&self, node: &Node, part: Part) -> usize {
+        self.shares.get(&(node.number, part)).map_or(0, BTreeSet::len)
+    }
+
+    fn is_free(&self, node: &Node) -> bool {
+        self.moves.get(&node.number).copied().unwrap_or(0) < self.draft.pace
+    }
+
+    fn begin_move(&mut self, group: u32, from: &Node, to: &Node) {
+        let placed = self.draft.group_mut(group);
+        placed.begin_move(from.number, to.number);
+        let share_of = |node: &Node| (node.number, Part::of(placed, &node.zone));
+        if self.shares.entry(share_of(from)).or_default().remove(&group) {
+            self.shares.entry(share_of(to)).or_default().insert(group);
+        }
+        for node in [from, to] {
+            *self.moves.entry(node.number).or_default() += 1;
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Versions of the placement, and the difference between two.
+//!
+//! Every node and group is stamped with the version in which it last changed. So one step of a move costs the
+//! cluster some tens of bytes a node, and one update serves everybody whose version lies in its range.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Node, Placement, RemovedNode, ShardPlacement};
+
+/// All that changed after version `since`, as it stands at `version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    since: u64,
+    version: u64,
+    pace: u32,
+    nodes: Vec<Node>,
+    removed: Vec<RemovedNode>,
+    groups: Vec<(u32, ShardPlacement)>,
+}
+
+impl Placement {
+    /// What a node that has version `since` lacks, if anything.
+    pub fn since(&self, since: u64) -> Option<Update> {
+        let groups = self.groups().filter(|(_, placed)| placed.revision > since);
+        (self.version > since).then(|| Update {
+            since,
+            version: self.version,
+            pace: self.pace,
+            nodes: self.nodes.iter().filter(|node| node.revision > since).cloned().collect(),
+            removed: self.removed.iter().filter(|node| node.revision > since).cloned().collect(),
+            groups: groups.map(|(number, placed)| (number, placed.clone())).collect(),
+        })
+    }
+
+    /// The version that `update` leads to, unless that is no news or the update starts from a later one than this.
+    pub fn updated(&self, update: Update) -> Option<Self> {
+        if !(update.since..update.version).contains(&self.version) {
+            return None;
+        }
+        let mut next = Self { version: update.version, pace: update.pace, ..self.clone() };
+        for node in update.nodes {
+            match next.nodes.binary_search_by_key(&node.number, |node| node.number) {
+                Ok(position) => next.nodes[position] = node,
+                Err(position) => next.nodes.insert(position, node),
+            }
+        }
+        for gone in update.removed.into_iter().filter(|gone| gone.revision > self.version) {
+            next.nodes.retain(|node| node.number != gone.number);
+            next.removed.push(gone);
+        }
+        for (number, placed) in update.groups {
+            *next.group_mut(number) = placed;
+        }
+        Some(next)
+    }
+
+    /// Makes `draft` the next version, unless it is the same as this one.
+    pub(crate) fn succeeded_by(&self, mut draft: Self) -> Option<Self> {
+        if draft == *self {
+            return None;
+        }
+        let version = self.version + 1;
+        for node in draft.nodes.iter_mut().filter(|node| self.node(node.number) != Some(node)) {
+            node.revision = version;
+        }
+        draft.removed[self.removed.len()..].iter_mut().for_each(|gone| gone.revision = version);
+        for (number, old) in self.groups() {
+            if draft.group(number) != old {
+                draft.group_mut(number).revision = version;
+            }
+        }
+        Some(Self { version, ..draft })
+    }
+}
