@@ -118,8 +118,15 @@ impl Placement {
         let (zone, needed) = (node.zone.clone(), self.registry.replicas.len());
         let staying = self.nodes.iter().filter(|node| node.duty != Duty::Removing);
         let zones: BTreeSet<&String> = staying.map(|node| &node.zone).collect();
+        if !zones.contains(&zone) && self.shards.iter().any(|placed| placed.home_zone == zone) {
+            return refuse(format!(
+                "{id} is the last node of {zone}, where shards are at home; add a node there first"
+            ));
+        }
         if zones.len() < needed {
-            return refuse(format!("without {id} there would be fewer than {needed} zones; add a node to {zone} first"));
+            return refuse(format!(
+                "without {id} there would be fewer than {needed} zones; add a node to {zone} first"
+            ));
         }
         Ok(())
     }

@@ -146,7 +146,12 @@ impl Tended {
             memory: shard.store().memory() as u64,
             transferring: shard.is_transferring(),
             leading: replica.leading(),
-            reign: settled_leader.map(|leader| Reign { shard: shard.number(), epoch, leader }),
+            reign: settled_leader.map(|leader| Reign {
+                shard: shard.number(),
+                epoch,
+                leader,
+                arrival: shard.arrival(),
+            }),
         }
     }
 
@@ -160,7 +165,7 @@ impl Tended {
         }
         if let Some(reign) = self.reign.filter(|_| self.reign != before.reign) {
             node.leaders.learn(reign);
-            if reign.leader == node.id() {
+            if reign.leader == node.id() && before.reign.is_none_or(|old| old.epoch != reign.epoch) {
                 tracing::info!(shard = reign.shard, epoch = reign.epoch.0, "serving");
             }
         }

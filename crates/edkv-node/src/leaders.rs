@@ -1,5 +1,5 @@
-//! Who leads each shard of the cluster, as far as this node has heard. It is only ever used to point a client
-//! somewhere, so being out of date costs a redirection and nothing more.
+//! Who leads each shard of the cluster, as far as this node has heard. It is used to point a client somewhere, and
+//! to tell the planner that a move is over, so being out of date costs a redirection or a delay and nothing more.
 
 use ed_raft::{NodeId, Term};
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,8 @@ pub struct Reign {
     pub(crate) shard: u32,
     pub(crate) epoch: Term,
     pub(crate) leader: NodeId,
+    /// The last move that the leader has finished: see [`Shard::arrival`](crate::shard::Shard::arrival).
+    pub(crate) arrival: Option<u64>,
 }
 
 pub(crate) struct Leaders(watch::Sender<Table>);
@@ -22,8 +24,8 @@ pub(crate) struct Table {
 }
 
 impl Leaders {
-    pub(crate) fn new(shards: u32) -> Self {
-        Self(watch::Sender::new(Table { reigns: vec![None; shards as usize], version: 0 }))
+    pub(crate) fn new(groups: usize) -> Self {
+        Self(watch::Sender::new(Table { reigns: vec![None; groups], version: 0 }))
     }
 
     pub(crate) fn of(&self, shard: u32) -> Option<Reign> {
@@ -33,7 +35,8 @@ impl Leaders {
     pub(crate) fn learn(&self, reign: Reign) {
         self.0.send_if_modified(|table| {
             let known = table.reigns.get_mut(reign.shard as usize);
-            let Some(outdated) = known.filter(|known| known.is_none_or(|(old, _)| old.epoch < reign.epoch)) else {
+            let is_older = |(old, _): (Reign, u64)| (old.epoch, old.arrival) < (reign.epoch, reign.arrival);
+            let Some(outdated) = known.filter(|known| known.is_none_or(is_older)) else {
                 return false;
             };
             table.version += 1;

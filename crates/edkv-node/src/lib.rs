@@ -12,8 +12,12 @@
 //! Each shard sits behind a lock of its own (`node`). The thread that reads a put takes that lock, changes the keys,
 //! appends to the log in memory, and writes the reply: no other thread, no disk and no peer is on its path. Afterwards
 //! the shard's *lane* collects what is new, sends it to the peers and hands it to the log thread.
+//!
+//! Which shards a node holds can change while it runs. The `registry` keeps the placement, gossip spreads it, each node
+//! keeps a copy in its `charter`, and its `steward` acts on it.
 
 mod buffer;
+mod charter;
 mod clients;
 mod clock;
 mod http;
@@ -22,9 +26,12 @@ mod leaders;
 mod metrics;
 mod node;
 pub mod peers;
+mod registry;
 mod serve;
 mod session;
 pub mod shard;
+mod steward;
 mod storage;
 
+pub use charter::Origin;
 pub use serve::{Error, Options, serve};

@@ -1,13 +1,13 @@
 //! What all of a node's threads share: its shards, each behind its own lock, and what it knows of the cluster.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use ed_raft::{NodeId, Term};
-use edkv_cluster::{ClusterFile, Placement};
+use edkv_cluster::{ClusterFile, Placement, Update};
 use edkv_wire::status::NodeStatus;
 use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 
 use crate::clock;
 use crate::lane::Inbox;
@@ -17,13 +17,12 @@ use crate::shard::{Shard, Urgency};
 use crate::storage::LogQueue;
 
 pub(crate) struct Node {
-    /// This node's entry in the placement.
+    /// This node's entry in the placement, as it was at the start.
     pub(crate) me: edkv_cluster::Node,
     pub(crate) cluster: ClusterFile,
-    /// A digest of the placement that the cluster was founded with.
-    pub(crate) layout: u32,
-    placement: Arc<Placement>,
-    /// One for every shard of the cluster.
+    /// The latest that this node has heard of.
+    placement: watch::Sender<Arc<Placement>>,
+    /// One for every shard of the cluster, and one for the registry.
     slots: Vec<Slot>,
     pub(crate) lanes: Vec<Inbox>,
     pub(crate) log: LogQueue,
@@ -32,6 +31,8 @@ pub(crate) struct Node {
     /// The memory that the keys of all its shards take, as of their last collections.
     pub(crate) memory: AtomicU64,
     pub(crate) stopping: AtomicBool,
+    /// Rung when the node learns that it has been removed from the cluster.
+    pub(crate) removed: Notify,
 }
 
 /// Aligned so that two shards' locks never share a cache line.
@@ -46,21 +47,22 @@ struct Slot {
 impl Node {
     /// A node that holds no replica yet.
     pub(crate) fn new(me: edkv_cluster::Node, cluster: ClusterFile, placement: Placement, lanes: usize) -> Self {
-        let mut held = 0;
-        let slot = |shard: &edkv_cluster::ShardPlacement| {
-            held += usize::from(shard.replicas.contains(&me.number));
-            Slot { shard: Mutex::new(None), lane: held % lanes }
+        // The replicas that it holds now are dealt round the lanes. Any that it gets later fall as they may.
+        let mut dealt = 0..;
+        let slot = |(group, placed): (u32, &edkv_cluster::ShardPlacement)| {
+            let turn = if placed.is_held_by(me.number) { dealt.next() } else { None };
+            Slot { shard: Mutex::new(None), lane: turn.unwrap_or(group as usize) % lanes }
         };
         Self {
-            slots: placement.shards.iter().map(slot).collect(),
+            slots: placement.groups().map(slot).collect(),
             lanes: (0..lanes).map(|_| Inbox::default()).collect(),
             log: LogQueue::default(),
-            leaders: Leaders::new(cluster.shards),
+            leaders: Leaders::new(placement.groups().count()),
             metrics: Metrics::new(),
             memory: AtomicU64::new(0),
             stopping: AtomicBool::new(false),
-            layout: layout(&placement),
-            placement: Arc::new(placement),
+            removed: Notify::new(),
+            placement: watch::Sender::new(Arc::new(placement)),
             cluster,
             me,
         }
@@ -71,7 +73,38 @@ impl Node {
     }
 
     pub(crate) fn placement(&self) -> Arc<Placement> {
-        self.placement.clone()
+        self.placement.borrow().clone()
+    }
+
+    /// For waiting on the next placement.
+    pub(crate) fn placements(&self) -> watch::Receiver<Arc<Placement>> {
+        self.placement.subscribe()
+    }
+
+    /// Takes in a peer's news of the placement.
+    pub(crate) fn hear(&self, update: Update) {
+        self.placement().updated(update).into_iter().for_each(|placement| self.learn(placement));
+    }
+
+    /// Takes up a durable placement, unless it has a later one.
+    pub(crate) fn learn(&self, mut placement: Placement) {
+        placement.take_addresses(&self.cluster);
+        if placement.has_removed(&self.me.id) {
+            self.removed.notify_one();
+        }
+        self.placement.send_if_modified(|known| {
+            (placement.version > known.version).then(|| *known = Arc::new(placement)).is_some()
+        });
+    }
+
+    /// The registry's number as a group.
+    pub(crate) fn registry(&self) -> u32 {
+        self.cluster.shards
+    }
+
+    /// Whether it has a replica of `group`.
+    pub(crate) fn holds(&self, group: u32) -> bool {
+        self.with_shard_quietly(group, |_| ()).is_some()
     }
 
     /// Takes on a replica.
@@ -79,6 +112,13 @@ impl Node {
         let number = shard.number();
         *self.slots[number as usize].shard.lock() = Some(Box::new(shard));
         self.lane_of(number).stir(number, Urgency::News);
+    }
+
+    /// Drops a replica that [is gone](Shard::is_gone).
+    pub(crate) fn release(&self, group: u32) {
+        let gone = self.slots[group as usize].shard.lock().take();
+        self.log.discard(vec![Box::new(gone)]);
+        self.lane_of(group).stir(group, Urgency::News);
     }
 
     /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its lane if that left work to do.
@@ -101,6 +141,11 @@ impl Node {
     /// Runs `visit` on each of this node's replicas in turn.
     pub(crate) fn each_shard<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
         (0..self.cluster.shards).filter_map(move |shard| self.with_shard(shard, &mut visit))
+    }
+
+    /// The same, with the registry too.
+    pub(crate) fn each_group<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
+        (0..=self.registry()).filter_map(move |group| self.with_shard(group, &mut visit))
     }
 
     pub(crate) fn lane_of(&self, shard: u32) -> &Inbox {
@@ -127,10 +172,12 @@ impl Node {
         }
     }
 
-    /// Whether it is safe to restart another node.
+    /// Whether it is safe to restart another node. A replica that is on its way here counts, and one that has moved
+    /// away does not.
     pub(crate) fn is_ready(&self) -> bool {
-        let is_ready = |shard: &mut Shard| shard.replica().is_ready(clock::now().time);
-        !self.stopping.load(Ordering::Relaxed) && self.each_shard(is_ready).all(|ready| ready)
+        let is_ready = |group| self.with_shard(group, |shard| shard.replica().is_ready(clock::now().time));
+        !self.stopping.load(Ordering::Relaxed)
+            && self.placement().groups_on(self.me.number).all(|group| is_ready(group) == Some(true))
     }
 
     pub(crate) fn status(&self) -> NodeStatus {
@@ -145,12 +192,4 @@ impl Node {
             replicas: self.each_shard(|shard| shard.status(clock::now(), name_of)).collect(),
         }
     }
-}
-
-/// Covers which node has which number and holds which shards, but no address: those may change.
-fn layout(placement: &Placement) -> u32 {
-    let nodes: Vec<_> = placement.nodes.iter().map(|node| (node.number, &node.id)).collect();
-    let replicas = |shard: &edkv_cluster::ShardPlacement| shard.replicas.iter().copied().collect::<BTreeSet<_>>();
-    let shards: Vec<_> = placement.shards.iter().map(replicas).collect();
-    crc32fast::hash(&postcard::to_stdvec(&(nodes, shards)).expect("plain data can be written to memory"))
 }

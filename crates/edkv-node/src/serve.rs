@@ -1,5 +1,6 @@
 //! A node's life: bind, recover, start the threads, accept connections, and on SIGTERM hand over and stop.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -7,8 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use ed_raft::{Boot, Config, NodeId, Window};
-use edkv_cluster::{ClusterFile, Placement};
 use edkv_log::{Log, Owner, RealDisk, Recovered, Witness};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -19,11 +18,13 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use tokio::time::{Instant, sleep};
 
+use crate::charter::{Charter, Origin};
 use crate::lane::Lane;
 use crate::node::Node;
 use crate::peers::{self, Caller};
-use crate::shard::{RecoveryError, Shard, Start};
-use crate::{clients, clock, http, storage};
+use crate::shard::{RecoveryError, Shard};
+use crate::steward::Steward;
+use crate::{clients, clock, http, registry, storage};
 
 /// Replicating a put takes about a third of the time that answering it does.
 const CLIENT_THREADS_PER_LANE: usize = 3;
@@ -37,8 +38,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// What to run, and where.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The cluster.
-    pub cluster: ClusterFile,
+    /// Where to find the cluster.
+    pub origin: Origin,
     /// The id of the node to be.
     pub node: String,
     /// Its data directory.
@@ -59,8 +60,11 @@ pub struct Options {
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The cluster file does not list it.
-    #[error("the cluster file has no [[node]] whose id is {0:?}")]
+    #[error("the cluster file has no [[node]] whose id is {0:?}, and `edkv node add` has not added one")]
     UnknownNode(String),
+    /// It is no longer part of the cluster.
+    #[error("node {0} has been removed from the cluster; to use its machine again, add it under a new id")]
+    Removed(String),
     /// One of its addresses cannot be used.
     #[error("cannot listen on the {0} address {1}: {2}; stop whatever uses it, or pass --listen-{0}")]
     Listen(&'static str, String, io::Error),
@@ -78,14 +82,17 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
-/// Runs a node until SIGTERM or SIGINT, or until its disk fails. Some threads outlive the call: exit after it.
+/// Runs a node until SIGTERM or SIGINT, or until it is removed or its disk fails. Some threads outlive the call: exit
+/// after it.
 pub fn serve(options: Options) -> Result<(), Error> {
-    let placement = Placement::founding(&options.cluster);
+    let runtime = runtime()?;
+    let Charter { settings, placement } =
+        runtime.block_on(Charter::find(&options.origin, &options.node, &options.data))?;
     let me = placement.node_named(&options.node).ok_or_else(|| Error::UnknownNode(options.node.clone()))?.clone();
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).map_err(io::Error::from)?;
 
-    runtime()?.block_on(async {
+    runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         // With a handler, a limit on file sizes shows as a failed write, like any other full disk.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
@@ -97,22 +104,29 @@ pub fn serve(options: Options) -> Result<(), Error> {
         };
 
         let lanes = options.threads.get().div_ceil(CLIENT_THREADS_PER_LANE);
-        let node = Arc::new(Node::new(me, options.cluster.clone(), placement, lanes));
-        let mut disk_failure = start_storage(&node, recover(&node, &options)?)?;
+        let node = Arc::new(Node::new(me, settings, placement, lanes));
+        let (log, steward) = recover(&node, &options)?;
+        let mut disk_failure = start_storage(&node, log)?;
         tokio::spawn(accept_peers(node.clone(), peer_listener, start_lanes(&node)?));
         tokio::spawn(accept_clients(client_listener, start_client_threads(&node, options.threads)?));
         if let Some(listener) = http_listener {
             tokio::spawn(http::serve(node.clone(), listener));
         }
-        peers::gossip(&node);
+        tokio::spawn(peers::gossip(node.clone()));
+        tokio::spawn(registry::plan_for_ever(node.clone()));
         tracing::info!(node = node.me.id, client = node.me.client, "started");
 
         let told_to_stop = async {
-            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+                () = node.removed.notified() => tracing::warn!("{}", Error::Removed(node.me.id.clone())),
+            }
             stop(&node).await;
         };
         tokio::select! {
             Some(error) = disk_failure.recv() => Err(Error::Disk(error)),
+            Err(error) = steward.run() => Err(Error::Disk(error.into())),
             () = told_to_stop => Ok(()),
         }
     })
@@ -129,24 +143,17 @@ async fn bind(purpose: &'static str, address: &str) -> Result<TcpListener, Error
 }
 
 /// Opens the data directory, and rebuilds the node's shards from it side by side.
-fn recover(node: &Node, options: &Options) -> Result<Log, Error> {
+fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error> {
     let (log, recovered) = open(node, options).map_err(|error| Error::Open(options.data.clone(), error))?;
     tracing::info!("{}", recovered.finding);
     let placement = node.placement();
-    let waiting = Mutex::new(placement.shards_on(node.me.number));
+    let steward = Steward::new(node.clone(), options.data.clone(), &recovered).map_err(|e| Error::Disk(e.into()))?;
+    // A replica that the placement has no use for is started too. Only its shard can say that it may go.
+    let groups = BTreeSet::from_iter(placement.groups_on(node.me.number).chain(recovered.groups()));
+    let waiting = Mutex::new(groups.into_iter());
     let work = || -> Result<(), Error> {
-        while let Some(number) = { waiting.lock().next() } {
-            let start = Start {
-                shard: number,
-                node: node.id(),
-                founders: placement.replicas(number).map(|founder| NodeId(founder.number)).collect(),
-                config: protocol_config(&node.cluster),
-                boot: Boot { run: recovered.incarnation, loss: recovered.loss, seed: clock::entropy() },
-            };
-            let mut shard =
-                Shard::recover(start, Some(&recovered), clock::now).map_err(|e| Error::Recover(number, e))?;
-            shard.set_home(NodeId(placement.home_node(number).number));
-            node.adopt(shard);
+        while let Some(group) = { waiting.lock().next() } {
+            steward.start(group, &placement, Some(&recovered)).map_err(|error| Error::Recover(group, error))?;
         }
         Ok(())
     };
@@ -154,27 +161,17 @@ fn recover(node: &Node, options: &Options) -> Result<Log, Error> {
         let threads: Vec<_> = (0..options.threads.get()).map(|_| scope.spawn(work)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })?;
-    Ok(log)
+    Ok((log, steward))
 }
 
 fn open(node: &Node, options: &Options) -> edkv_log::Result<(Log, Recovered)> {
     // With other shards or other node numbers, the same records would mean something else.
-    let cluster = format!("{} ({} shards, layout {:08x})", node.cluster.name, node.cluster.shards, node.layout);
+    let (settings, identity) = (&node.cluster, node.placement().identity);
+    let cluster = format!("{} ({} shards, layout {identity:08x})", settings.name, settings.shards);
     let owner = Owner { cluster, node: node.me.number };
     let disk = RealDisk::create(&options.data)?;
     let witness = Witness::find(&options.witness, &owner, &disk);
     edkv_log::open(Arc::new(disk), witness, &owner, edkv_log::Options::default(), clock::entropy())
-}
-
-fn protocol_config(cluster: &ClusterFile) -> Config {
-    let (timing, window) = (&cluster.timing, &cluster.window);
-    Config {
-        lease: timing.lease,
-        heartbeat: timing.heartbeat,
-        spread: timing.lease / 4,
-        window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
-        ..Config::default()
-    }
 }
 
 fn spawn_thread(name: String, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
@@ -272,7 +269,8 @@ async fn accept_peers(node: Arc<Node>, listener: TcpListener, lanes: Vec<Attenda
         let (node, lanes, last_refusal) = (node.clone(), lanes.clone(), last_refusal.clone());
         tokio::spawn(async move {
             match peers::answer(&node, &mut stream).await {
-                Ok(caller) => pass(stream, caller, &lanes[caller.lane % lanes.len()]).await,
+                Ok(Some(caller)) => pass(stream, caller, &lanes[caller.lane % lanes.len()]).await,
+                Ok(None) => {}
                 Err(why) if why.kind() != io::ErrorKind::PermissionDenied => {}
                 // A refused node keeps calling, and once is enough to say so.
                 Err(why) if std::mem::replace(&mut *last_refusal.lock(), why.to_string()) == why.to_string() => {}
@@ -287,14 +285,14 @@ async fn stop(node: &Node) {
     tracing::info!("stopping");
     node.stopping.store(true, Ordering::Relaxed);
     let lease = node.cluster.timing.lease;
-    let has_retired = || node.each_shard(|shard| shard.has_retired()).all(|retired| retired);
+    let has_retired = || node.each_group(|shard| shard.has_retired()).all(|retired| retired);
 
-    node.each_shard(Shard::retire).for_each(drop);
+    node.each_group(Shard::retire).for_each(drop);
     // A replica that has just started is no use as a successor for a lease, so wait for several.
     if node.cluster.replicas > 1 {
         wait_until(lease * 8, has_retired).await;
     }
-    node.each_shard(Shard::close).for_each(drop);
+    node.each_group(Shard::close).for_each(drop);
     wait_until(lease * 4, has_retired).await;
     // Requests that are on their way get a redirection, where a closed connection would leave their outcome unknown.
     sleep(lease / 2).await;

@@ -6,14 +6,18 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use edkv_cluster::ClusterFile;
+use edkv_node::Origin;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The cluster file, which every node must agree on
-    #[arg(long, value_name = "FILE")]
-    cluster: PathBuf,
-    /// The id of this node in the cluster file
+    #[arg(long, value_name = "FILE", required_unless_present = "join")]
+    cluster: Option<PathBuf>,
+    /// Instead of a cluster file: the peer address of a running node. Give several, with commas, in case one is down
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "cluster")]
+    join: Vec<String>,
+    /// The id of this node, in the cluster file or as given to `edkv node add`
     #[arg(long, value_name = "ID")]
     node: String,
     /// Where to keep the log and the checkpoints
@@ -48,9 +52,13 @@ pub(crate) fn run(args: Args) -> Result<()> {
         std::process::abort();
     }));
 
+    let origin = match args.cluster {
+        Some(path) => Origin::File(Box::new(ClusterFile::load(path)?)),
+        None => Origin::Join(args.join),
+    };
     let cores = std::thread::available_parallelism()?.get();
     Ok(edkv_node::serve(edkv_node::Options {
-        cluster: ClusterFile::load(&args.cluster)?,
+        origin,
         node: args.node,
         data: args.data,
         witness: args.witness,

@@ -1,6 +1,7 @@
 //! The format between peers: a length and a CRC-32, each four bytes and little-endian, and then a [`Frame`] in
 //! postcard. TCP's own checksum is too weak for data that will be kept.
 
+use edkv_cluster::Update;
 use serde::{Deserialize, Serialize};
 
 use crate::leaders::Reign;
@@ -24,6 +25,8 @@ pub enum Frame {
     },
     /// News of leaders.
     Reigns(Vec<Reign>),
+    /// News of the placement.
+    Placement(Update),
 }
 
 /// The stream cannot be read any further.

@@ -1,7 +1,7 @@
-//! Spreading news of leaders, so that any node can point a client to any shard.
+//! Spreading news of leaders and of the placement, so that any node can point a client to any shard.
 //!
-//! Each node tells four neighbours whatever it learns, and all that it knows when it connects. When no leader changes,
-//! nothing is sent.
+//! Each node tells four neighbours whatever it learns, and when it connects, all that they may lack. When nothing
+//! changes, nothing is sent.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use ed_raft::NodeId;
 use edkv_cluster::Placement;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
 
 use super::Frame;
 use super::handshake::dial;
@@ -18,19 +19,40 @@ use crate::node::Node;
 
 /// The pause after each frame, in which a failover's many changes gather into the next.
 const GATHER: Duration = Duration::from_millis(10);
+/// How long a node that is no longer a neighbour is still told. It may have been removed, and should hear of that.
+const FAREWELL: Duration = Duration::from_secs(1);
 
-/// Starts a task for each neighbour.
-pub(crate) fn gossip(node: &Arc<Node>) {
-    for neighbour in neighbours(&node.placement(), node.me.number) {
-        let node = node.clone();
-        tokio::spawn(async move {
-            loop {
-                if let Err(error) = tell(&node, neighbour).await {
-                    tracing::debug!("lost the connection to neighbour {neighbour}: {error}");
-                }
+/// Keeps a task running for each neighbour, as nodes come and go.
+pub(crate) async fn gossip(node: Arc<Node>) {
+    let (mut placements, mut tasks, mut attended) = (node.placements(), JoinSet::new(), BTreeSet::new());
+    loop {
+        for neighbour in neighbours(&placements.borrow_and_update(), node.me.number) {
+            if attended.insert(neighbour) {
+                tasks.spawn(attend(node.clone(), neighbour));
             }
-        });
+        }
+        tokio::select! {
+            _ = placements.changed() => {}
+            Some(Ok(former)) = tasks.join_next() => drop(attended.remove(&former)),
+        }
     }
+}
+
+/// Returns `neighbour` once it is no longer one.
+async fn attend(node: Arc<Node>, neighbour: NodeId) -> NodeId {
+    let telling = async {
+        loop {
+            if let Err(error) = tell(&node, neighbour).await {
+                tracing::debug!("lost the connection to neighbour {neighbour}: {error}");
+            }
+        }
+    };
+    let parting = async {
+        let has_parted = |placement: &Arc<Placement>| !neighbours(placement, node.me.number).contains(&neighbour);
+        drop(node.placements().wait_for(has_parted).await);
+        tokio::time::sleep(FAREWELL).await;
+    };
+    tokio::select! { () = telling => neighbour, () = parting => neighbour }
 }
 
 /// The node in place `i` tells those in places `3i + 1` to `3i + 3`, so news crosses 1,000 nodes in seven steps, and
@@ -43,15 +65,20 @@ fn neighbours(placement: &Placement, me: u32) -> BTreeSet<NodeId> {
 }
 
 async fn tell(node: &Node, neighbour: NodeId) -> io::Result<()> {
-    let mut stream = dial(node, neighbour, 0, || ()).await;
-    let (mut table, mut told) = (node.leaders.subscribe(), 0);
+    let (mut stream, mut their_version) = dial(node, neighbour, 0, || ()).await;
+    let (mut table, mut placements, mut told) = (node.leaders.subscribe(), node.placements(), 0);
     loop {
-        let mut packet = Vec::new();
+        let (mut packet, placement) = (Vec::new(), placements.borrow_and_update().clone());
+        if let Some(update) = placement.since(their_version) {
+            Frame::Placement(update).encode(&mut packet);
+            their_version = placement.version;
+        }
         Frame::Reigns(table.borrow_and_update().since(&mut told)).encode(&mut packet);
         stream.write_all(&packet).await?;
         tokio::time::sleep(GATHER).await;
         tokio::select! {
             changed = table.changed() => changed.map_err(io::Error::other)?,
+            changed = placements.changed() => changed.map_err(io::Error::other)?,
             ended = stream.read_u8() => return ended.map(drop),
         }
     }

@@ -1,11 +1,12 @@
 //! A lane's connections to its peers. Sending never waits: what a peer cannot take is dropped, as a network would
 //! drop it, and the protocol sends it again.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ed_raft::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,27 +21,29 @@ use crate::node::Node;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// A buffer that has grown beyond this is not kept for use again.
 const KEPT_BYTES: usize = 2 << 20;
+/// How often the links are compared with the placement.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Links {
     node: Arc<Node>,
     lane: usize,
     links: BTreeMap<NodeId, Rc<Link>>,
+    reviewed: Instant,
 }
 
 #[derive(Default)]
 struct Link {
     queued: RefCell<Vec<u8>>,
     bell: Notify,
+    /// Whether it has been asked for since the last review.
+    is_wanted: Cell<bool>,
+    closed: Notify,
 }
 
 impl Links {
-    /// Dials every peer at once. Followers have nothing to say to each other until an election, and no time then.
     pub(crate) fn new(node: Arc<Node>, lane: usize) -> Self {
-        let peers = node.placement().peers_of(node.me.number);
-        let mut links = Self { node, lane, links: BTreeMap::new() };
-        for peer in peers {
-            links.to(NodeId(peer));
-        }
+        let mut links = Self { node, lane, links: BTreeMap::new(), reviewed: Instant::now() };
+        links.review();
         links
     }
 
@@ -52,26 +55,44 @@ impl Links {
         }
     }
 
-    pub(crate) fn flush(&self) {
+    pub(crate) fn flush(&mut self) {
+        if self.reviewed.elapsed() >= REVIEW_EVERY {
+            self.review();
+        }
         self.links.values().filter(|link| !link.queued.borrow().is_empty()).for_each(|link| link.bell.notify_one());
     }
 
+    /// Dials every node that shares a group with this one: followers have nothing to say to each other until an
+    /// election, and no time then. Hangs up on any other that has been sent nothing since the last review.
+    fn review(&mut self) {
+        self.reviewed = Instant::now();
+        for peer in self.node.placement().peers_of(self.node.me.number) {
+            self.to(NodeId(peer));
+        }
+        self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
+    }
+
     fn to(&mut self, peer: NodeId) -> &Link {
-        self.links.entry(peer).or_insert_with(|| {
+        let link = self.links.entry(peer).or_insert_with(|| {
             let link = Rc::new(Link::default());
             tokio::task::spawn_local(link.clone().run(self.node.clone(), peer, self.lane));
             link
-        })
+        });
+        link.is_wanted.set(true);
+        link
     }
 }
 
 impl Link {
     async fn run(self: Rc<Self>, node: Arc<Node>, peer: NodeId, lane: usize) {
-        loop {
-            let stream = dial(&node, peer, lane, || drop(self.queued.take())).await;
-            let Err(error) = self.pump(&node, stream).await;
-            tracing::debug!("lost a connection to node {peer}: {error}");
-        }
+        let carrying = async {
+            loop {
+                let (stream, _) = dial(&node, peer, lane, || drop(self.queued.take())).await;
+                let Err(error) = self.pump(&node, stream).await;
+                tracing::debug!("lost a connection to node {peer}: {error}");
+            }
+        };
+        tokio::select! { () = carrying => {}, () = self.closed.notified() => {} }
     }
 
     async fn pump(&self, node: &Node, mut stream: TcpStream) -> io::Result<std::convert::Infallible> {

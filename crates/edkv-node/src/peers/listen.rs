@@ -24,6 +24,7 @@ pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: TcpSt
                     node.with_shard(shard, |shard| shard.receive(now, caller.node, letter));
                 }
                 Frame::Reigns(reigns) => reigns.into_iter().for_each(|reign| node.leaders.learn(reign)),
+                Frame::Placement(update) => node.hear(update),
             }
         }
         // A peer with much to send must not keep the lane from answering it.

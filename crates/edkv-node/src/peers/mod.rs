@@ -1,8 +1,8 @@
 //! Connections between nodes.
 //!
 //! A connection carries frames one way, from the node that dialled it. Each lane dials the nodes that share a shard
-//! with this one (`links`). Besides those, a node dials four neighbours, through whom news of leaders reaches the whole
-//! cluster (`gossip`). So the number of its connections does not grow with the cluster.
+//! with this one (`links`). Besides those, a node dials four neighbours, through whom news of leaders and of the
+//! placement reaches the whole cluster (`gossip`). So the number of its connections does not grow with the cluster.
 
 mod frame;
 mod gossip;
@@ -12,6 +12,6 @@ mod listen;
 
 pub use self::frame::{BadFrame, Frame};
 pub(crate) use self::gossip::gossip;
-pub(crate) use self::handshake::{Caller, answer};
+pub(crate) use self::handshake::{Caller, answer, inquire};
 pub(crate) use self::links::Links;
 pub(crate) use self::listen::listen_to;

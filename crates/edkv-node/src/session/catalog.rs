@@ -46,6 +46,8 @@ static CATALOG: LazyLock<Vec<Command>> = LazyLock::new(|| {
         ("ed.mark", 2, Mark),
         ("ed.hold", 2, Local(|session, args| session.set_hold(args))),
         ("ed.nodes", 1, Local(|session, args| session.list_nodes(args))),
+        ("ed.place", 2, Local(|session, args| session.place(args))),
+        ("ed.placement", 1, Local(|session, args| session.show_placement(args))),
         ("ed.shards", 1, Local(|session, args| session.list_shards(args))),
         ("ed.status", 1, Local(|session, args| session.status(args))),
         ("multi", 1, Steer(|session, args| session.multi(args))),

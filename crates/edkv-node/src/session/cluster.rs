@@ -21,7 +21,7 @@ impl Session<'_> {
                 epoch: epoch.0,
                 leader: leader.and_then(|leader| placement.node(leader.0)).map(|leader| leader.id.clone()),
                 home_zone: placement.shards[shard as usize].home_zone.clone(),
-                replicas: placement.replicas(shard).map(|replica| replica.id.clone()).collect(),
+                replicas: placement.holders(shard).map(|replica| replica.id.clone()).collect(),
             };
             row.encode(self.out());
         }
@@ -56,7 +56,7 @@ impl Session<'_> {
     fn masters<'p>(&self, placement: &'p Placement) -> Vec<&'p Node> {
         let master = |shard| {
             let leader = self.node.reign(shard).1.and_then(|leader| placement.node(leader.0));
-            let here = placement.replicas(shard).find(|replica| replica.number == self.node.me.number);
+            let here = placement.holders(shard).find(|replica| replica.number == self.node.me.number);
             leader.or(here).unwrap_or_else(|| placement.home_node(shard))
         };
         (0..self.node.cluster.shards).map(master).collect()
@@ -68,7 +68,7 @@ impl Session<'_> {
         let out = self.out();
         out.array(masters.len());
         for (shard, master) in (0..).zip(masters) {
-            let followers = placement.replicas(shard).filter(|replica| replica.number != master.number);
+            let followers = placement.holders(shard).filter(|replica| replica.number != master.number);
             let nodes: Vec<&Node> = std::iter::once(master).chain(followers).collect();
             let slots = slots_of(shard, shards);
             out.array(2 + nodes.len());

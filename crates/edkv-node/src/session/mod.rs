@@ -8,6 +8,7 @@ mod bell;
 mod catalog;
 mod cluster;
 mod keyed;
+mod placement;
 mod replies;
 mod server;
 mod transaction;
@@ -234,14 +235,17 @@ impl<'a> Session<'a> {
 
     /// The error for a refusal. All of them mean that the command was certainly not applied.
     fn explain(&self, slot: u16, refusal: Refusal) -> ErrorReply {
-        let shard = self.shard_of(slot);
+        self.explain_for(self.shard_of(slot), slot, refusal)
+    }
+
+    fn explain_for(&self, shard: u32, slot: u16, refusal: Refusal) -> ErrorReply {
         let Refusal::NotLeader(named) = refusal else {
             return ErrorReply::TryAgain(format!("shard {shard}: {refusal}").into());
         };
         let placement = self.node.placement();
         let leader = named.or_else(|| self.node.reign(shard).1).and_then(|leader| placement.node(leader.0));
         // One of the shard's own replicas will know more than a node that has heard nothing.
-        let is_replica = placement.replicas(shard).any(|replica| replica.number == self.node.me.number);
+        let is_replica = placement.group(shard).is_held_by(self.node.me.number);
         match leader.or((!is_replica).then(|| placement.home_node(shard))) {
             Some(node) if node.number != self.node.me.number => {
                 ErrorReply::Moved { slot, address: node.client.clone() }

@@ -5,6 +5,7 @@
 //! ([`Shard::receive`]) or news from the log ([`Shard::flushed`]). None of these waits for anything. Some time later it
 //! calls [`Shard::collect`], and then, with the shard's lock let go, [`Output::deliver`].
 
+mod moving;
 mod output;
 mod records;
 mod serving;
@@ -19,6 +20,8 @@ use ed_raft::{Message, NodeId, Replica, Term, Time, WriteId};
 use edkv_store::Store;
 use serde::{Deserialize, Serialize};
 
+use self::moving::Moving;
+pub use self::moving::{Dismissal, Target};
 use self::output::LogEntry;
 pub use self::output::Output;
 use self::records::Record;
@@ -58,6 +61,10 @@ pub enum Letter {
         /// The count.
         parts: u64,
     },
+    /// From a replica that the placement has no use for: may it be deleted?
+    Leaving,
+    /// The leader's answer, if it may.
+    Dismissed(Dismissal),
 }
 
 /// Stands for all that a shard had given to the log at some moment. It comes back through [`Shard::flushed`].
@@ -92,6 +99,7 @@ pub struct Shard {
     store: Store,
     leading: Option<Term>,
     steering: Steering,
+    moving: Moving,
     /// The snapshot being sent to a follower. One at a time is enough.
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
@@ -129,10 +137,13 @@ impl Shard {
     /// Takes in a letter from the replica on node `from`.
     pub fn receive(&mut self, now: Now, from: NodeId, letter: Letter) {
         match letter {
+            _ if self.moving.is_dismissed => return,
             Letter::Raft(message) if message.header.from == from => self.replica.step(now.time, message),
             Letter::Raft(_) => {}
             Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
             Letter::Stored { transfer, parts } => self.parts_stored(now, transfer, parts),
+            Letter::Leaving => self.let_go(now, from),
+            Letter::Dismissed(dismissal) => self.take_leave(dismissal),
         }
         self.catch_up();
         self.stir(Urgency::News);
@@ -140,7 +151,7 @@ impl Shard {
 
     /// Learns that everything up to `mark` is on disk.
     pub fn flushed(&mut self, now: Now, mark: Mark) {
-        if mark.instance == self.instance {
+        if mark.instance == self.instance && !self.moving.is_dismissed {
             self.replica.flushed(now.time, mark.write);
             self.parts_flushed(mark.parts);
             self.catch_up();
@@ -151,13 +162,8 @@ impl Shard {
     /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.
     /// Returns the time by which to call again. It starts to send a snapshot only if `may_transfer`.
     pub fn collect(&mut self, now: Now, may_transfer: bool, output: &mut Output) -> Time {
-        self.replica.tick(now.time);
-        self.steer(now);
-        self.catch_up();
-        let expire_at = self.expire(now);
-        self.drive_transfers(now, may_transfer);
-        self.gather_writes();
-        self.replica.poll_messages(now.time, &mut self.output.messages);
+        self.move_on(now);
+        let due = if self.moving.is_dismissed { Time::NEVER } else { self.work(now, may_transfer) };
         let wake_at = self.wake_watchers(now);
 
         let parts = self.incoming.as_ref().map(Incoming::progress);
@@ -165,7 +171,19 @@ impl Shard {
         self.output.mark = (!self.output.log.is_empty()).then_some(mark);
         std::mem::swap(&mut self.output, output);
         self.urgency = Urgency::Idle;
-        self.replica.deadline().min(expire_at).min(wake_at)
+        due.min(wake_at)
+    }
+
+    /// Returns when more will be due.
+    fn work(&mut self, now: Now, may_transfer: bool) -> Time {
+        self.replica.tick(now.time);
+        self.steer(now);
+        self.catch_up();
+        let expire_at = self.expire(now);
+        self.drive_transfers(now, may_transfer);
+        self.gather_writes();
+        self.replica.poll_messages(now.time, &mut self.output.messages);
+        self.replica.deadline().min(expire_at)
     }
 
     /// Brings the keys level with the protocol. It must follow every step, before any client is served.

@@ -28,6 +28,7 @@ pub(super) enum LogEntry {
     Record(Record<'static>),
     BeginCheckpoint { id: u64 },
     FinishCheckpoint { id: u64, size: u64 },
+    Forget,
 }
 
 impl Output {
@@ -43,6 +44,7 @@ impl Output {
                 LogEntry::Record(record) => batch.record(shard, |bytes| record.encode(bytes)),
                 LogEntry::BeginCheckpoint { id } => batch.begin_checkpoint(shard, id),
                 LogEntry::FinishCheckpoint { id, size } => batch.finish_checkpoint(shard, id, size),
+                LogEntry::Forget => batch.forget(shard),
             }
         }
         self.mark.take()

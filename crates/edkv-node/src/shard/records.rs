@@ -11,7 +11,7 @@ use edkv_store::{Malformed, Snapshot, Store};
 use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
-use super::{Now, Output, Shard, Steering, Urgency};
+use super::{Moving, Now, Output, Shard, Steering, Urgency};
 
 /// The variants' order is the format on disk: add new ones at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
@@ -108,6 +108,7 @@ impl Shard {
             store: replay.store,
             leading: None,
             steering: Steering::default(),
+            moving: Moving::default(),
             outgoing: None,
             incoming: None,
             watchers: Vec::new(),
@@ -123,7 +124,7 @@ impl Shard {
     /// Marks the log and takes the shard's state as of that mark, at almost no cost. It cannot while a snapshot is
     /// arriving, since the checkpoint would replace the records of its first parts.
     pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
-        if self.incoming.is_some() {
+        if self.incoming.is_some() || self.moving.is_dismissed {
             return None;
         }
         self.gather_writes();

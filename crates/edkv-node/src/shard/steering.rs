@@ -1,4 +1,5 @@
-//! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping.
+//! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping or that the
+//! shard is [moving](super::moving) from.
 
 use ed_raft::{Change, ChangeError, Config, NodeId, Term, Time};
 
@@ -6,11 +7,15 @@ use super::{Now, Shard, Urgency};
 
 /// A handover that fails pauses the shard for nothing, so attempts to go home are this many leases apart.
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
+/// A leader that the shard is moving from waits this many leases for its home node, before it settles for another.
+const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Steering {
     home: Option<NodeId>,
     next_handover: Time,
+    /// Since when a move has waited for nothing but this leader to hand over.
+    in_the_way_since: Option<Time>,
     stage: Stage,
     /// The last term that this replica handed over.
     handed_over: Option<Term>,
@@ -68,12 +73,17 @@ impl Shard {
 
     pub(super) fn steer(&mut self, now: Now) {
         let Steering { home, next_handover, stage, .. } = self.steering;
+        let is_in_the_way = self.leading.is_some() && self.heirs().is_some();
+        self.steering.in_the_way_since = is_in_the_way.then(|| self.steering.in_the_way_since.unwrap_or(now.time));
         let is_away = home.is_some_and(|home| home != self.replica.id()) && now.time >= next_handover;
         if self.replica.leading().is_none() || (stage == Stage::Running && !is_away) {
             return;
         }
         let fit = self.replica.successors(now.time);
-        let anyone = fit.first().copied().filter(|_| stage != Stage::Running);
+        let patience = self.replica.config().lease * LEASES_TO_WAIT_FOR_HOME;
+        let has_waited = self.steering.in_the_way_since.is_some_and(|since| now.time - since >= patience);
+        let heirs = self.heirs().filter(|_| has_waited).unwrap_or_default();
+        let anyone = fit.iter().copied().find(|id| stage != Stage::Running || heirs.contains(id));
         if let Some(successor) = home.filter(|home| fit.contains(home)).or(anyone) {
             if self.replica.hand_over(now.time, successor).is_ok() {
                 self.steering.handed_over = Some(self.replica.term());

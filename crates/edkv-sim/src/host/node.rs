@@ -245,6 +245,8 @@ impl fmt::Display for Packet {
             Letter::Raft(message) => Words(message).fmt(f),
             Letter::Part { number, .. } => write!(f, "part {number} of a snapshot"),
             Letter::Stored { parts, .. } => write!(f, "has stored {parts} parts of a snapshot"),
+            Letter::Leaving => write!(f, "asks to go"),
+            Letter::Dismissed(dismissal) => write!(f, "{dismissal:?}"),
         }
     }
 }

@@ -1,0 +1,125 @@
+//! How a node that is starting finds out what cluster it is in, and who it is there.
+//!
+//! It believes its own data directory first, so a restart needs nobody else. If that has nothing to say, it asks other
+//! nodes. Only when none of them knows of any change does it take the cluster file for the truth, and found shards.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use edkv_cluster::{ClusterFile, Placement};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+
+use crate::{Error, clock, peers};
+
+/// In the data directory: a line with a CRC-32 in hex, and then the charter in JSON.
+const FILE_NAME: &str = "charter";
+/// How many founders a node without a charter asks whether the cluster has changed.
+const MAX_ASKED: usize = 8;
+/// The pause between a new node's inquiries.
+const JOIN_PAUSE: Duration = Duration::from_millis(250);
+
+/// Where a node looks for its cluster.
+#[derive(Clone, Debug)]
+pub enum Origin {
+    /// In a cluster file. Its settings and addresses always hold, and its list of nodes only at the founding.
+    File(Box<ClusterFile>),
+    /// At the peer addresses of some running nodes, whose settings it inherits.
+    Join(Vec<String>),
+}
+
+/// All that a node must know of its cluster to start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Charter {
+    pub(crate) settings: ClusterFile,
+    pub(crate) placement: Placement,
+}
+
+impl Charter {
+    /// The founding nodes are left out: the placement knows better.
+    pub(crate) fn new(settings: &ClusterFile, placement: &Placement) -> Self {
+        Self { settings: ClusterFile { nodes: Vec::new(), ..settings.clone() }, placement: placement.clone() }
+    }
+
+    /// The charter that node `id` should start with.
+    pub(crate) async fn find(origin: &Origin, id: &str, data: &Path) -> Result<Self, Error> {
+        let charter = match (origin, Self::load(data)?) {
+            (Origin::Join(_), Some(saved)) => saved,
+            (Origin::Join(addresses), None) => Self::join(addresses, id).await,
+            (Origin::File(file), saved) => {
+                let mut placement = match saved {
+                    Some(saved) => saved.placement,
+                    None => ask_founders(file, id).await.unwrap_or_else(|| Placement::founding(file)),
+                };
+                placement.take_addresses(file);
+                Self { settings: ClusterFile::clone(file), placement }
+            }
+        };
+        if charter.placement.has_removed(id) { Err(Error::Removed(id.to_owned())) } else { Ok(charter) }
+    }
+
+    /// Asks until some node has heard that `id` was added.
+    async fn join(addresses: &[String], id: &str) -> Self {
+        let mut complaints = vec![String::new(); addresses.len()];
+        loop {
+            for (address, last_complaint) in addresses.iter().zip(&mut complaints) {
+                let knows = |placement: &Placement| placement.node_named(id).is_some() || placement.has_removed(id);
+                let complaint = match peers::inquire(address, None, id, 0).await {
+                    Ok(Some(charter)) if knows(&charter.placement) => return charter,
+                    Ok(_) => format!("{address} knows of no node {id}; waiting for `edkv node add {id}`"),
+                    Err(error) => format!("cannot join through the peer address {address}: {error}; trying again"),
+                };
+                if std::mem::replace(last_complaint, complaint) != *last_complaint {
+                    tracing::warn!("{last_complaint}");
+                }
+            }
+            tokio::time::sleep(JOIN_PAUSE).await;
+        }
+    }
+
+    /// The charter in a data directory. One that is damaged is no loss, because every node has a copy.
+    pub(crate) fn load(data: &Path) -> io::Result<Option<Self>> {
+        let bytes = match fs::read(data.join(FILE_NAME)) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                return Ok(None);
+            }
+            read => read?,
+        };
+        let text = String::from_utf8_lossy(&bytes);
+        let intact = text.split_once('\n').filter(|(checksum, json)| *checksum == checksum_of(json));
+        let charter = intact.and_then(|(_, json)| serde_json::from_str(json).ok());
+        if charter.is_none() {
+            tracing::warn!("the file `{FILE_NAME}` in the data directory is damaged, and will be written again");
+        }
+        Ok(charter)
+    }
+
+    /// Replaces the one in a data directory, atomically and durably.
+    pub(crate) fn save(&self, data: &Path) -> io::Result<()> {
+        let (json, draft) = (serde_json::to_string(self)?, data.join(FILE_NAME).with_extension("draft"));
+        let mut file = File::create(&draft)?;
+        file.write_all(format!("{}\n{json}", checksum_of(&json)).as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, data.join(FILE_NAME))?;
+        File::open(data)?.sync_all()
+    }
+}
+
+fn checksum_of(json: &str) -> String {
+    format!("{:08x}", crc32fast::hash(json.as_bytes()))
+}
+
+/// The latest placement that some of the other founders have, if any of them answers with more than the first.
+async fn ask_founders(file: &ClusterFile, id: &str) -> Option<Placement> {
+    let others = file.nodes.iter().filter(|other| other.id != id);
+    let ask = |other: &edkv_cluster::NodeEntry| {
+        let (address, cluster, id) = (other.peer.clone(), file.name.clone(), id.to_owned());
+        async move { peers::inquire(&address, Some(&cluster), &id, 1).await.ok().flatten() }
+    };
+    let asked = fastrand::Rng::with_seed(clock::entropy()).choose_multiple(others, MAX_ASKED);
+    let answers = asked.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await;
+    let ours = answers.into_iter().flatten().filter(|charter| charter.settings.fingerprint() == file.fingerprint());
+    ours.map(|charter| charter.placement).max_by_key(|placement| placement.version)
+}

@@ -1,0 +1,145 @@
+//! Moving a shard from node to node.
+//!
+//! Its leader takes the roster towards a [`Target`] one committed step at a time: add a learner, promote it once it
+//! has caught up, hand over if need be, and remove whoever is left over. Each step follows from the roster and the
+//! target alone, so the next leader goes on from wherever this one got to, and a target that changes back undoes them.
+//!
+//! A target is only a wish, and may be out of date. So it is never enough to delete a replica. That takes the word of
+//! the shard's leader that a roster without the replica has *committed*.
+
+use ed_raft::{Change, History, Index, Member, NodeId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::output::LogEntry;
+use super::{Letter, Now, Shard, Urgency};
+
+/// Where a shard should be.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Target {
+    /// Its voters.
+    pub members: Vec<NodeId>,
+    /// The nodes that it is moving from. They keep their replicas until the move is over, in case it turns back.
+    pub leaving: Vec<NodeId>,
+    /// Names this target in [`Shard::arrival`].
+    pub revision: u64,
+}
+
+/// A leader's word that the addressee is not in the roster that stood committed at `commit`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Dismissal {
+    history: History,
+    commit: Index,
+}
+
+#[derive(Default)]
+pub(super) struct Moving {
+    target: Option<Target>,
+    /// When a replica that is not wanted may next ask to go.
+    next_request: Time,
+    /// Once set, the replica stores and sends nothing more.
+    pub(super) is_dismissed: bool,
+}
+
+impl Shard {
+    /// Says where the shard should be. Until this is first called, its members are left as they are.
+    pub fn aim(&mut self, target: Target) {
+        if self.moving.target.as_ref() != Some(&target) {
+            self.moving.target = Some(target);
+            self.stir(Urgency::News);
+        }
+    }
+
+    /// The revision of the target, if that is a move and this replica, as leader, has finished it.
+    pub fn arrival(&self) -> Option<u64> {
+        let target = self.moving.target.as_ref().filter(|target| !target.leaving.is_empty())?;
+        let has_arrived = self.has_all_voters(target) && self.replica.roster().members().len() == target.members.len();
+        (self.leading.is_some() && self.is_roster_committed() && has_arrived).then_some(target.revision)
+    }
+
+    /// Whether this replica only waits for leave to go.
+    pub fn is_unwanted(&self) -> bool {
+        let me = self.replica.id();
+        self.moving
+            .target
+            .as_ref()
+            .is_some_and(|Target { members, leaving, .. }| !members.contains(&me) && !leaving.contains(&me))
+    }
+
+    /// Whether it has been dismissed, and the order to forget its records has been collected. The host should drop it.
+    pub fn is_gone(&self) -> bool {
+        self.moving.is_dismissed && self.output.log.is_empty()
+    }
+
+    /// The target's members, if all of them vote and this replica is not one: it must hand over to be removed.
+    pub(super) fn heirs(&self) -> Option<&[NodeId]> {
+        let target = self.moving.target.as_ref()?;
+        (!target.members.contains(&self.replica.id()) && self.has_all_voters(target)).then_some(&target.members)
+    }
+
+    /// As a leader, takes the next step towards the target. As a replica that is not wanted, asks to go.
+    pub(super) fn move_on(&mut self, now: Now) {
+        if self.moving.is_dismissed {
+            return;
+        }
+        if self.leading.is_some() {
+            // The protocol refuses a step for as long as it would be unsafe, or would stop the shard.
+            self.steps().into_iter().any(|step| self.replica.change(now.time, step).is_ok());
+        } else if self.is_unwanted() && self.replica.last().index == Index(0) {
+            // It has nothing to lose. It may be a founder that started on an empty disk, and must found nothing.
+            self.dismiss();
+        } else if self.is_unwanted() && now.time >= self.moving.next_request {
+            self.moving.next_request = now.time + self.replica.config().lease;
+            let members = self.moving.target.iter().flat_map(|target| &target.members);
+            self.output.letters.extend(members.map(|&member| (member, Letter::Leaving)));
+        }
+    }
+
+    /// The changes that would bring the roster nearer to the target. No voter goes before all the new ones vote.
+    fn steps(&self) -> Vec<Change> {
+        let Some(target) = &self.moving.target else { return Vec::new() };
+        let roster = self.replica.roster();
+        let coming = target.members.iter().filter_map(|&id| match roster.member(id) {
+            None => Some(Change::Add(id)),
+            Some(member) => (!member.voter).then_some(Change::Promote(id)),
+        });
+        let may_go =
+            |member: &&Member| !target.members.contains(&member.id) && (!member.voter || self.has_all_voters(target));
+        coming.chain(roster.members().iter().filter(may_go).map(|member| Change::Remove(member.id))).collect()
+    }
+
+    pub(super) fn let_go(&mut self, now: Now, asker: NodeId) {
+        if let Ok(receipt) = self.replica.serving(now.time)
+            && self.is_roster_committed()
+            && self.replica.roster().member(asker).is_none()
+        {
+            let dismissal = Dismissal { history: receipt.history, commit: receipt.index };
+            self.output.letters.push((asker, Letter::Dismissed(dismissal)));
+        }
+    }
+
+    pub(super) fn take_leave(&mut self, Dismissal { history, commit }: Dismissal) {
+        let ledger = self.replica.ledger();
+        // A letter can be late. To vote again this replica would have had to learn of a later commit: its admission.
+        let is_current = ledger.last().index <= commit && self.leading.is_none();
+        match ledger.history() {
+            _ if !self.is_unwanted() => {}
+            // The shard's real members never held this data. It must be neither served nor deleted.
+            Some(own) if own != history => self.close(),
+            _ if is_current => self.dismiss(),
+            _ => {}
+        }
+    }
+
+    fn dismiss(&mut self) {
+        self.moving.is_dismissed = true;
+        self.output.log.push(LogEntry::Forget);
+    }
+
+    fn has_all_voters(&self, target: &Target) -> bool {
+        target.members.iter().all(|&id| self.replica.roster().is_voter(id))
+    }
+
+    fn is_roster_committed(&self) -> bool {
+        self.replica.roster() == self.replica.ledger().roster()
+    }
+}
