@@ -33,7 +33,7 @@ Found by a line that nobody expected in the output of `commit/followers_can_comm
 
 A wiped replica has no history, so it listens to anyone, a machine left over from an earlier cluster included. It
 passed that machine's release on in its own canvasses, and a follower of the real leader took it as freeing it from
-its promise. It could then vote while the leader's lease still ran. A release in a canvass now counts only between
+its promise. It could then vote while the leader's lease still ran. A release now counts only between
 replicas of the same history.
 
 Found by reading, and shown by `histories/a_release_of_another_history_frees_nobody`.

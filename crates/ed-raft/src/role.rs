@@ -28,9 +28,10 @@ impl Role {
         if to != local.id || !self.shares_history(local, now, header, leaders_commit) {
             return;
         }
+        // A replica with no history listens to anyone, but a release means something only within its own.
+        let heeds_release = header.history == local.log.history();
         if let Body::Canvass(canvass) = &body {
-            // A replica with no history listens to anyone, so the release that it passes on may be another history's.
-            local.learn(canvass.release.filter(|_| header.history == local.log.history()));
+            local.learn(canvass.release.filter(|_| heeds_release));
             // A promise covers the candidate's term too: taking it up would depose the leader.
             let leads = matches!(self, Self::Leader(leader) if !leader.is_handing_over());
             if leads || local.is_bound(now) {
@@ -54,7 +55,7 @@ impl Role {
                 candidate.on_vote(header);
                 self.tally(local, now);
             }
-            (Body::Release { release, successor }, Self::Follower(_)) => {
+            (Body::Release { release, successor }, Self::Follower(_)) if heeds_release => {
                 self.on_release(local, now, release, successor)
             }
             _ => {}

@@ -12,6 +12,8 @@ use crate::show;
 const STEP: Duration = Duration::from_millis(1);
 /// Time for many campaigns. A replica that has not won by then never will.
 const ELECTION_LIMIT: Duration = Duration::from_secs(10);
+/// Far more than any one instant of a script needs.
+const MOST_PACKETS: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Group {
@@ -26,6 +28,8 @@ pub(crate) struct Group {
     /// The receipt of each value that was put.
     pub(crate) receipts: BTreeMap<String, Receipt>,
     pub(crate) syncs: Vec<WaitingSync>,
+    /// While set, the hosts do not look at their barriers.
+    pub(crate) ignores_syncs: bool,
     /// The lines that the script has yet to print.
     pub(crate) story: Vec<String>,
     /// The term that each host was last told to lead.
@@ -94,15 +98,18 @@ impl Group {
 
     /// Does everything that can be done without time passing.
     pub(crate) fn come_to_rest(&mut self) {
-        loop {
+        for _ in 0..MOST_PACKETS {
             for (_, host) in self.hosts.iter_mut().filter(|(id, _)| !self.paused.contains_key(id)) {
                 host.collect().into_iter().for_each(|packet| self.network.send(packet));
             }
             self.narrate_leaders();
-            self.answer_syncs();
+            if !self.ignores_syncs {
+                self.answer_syncs();
+            }
             let Some(packet) = self.network.arriving.pop_front() else { return };
             self.arrive(packet);
         }
+        panic!("the replicas never stop talking");
     }
 
     /// Wakes a host, which takes in all that has been waiting before it writes or sends anything.

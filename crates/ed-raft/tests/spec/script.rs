@@ -68,6 +68,7 @@ impl Group {
             }
             ["sync", "at", host] => self.sync(id(host), None),
             ["sync", "at", host, "from", value] => self.sync(id(host), Some(self.receipts[*value])),
+            [attitude @ ("ignore" | "heed"), "syncs"] => self.ignores_syncs = *attitude == "ignore",
             ["fate", values @ .., "at", host] => {
                 let ledger = self.replica(id(host)).ledger();
                 let fate = |value: &&str| format!("{value} is {}", show::fate(ledger.fate(self.receipts[*value])));
@@ -86,6 +87,8 @@ impl Group {
         let change = |change| move |replica: &mut Replica, now| replica.change(now, change);
         match words {
             ["hand", "over", "from", host, "to", to] => self.ask(host, |replica, now| replica.hand_over(now, id(to))),
+            ["abdicate", host] => _ = self.host(id(host)).call(Replica::abdicate),
+            ["retire", host] => _ = self.host(id(host)).call(|replica, _| replica.retire()),
             ["add", member, "at", host] => self.ask(host, change(Change::Add(id(member)))),
             ["promote", member, "at", host] => self.ask(host, change(Change::Promote(id(member)))),
             ["remove", member, "at", host] => self.ask(host, change(Change::Remove(id(member)))),
