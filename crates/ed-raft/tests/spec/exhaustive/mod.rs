@@ -110,6 +110,16 @@ fn larger_a_failover_with_a_bad_disk_and_a_restart() {
 
 #[test]
 #[ignore = "takes minutes"]
+fn larger_a_failover_with_a_slow_disk_and_a_restart() {
+    Search::established(Budget { stalls: 1, restarts: 1, ..ELECTION }).finds(&[
+        "Served",
+        "LaterEpochServed",
+        "PutLost",
+    ]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
 fn larger_a_handover_with_a_sync_and_a_restart() {
     Search::established(Budget { syncs: 1, restarts: 1, ..HANDOVER }).finds(&[
         "Served",
