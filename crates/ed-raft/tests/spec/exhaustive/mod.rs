@@ -110,8 +110,8 @@ fn larger_a_failover_with_a_bad_disk_and_a_restart() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn larger_a_failover_with_a_slow_disk_and_a_restart() {
-    Search::established(Budget { stalls: 1, restarts: 1, ..ELECTION }).finds(&[
+fn larger_a_failover_with_a_slow_disk_a_restart_and_a_loss() {
+    Search::established(Budget { stalls: 1, restarts: 1, losses: 1, ..ELECTION }).finds(&[
         "Served",
         "LaterEpochServed",
         "PutLost",
