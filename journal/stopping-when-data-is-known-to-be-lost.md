@@ -15,7 +15,9 @@ reboots. A candidate that has its quorum still declines to lead if half or more 
 excused while no voter knows of a commit, since that is what a founding looks like. `Damaged` never is.
 (`a_majority_of_empty_disks_stops_the_group`, `damaged_disks_are_not_taken_for_a_new_group`)
 
-It stops even if the survivor happens to hold everything, as it cannot know that it does.
+At first only candidates counted. A leader now does too, since it may have been deposed by the very disks that have
+forgotten it (`wiped_disks_do_not_confirm_a_deposed_leader`). The group stops even if the survivor happens to hold
+everything, as it cannot know that it does.
 
 ## Half, or a majority?
 
@@ -31,16 +33,17 @@ errs towards stopping. (`half_of_an_even_group_is_enough_to_stop_it`)
   status reached the disk before it did. And the admission might come from a deposed leader, whose log lacks later
   commits. Either way a second wiped disk then went unnoticed, and a synced put was lost in silence.
   (`a_disk_that_has_not_finished_catching_up_still_counts_as_lost`, `catching_up_from_a_deposed_leader_mends_nothing`)
-- **When it is proved.** Chosen, in 6604a81. It comes at most a flush and a heartbeat later.
-  (`losses_one_after_another_are_survived`)
+- **When it is proved.** Chosen, in 6604a81. In a healthy group it comes a heartbeat and a flush or two later.
+  (`losses_one_after_another_are_survived`, `a_replica_is_proved_only_once_its_disk_no_longer_says_lost`)
 
 Proof alone would make the founding fragile. The first leader learns of the first commit before the others do. A crash
 just then would leave one replica that knows of a commit and two that are still `Empty`: a wiped majority, to all
-appearances, in a cluster that is seconds old. So a replica also stops being `Empty` when it holds the settle entry of a
-leader that knows of no commit. The first commit needs every member, so all of them have done that by then.
-(`a_crash_during_the_founding_is_no_loss`)
+appearances, in a cluster that is seconds old. So a known loss also ends when a replica gets its own admission from a
+leader that knows of no commit, and the first commit waits until it has ended for every voter.
+(`a_crash_during_the_founding_is_no_loss`) Holding that leader's settle entry was thought to be enough, until the
+simulator delivered one long after the founding. (`a_late_append_from_the_founding_mends_nothing`)
 
 ## What it misses
 
-The check needs a survivor that knows of a commit, or a disk that knows of its damage, and it is made only at elections.
-`docs/protocol.md` lists the cases under its limits.
+The check needs a survivor that knows of a commit, or a disk that knows of its damage. `docs/protocol.md` lists the
+cases under its limits.
