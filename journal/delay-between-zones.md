@@ -51,6 +51,11 @@ priority on a machine that was already saturated, ran out of descriptors all the
 Two things could have done that: the relay took every redial to a node that had not started yet, and up to 1,024 accepted
 connections could queue for each starved worker. Now the nodes start before the relay listens, and that queue holds 32.
 
+After that, 1,002 nodes with 1,024 shards, confined to 8 cores, were ready in 12 s, and the lab's own process held 10,545
+descriptors. Cutting off a zone took 7 ms. That run had a lease of 2 s and a heartbeat of 250 ms, to fit those cores. With
+the default timing we have run only 300 nodes, on the saturated machine: they were ready within 12 s once, and once
+not within 22 s.
+
 ## What it does not imitate
 
 The relay accepts a call even when the link is cut or the node is down, so a dialler never sees a connect fail or hang.
