@@ -11,6 +11,8 @@ const HEIGHT: f64 = 170.0;
 /// Room for the labels of the axes.
 const LEFT: f64 = 60.0;
 const MARGIN: f64 = 22.0;
+/// Room for a fault's number.
+const LABEL_WIDTH: f64 = 16.0;
 const PLOT_WIDTH: f64 = WIDTH - LEFT - MARGIN;
 
 /// One quantity, with a value for each slice of the run that has one.
@@ -76,11 +78,13 @@ impl Chart<'_> {
     }
 
     fn draw_faults(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut label_x = 0.0;
         for (fault, number) in self.record.faults.iter().zip(1..) {
             let (x, end) = (self.x(seconds(fault.from)), self.x(seconds(fault.until)));
             let (width, height, what) = ((end - x).max(1.5), HEIGHT - 2.0 * MARGIN, encode_text(&fault.what));
             write!(f, r#"<rect class="fault" x="{x:.1}" y="{MARGIN}" width="{width:.1}" height="{height}">"#)?;
-            write!(f, r#"<title>{what}</title></rect><text x="{x:.1}" y="{}">{number}</text>"#, MARGIN - 5.0)?;
+            label_x = x.max(label_x + LABEL_WIDTH);
+            write!(f, r#"<title>{what}</title></rect><text x="{label_x:.1}" y="{}">{number}</text>"#, MARGIN - 5.0)?;
         }
         Ok(())
     }

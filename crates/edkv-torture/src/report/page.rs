@@ -31,7 +31,8 @@ pub(super) fn render(report: &Report) -> String {
 <p>{summary}</p>
 <table>{lines}</table>
 <h2>Timeline</h2>
-<p>Each call is drawn at the time when it was sent. The shaded spans are the faults, numbered as below.</p>
+<p>Each call is drawn at the time when it was sent. The shaded spans are the faults, numbered as below.
+One call in ten goes to a shard that may be at home in another zone, so a put's p99 includes a round trip.</p>
 {charts}
 <h2>Faults</h2>
 <ol>{faults}</ol>

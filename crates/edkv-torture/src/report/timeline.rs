@@ -41,7 +41,7 @@ impl Timeline {
         let mut slices = vec![empty; SLICES as usize];
         let position = |time: Nanos| (time / slice_length).min(SLICES - 1) as usize;
 
-        for op in report.record.ops() {
+        for op in report.record.ops().filter(|op| op.caller != Caller::ReadBack) {
             let slice = &mut slices[position(op.sent)];
             match (op.caller, op.call, op.outcome) {
                 (_, _, Outcome::Lost(_)) => slice.lost_errors += 1,
