@@ -71,3 +71,15 @@ A leader that was closed while it was still settling refused a sync for one reas
 it now refused puts for another. The two went round until the leader settled or stepped down.
 
 Found by the simulator, after 11 seeds of the node's code. Held by `crates/edkv-node/tests/waiting.rs`.
+
+## Node: catching up a restarted node cost its leaders their leases
+
+Each shard may have 2 MiB on its way to a follower. When a node came back, every shard sent its share in the same
+round, so a lane encoded 18 to 24 MiB in one go. That took 140 to 240 ms, in which it sent no heartbeats. Its healthy
+followers elected new leaders, and a planned restart lost puts. No promise was broken, but SIGTERM is meant to lose
+nothing. Now a shard sends a follower nothing that has already committed while 512 KiB wait for that node.
+
+A smaller credit for each shard would also have shortened the round, but one hot shard needs all of it.
+
+Found by `edkv torture sigterm` at full load (159 puts lost); the short form is too light to show it. Timing each round
+showed where the time went. Held by that scenario, and by `replication/catching_up_waits_while_the_link_is_congested`.

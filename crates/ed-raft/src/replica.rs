@@ -68,6 +68,15 @@ impl Replica {
         self.role.on_flushed(&mut self.local, now);
     }
 
+    /// Tells a leader which followers' links are congested. Until it is told otherwise, it sends those nothing that has
+    /// committed already. A host that carries many groups on one link needs this, or they would all catch a returning
+    /// follower up at once, each with its own [`Config::in_flight_bytes`].
+    pub fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.note_congestion(is_congested);
+        }
+    }
+
     /// Adds to `out` what should be sent now. None of it needs to wait for the disk.
     pub fn poll_messages(&mut self, now: Time, out: &mut Vec<Message>) {
         self.local.drain_outbox(out);

@@ -119,6 +119,7 @@ impl Lane {
                 return true;
             }
             let collect = |shard: &mut Shard| {
+                shard.note_congestion(|peer| self.links.is_congested(peer));
                 Tended::after(shard.collect(now, transfers < MAX_TRANSFERS, &mut self.output), shard)
             };
             let collected = self.node.with_shard_quietly(number, collect);

@@ -24,6 +24,8 @@ pub(super) struct Progress {
     /// The last index and the size of each append that it has not yet flushed.
     in_flight: VecDeque<(Index, u64)>,
     in_flight_bytes: u64,
+    /// See [`Replica::note_congestion`](crate::Replica::note_congestion).
+    pub(super) congested: bool,
     /// Answers to this round and earlier ones may come from an incarnation that has been replaced since.
     pub(super) met_in_round: u64,
     /// Complaints about this round and earlier ones have been dealt with.
@@ -50,6 +52,7 @@ impl Progress {
             sent,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
+            congested: false,
             met_in_round,
             rewound_in_round: 0,
             transfer: None,

@@ -36,6 +36,10 @@ impl Leader {
         }
     }
 
+    pub(crate) fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
+        self.followers.iter_mut().for_each(|(&id, progress)| progress.congested = is_congested(id));
+    }
+
     pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, from: Header, answer: Answer) {
         let Some(progress) = self.followers.get_mut(&from.from) else { return };
         let incarnation = from.standing.incarnation;
@@ -120,6 +124,9 @@ impl Leader {
 
 /// Sends one follower as many entries as it has credit for. Returns whether there were any.
 fn stream(local: &Local, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Vec<Entry>)) -> bool {
+    if progress.congested && progress.sent < local.log.commit() {
+        return false;
+    }
     // A learner cannot campaign, so it must never hold the best log: an election that needs every vote would be stuck.
     let end = if local.log.roster().is_voter(id) { local.log.last().index } else { local.log.commit() };
     let start = progress.sent;

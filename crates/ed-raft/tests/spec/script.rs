@@ -96,6 +96,10 @@ impl Group {
                 let lag = self.replica(id(host)).lag(id(member)).expect("the host leads that member");
                 self.story.push(format!("{member} is known to lack {lag} of the committed entries"));
             }
+            ["congest", members @ .., "at", host] => {
+                let is_congested = |member| ids(members).any(|congested| congested == member);
+                self.host(id(host)).call(|replica, _| replica.note_congestion(is_congested));
+            }
             ["abandon", "snapshot", "from", host, "to", to] => {
                 self.host(id(host)).call(|replica, _| replica.abandon_snapshot(id(to)));
             }

@@ -19,6 +19,9 @@ use crate::node::Node;
 
 /// The most that may wait for one peer, apart from the last frame.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// With this much waiting for a peer, catching it up pauses. Nothing leaves during a round, so this also keeps a round
+/// short: one that encoded every shard's backlog would outlast the leases.
+const CONGESTED_BYTES: usize = 512 << 10;
 /// A buffer that has grown beyond this is not kept for use again.
 const KEPT_BYTES: usize = 2 << 20;
 /// How often the links are compared with the placement.
@@ -53,6 +56,10 @@ impl Links {
         if queued.len() < MAX_QUEUED_BYTES {
             frame.encode(&mut queued);
         }
+    }
+
+    pub(crate) fn is_congested(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.queued.borrow().len() >= CONGESTED_BYTES)
     }
 
     pub(crate) fn flush(&mut self) {

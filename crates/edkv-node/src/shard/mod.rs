@@ -159,6 +159,11 @@ impl Shard {
         }
     }
 
+    /// Says which peers have so much waiting for them that catching them up should wait. Call it before collecting.
+    pub fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
+        self.replica.note_congestion(is_congested);
+    }
+
     /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.
     /// Returns the time by which to call again. It starts to send a snapshot only if `may_transfer`.
     pub fn collect(&mut self, now: Now, may_transfer: bool, output: &mut Output) -> Time {
