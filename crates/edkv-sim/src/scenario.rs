@@ -114,7 +114,7 @@ fn draw_config(rng: &mut Rng) -> Config {
 fn draw_faults(rng: &mut Rng) -> Vec<(Fault, u32)> {
     let share = rng.pick(&[20, 35, 70]);
     let mut weigh = |fault| match fault {
-        Fault::Disaster => rng.percent(15).then_some((fault, 2)),
+        Fault::Disaster => rng.percent(15).then(|| (fault, rng.u32(..=2))),
         _ => rng.percent(share).then(|| (fault, rng.pick(&[1, 3, 9]))),
     };
     Fault::ALL.into_iter().filter_map(&mut weigh).collect()

@@ -37,6 +37,7 @@ counts! {
     Checkpoints "checkpoints written",
     Handovers "handovers begun",
     Changes "changes of members begun",
+    Rejoins "removed members added again",
     Partitions "partitions and stalled links",
     Pauses "pauses",
     Crashes "crashes",
@@ -47,7 +48,7 @@ counts! {
     DamagedDisks "damaged disks",
     Returns "replaced machines that came back",
     Disasters "losses of a majority of disks",
-    Stops "groups that stopped after one",
+    Stops "shards that stopped after one",
 }
 
 /// A number for each [`Count`].

@@ -5,7 +5,7 @@
 
 use ed_raft::{NodeId, Time};
 
-use super::{Fault, World, trace};
+use super::{Event, Fault, World, trace};
 use crate::Count;
 use crate::dice::Dice;
 use crate::host::{Disk, Host};
@@ -93,6 +93,19 @@ impl<H: Host> World<H> {
         self.replaced = (loss == Loss::Plain).then_some((id, leaving));
     }
 
+    /// The worst moment for a disaster is while a leader has not noticed its successor: all who know may forget.
+    pub(super) fn exploit_deposed_leader(&mut self, shard: usize) {
+        if self.scenario.machines().any(|id| self.is_deposed_leader(id, shard)) {
+            let soon = self.agenda.now + self.io.rng.up_to(self.scenario.latency * 4);
+            self.agenda.plan(soon, Event::Disaster(shard));
+        }
+    }
+
+    fn is_deposed_leader(&self, id: NodeId, shard: usize) -> bool {
+        let latest = self.shards[shard].invariants.durable().last().term;
+        self.replica(id, shard).and_then(|replica| replica.leading()).is_some_and(|term| term < latest)
+    }
+
     /// Takes the count of plain losses to a majority. The one that is furthest behind is spared, and shows that the
     /// group has served: without that, this would be a new group.
     pub(super) fn disaster(&mut self, shard: usize) {
@@ -103,7 +116,8 @@ impl<H: Host> World<H> {
         let is_intact = |id: &NodeId| self.machines[id.0 as usize].loss.is_none();
         let mut intact: Vec<NodeId> = self.scenario.machines().filter(is_intact).collect();
         self.io.rng.shuffle(&mut intact);
-        intact.sort_by_key(|&id| self.replica(id, shard).map(|replica| replica.ledger().last()));
+        let committed = |id| self.replica(id, shard).map(|replica| replica.ledger().last());
+        intact.sort_by_key(|&id| (!self.is_deposed_leader(id, shard), committed(id)));
         let spared = self.io.rng.u32(1..=(self.scenario.founders / 2).max(1)) as usize;
         if intact.len() <= spared || !self.machine(intact[0]).is_veteran {
             return;

@@ -57,8 +57,8 @@ impl<H: Host> World<H> {
     pub(super) fn strike(&mut self, victim: Option<NodeId>) {
         let Some(fault) = self.io.rng.weighted(&self.scenario.faults) else { return };
         let shard = self.any_shard();
-        let leader = self.any_leader(shard);
-        let id = victim.or(leader.filter(|_| self.io.rng.percent(40))).unwrap_or_else(|| self.any_machine());
+        let leader = self.any_leader(shard).filter(|_| self.io.rng.percent(40));
+        let id = victim.or(leader).unwrap_or_else(|| self.any_machine());
         let span = self.io.rng.scaled(self.scenario.config.lease * 6, 4);
         let until = self.agenda.now + span;
         trace!(self, "FAULT {fault:?} at n{id}, for {span:.1?}");
@@ -85,7 +85,12 @@ impl<H: Host> World<H> {
                 let successor = self.any_machine();
                 self.scenario.machines().for_each(|id| self.feed(id, Input::HandOver(shard, successor)));
             }
-            Fault::ChangeMembers => self.change_members(leader.unwrap_or(id), shard),
+            Fault::ChangeMembers => {
+                // Most changes are steps of a longer move, so they come in runs.
+                for step in 0..self.io.rng.u32(1..=8) {
+                    self.agenda.plan(self.agenda.now + span * step / 4, Event::ChangeMembers(shard));
+                }
+            }
             Fault::Disaster => self.disaster(shard),
         }
         if self.scenario.wild_clocks && self.io.rng.bool() {
@@ -151,7 +156,8 @@ impl<H: Host> World<H> {
         self.reset_clock(id);
     }
 
-    fn change_members(&mut self, leader: NodeId, shard: usize) {
+    pub(super) fn change_members(&mut self, shard: usize) {
+        let Some(leader) = self.any_leader(shard) else { return };
         let id = self.any_machine();
         let Some(roster) = self.replica(leader, shard).map(|replica| replica.roster()) else { return };
         let has_spare_voter = roster.voters().count() as u32 > self.scenario.fewest_voters;

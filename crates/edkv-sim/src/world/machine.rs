@@ -17,6 +17,7 @@ pub(super) struct Machine<H: Host> {
     pub(super) disk: H::Disk,
     pub(super) backup: Option<H::Disk>,
     pub(super) clock: Clock,
+    pub(super) last_heard: Option<NodeId>,
     /// Until then, its flushes are slow.
     pub(super) slow_until: Time,
     /// How it has lost data, if it has not been proved since.
@@ -51,7 +52,17 @@ pub(super) enum Input<P> {
 impl<H: Host> Machine<H> {
     pub(super) fn new(clock: Clock) -> Self {
         let (disk, slow_until) = (H::Disk::default(), Time::ZERO);
-        Self { process: None, life: 0, disk, backup: None, clock, slow_until, loss: None, is_veteran: false }
+        Self {
+            process: None,
+            life: 0,
+            disk,
+            backup: None,
+            last_heard: None,
+            clock,
+            slow_until,
+            loss: None,
+            is_veteran: false,
+        }
     }
 }
 
@@ -134,13 +145,15 @@ impl<H: Host> World<H> {
     }
 
     fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
-        let Machine { process: Some(process), disk, is_veteran, .. } = &mut self.machines[id.0 as usize] else {
+        let Machine { process: Some(process), disk, is_veteran, last_heard, .. } = &mut self.machines[id.0 as usize]
+        else {
             return;
         };
         let (host, io) = (&mut process.host, &mut self.io);
         match input {
             Input::Packet(from, packet) => {
                 trace!(self, "n{id} hears n{from}: {packet}");
+                *last_heard = Some(from);
                 host.receive(from, packet, io);
             }
             Input::Request(shard, request) => {
@@ -153,6 +166,11 @@ impl<H: Host> World<H> {
             Input::Change(shard, change) if host.change(shard, change, io) => {
                 trace!(self, "n{id} begins to change shard {shard}: {change:?}");
                 io.tally.count(Count::Changes);
+                if let Change::Add(member) = change
+                    && self.replica(member, shard).is_some_and(|it| it.ledger().history().is_some())
+                {
+                    self.io.tally.count(Count::Rejoins);
+                }
             }
             Input::Flush => {
                 trace!(self, "n{id} flushes");

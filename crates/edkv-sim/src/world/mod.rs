@@ -82,6 +82,8 @@ enum Event<P> {
     /// The end of an orderly stop.
     Stop(NodeId),
     Client,
+    ChangeMembers(usize),
+    Disaster(usize),
     /// A fault, and perhaps its victim.
     Fault(Option<NodeId>),
     /// A fault at no particular moment, which plans the next.
@@ -163,7 +165,9 @@ impl<H: Host> World<H> {
             Event::Start(id) => self.start(id),
             Event::Stop(id) => self.crash(id),
             Event::Client => self.on_client(),
-            Event::Fault(_) | Event::Misfortune if self.is_healed => {}
+            Event::Fault(_) | Event::Misfortune | Event::ChangeMembers(_) | Event::Disaster(_) if self.is_healed => {}
+            Event::Disaster(shard) => self.disaster(shard),
+            Event::ChangeMembers(shard) => self.change_members(shard),
             Event::Fault(victim) => self.strike(victim),
             Event::Misfortune => {
                 let (id, gap) = (self.any_machine(), self.io.rng.up_to(self.scenario.fault_gap));

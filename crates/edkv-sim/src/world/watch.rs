@@ -2,7 +2,7 @@
 
 use ed_raft::{Index, NodeId, Position, Refusal, Replica, RoleName, Status, Term, Time};
 
-use super::{Event, Words, World, trace};
+use super::{Event, Fault, Words, World, trace};
 use crate::Count;
 use crate::dice::Dice;
 use crate::host::Host;
@@ -82,6 +82,9 @@ impl<H: Host> World<H> {
         for shard in 0..self.scenario.shards {
             if let Some(moment) = self.watch_replica(id, shard) {
                 self.ambush(id, moment);
+                if moment == Moment::Settled && self.scenario.has(Fault::Disaster) {
+                    self.exploit_deposed_leader(shard);
+                }
             }
             if !self.scenario.wild_clocks {
                 self.watch_serving(id, shard);
@@ -150,7 +153,7 @@ impl<H: Host> World<H> {
 
     /// Perhaps plans a few faults for the next moments.
     pub(super) fn ambush(&mut self, id: NodeId, moment: Moment) {
-        if matches!(moment, Moment::Voted | Moment::Campaigned) && self.io.rng.percent(50) {
+        if matches!(moment, Moment::Voted | Moment::Campaigned) && self.io.rng.percent(80) {
             // The vote is not on the disk yet, so this backup is the most treacherous there can be.
             self.back_up(id);
         }
@@ -169,7 +172,9 @@ impl<H: Host> World<H> {
             if self.io.rng.bool() {
                 at = at + self.io.rng.scaled(step * 2, 3);
             }
-            let victim = self.io.rng.percent(70).then_some(id);
+            // The last machine to be heard is the other party to the moment: the deciding voter, say.
+            let other = self.machine(id).last_heard;
+            let victim = self.io.rng.pick(&[Some(id), Some(id), other, None]);
             self.agenda.plan(at, Event::Fault(victim));
         }
     }
