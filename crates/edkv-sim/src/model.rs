@@ -90,6 +90,10 @@ impl Keys {
         outcome
     }
 
+    pub(crate) fn values(&self) -> Vec<Option<i64>> {
+        self.0.iter().map(|key| key.value).collect()
+    }
+
     /// The state that the next epoch begins with.
     pub(crate) fn unwatched(self) -> Self {
         Self(self.0.map(|key| Key { is_watched: false, ..key }))

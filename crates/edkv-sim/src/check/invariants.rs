@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use ed_raft::{Incarnation, Ledger, NodeId, Replica, Term};
+use ed_raft::{Ledger, NodeId, Replica, Term};
 
 use super::{Rule, Violations};
 use crate::world::Words;
 
 #[derive(Default)]
 pub(crate) struct Invariants {
-    leaders: BTreeMap<Term, (NodeId, Incarnation)>,
+    leaders: BTreeMap<Term, NodeId>,
     /// The furthest that any replica has committed.
     durable: Ledger,
     latest_served: Term,
@@ -23,9 +23,9 @@ impl Invariants {
     /// `replica` has just become a leader.
     pub(crate) fn on_elected(&mut self, replica: &Replica, violations: &mut Violations) {
         let (term, id) = (replica.term(), replica.id());
-        let earlier = self.leaders.insert(term, (id, replica.standing().incarnation));
+        let earlier = self.leaders.insert(term, id);
         violations.require(earlier.is_none(), Rule::OneLeader, || {
-            format!("n{id} leads term {term}, which n{} has led", earlier.unwrap_or_default().0)
+            format!("n{id} leads term {term}, which n{} has led", earlier.unwrap_or_default())
         });
     }
 

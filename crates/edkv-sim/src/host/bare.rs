@@ -149,6 +149,11 @@ impl Host for Bare {
     fn replica(&self, _: usize) -> &Replica {
         &self.replica
     }
+
+    fn committed(&mut self, _: usize) -> Vec<Option<i64>> {
+        self.apply_committed();
+        self.committed.values()
+    }
 }
 
 impl Bare {

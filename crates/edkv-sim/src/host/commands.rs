@@ -2,7 +2,7 @@
 
 use ed_raft::Refusal;
 use edkv_node::shard::{Now, Shard};
-use edkv_store::{Watch, lookup};
+use edkv_store::{Context, Snapshot, Store, Transaction, Watch, lookup};
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
@@ -29,12 +29,7 @@ impl Connection {
 
         let mut results = Vec::new();
         let receipt = shard.execute(now, true, &mut Writer::default(), |transaction, out| {
-            let mut call = |command: &str| {
-                let args: Vec<&[u8]> = command.split(' ').map(str::as_bytes).collect();
-                let start = out.len();
-                transaction.run(lookup(args[0]).expect("the store has the command"), &args, out);
-                number_in(&out.as_bytes()[start..])
-            };
+            let mut call = |command: &str| call(transaction, command, out);
             results = match as_mset(steps) {
                 Some(mset) => vec![call(&mset); steps.len()],
                 None => steps.iter().map(|&step| perform(step, is_unchanged, &mut call)).collect(),
@@ -47,6 +42,27 @@ impl Connection {
         }
         Ok((results, receipt))
     }
+}
+
+/// The value of every key in a snapshot.
+pub(super) fn values_in(mut snapshot: Snapshot) -> Vec<Option<i64>> {
+    let (mut store, mut chunk, mut values) = (Store::new(0), Vec::new(), Vec::new());
+    while snapshot.next_chunk(&mut chunk) {
+        store.load_chunk(&chunk).expect("a snapshot can be loaded");
+    }
+    let context = Context { now_ms: 0, index: 0, may_write: false, may_grow: false };
+    let read = store.execute_all(context, &mut Writer::default(), |transaction, out| {
+        values.extend((0..KEYS).map(|key| perform(Step::Get(key), false, |get| call(transaction, get, out))));
+    });
+    read.expect("reads need no window");
+    values
+}
+
+fn call(transaction: &mut Transaction, command: &str, out: &mut Writer) -> Option<i64> {
+    let args: Vec<&[u8]> = command.split(' ').map(str::as_bytes).collect();
+    let start = out.len();
+    transaction.run(lookup(args[0]).expect("the store has the command"), &args, out);
+    number_in(&out.as_bytes()[start..])
 }
 
 fn perform(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<i64>) -> Option<i64> {

@@ -51,6 +51,8 @@ pub(crate) trait Host: Sized {
 
     /// Shows a replica to the checks.
     fn replica(&self, shard: usize) -> &Replica;
+    /// The committed value of every key, which no client can see on a follower. Nothing counts as expired.
+    fn committed(&mut self, shard: usize) -> Vec<Option<i64>>;
 }
 
 /// A machine's disk together with its witness. The default is a new machine's.

@@ -12,7 +12,7 @@ use edkv_log::{Batch, Chores, Log, Options};
 use edkv_node::shard::{Awaited, Checkpoint, Letter, Mark, Now, Output, Question, Shard, Start, Verdict, Wait};
 use fastrand::Rng;
 
-use super::commands::Connection;
+use super::commands::{self, Connection};
 use super::node_disk::NodeDisk;
 use super::{Host, Io, Ticket};
 use crate::Count;
@@ -180,6 +180,10 @@ impl Host for Node {
 
     fn replica(&self, shard: usize) -> &Replica {
         self.shards[shard].0.replica()
+    }
+
+    fn committed(&mut self, shard: usize) -> Vec<Option<i64>> {
+        commands::values_in(self.shards[shard].0.store().snapshot())
     }
 }
 

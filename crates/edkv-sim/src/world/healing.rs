@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ed_raft::NodeId;
+
 use super::clock::TRUE_RATE;
 use super::machine::Input;
 use super::{Words, World, trace};
@@ -26,7 +28,10 @@ impl<H: Host> World<H> {
             let mut has_recovered = false;
             while !has_recovered && self.agenda.now < limit && !self.has_stopped(shard) {
                 self.run_for(self.scenario.config.lease / 2);
-                has_recovered = self.is_whole(shard) && self.serves(shard);
+                if self.is_whole(shard) {
+                    self.compare_members(shard);
+                    has_recovered = self.serves(shard);
+                }
             }
             if self.has_stopped(shard) {
                 self.io.tally.count(Count::Stops);
@@ -57,6 +62,16 @@ impl<H: Host> World<H> {
             })
     }
 
+    /// Any member could be the next to lead, so none may hide a lost put or lack a surviving one.
+    fn compare_members(&mut self, shard: usize) {
+        let members = self.shards[shard].invariants.durable().roster().members().iter();
+        let state_of = |id: NodeId| Some(self.machines[id.0 as usize].process.as_mut()?.host.committed(shard));
+        let states: Vec<_> = members.map(|member| member.id).filter_map(state_of).collect();
+        self.violations.require(states.iter().all(|state| *state == states[0]), Rule::History, || {
+            format!("the members of shard {shard} have committed the same log, but hold {states:?}")
+        });
+    }
+
     /// Whether the shard takes a put, and a sync of it. Every key is read too, for the checks to compare.
     fn serves(&mut self, shard: usize) -> bool {
         let Some(leader) = self.any_leader(shard) else { return false };
@@ -65,7 +80,7 @@ impl<H: Host> World<H> {
         matches!(self.call(leader, shard, Request::Sync(Some(receipt))), Some(Reply::Synced(_)))
     }
 
-    fn call(&mut self, id: ed_raft::NodeId, shard: usize, request: Request) -> Option<Reply> {
+    fn call(&mut self, id: NodeId, shard: usize, request: Request) -> Option<Reply> {
         let number = self.shards[shard].calls.len();
         self.feed(id, Input::Request(shard, request));
         self.run_for(self.scenario.config.lease);

@@ -1,10 +1,13 @@
 //! One machine: its process, disk and clock, and the way in which inputs reach them.
 
+use std::time::Duration;
+
 use ed_raft::{Change, NodeId, Time};
 
 use super::clock::{Clock, HONEST_RATES};
 use super::disks::Loss;
-use super::{Event, Moment, World, trace};
+use super::watch::Seen;
+use super::{Event, Moment, Words, World, trace};
 use crate::Count;
 use crate::dice::Dice;
 use crate::host::Host;
@@ -35,7 +38,7 @@ pub(super) struct Process<H> {
     /// Whether each of its replicas was proved when it last collected its writes.
     was_proved: bool,
     /// Each replica as it was after the last input.
-    pub(super) seen: Vec<super::watch::Seen>,
+    pub(super) seen: Vec<Seen>,
 }
 
 pub(super) enum Input<P> {
@@ -158,7 +161,7 @@ impl<H: Host> World<H> {
             }
             Input::Request(shard, request) => {
                 let (ticket, request) = self.shards[shard].note_call(shard, request, self.agenda.now);
-                trace!(self, "n{id} gets request {} for shard {shard}: {}", ticket.number, super::Words(request));
+                trace!(self, "n{id} gets request {} for shard {shard}: {}", ticket.number, Words(request));
                 host.request(ticket, request, io);
             }
             Input::HandOver(shard, successor) => host.hand_over(shard, successor, io),
@@ -219,7 +222,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    fn disk_delay(&mut self, id: NodeId) -> std::time::Duration {
+    fn disk_delay(&mut self, id: NodeId) -> Duration {
         match self.agenda.now < self.machines[id.0 as usize].slow_until {
             true => self.io.rng.scaled(self.scenario.config.lease * 3, 3),
             false => self.io.rng.scaled(self.scenario.flush, 2),
