@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
 use edkv_lab::{Connection, PATIENCE};
+use edkv_secure::Credentials;
 use edkv_wire::resp::Reply;
 use edkv_wire::{NodeInfo, SLOTS, ShardInfo};
 
@@ -15,6 +16,7 @@ pub(crate) struct Layout {
     pub(crate) shards: Vec<Shard>,
     /// What to dial in place of a node's address, so that the way there has a zone's delay.
     pub(crate) detours: HashMap<SocketAddr, SocketAddr>,
+    pub(crate) credentials: Credentials,
 }
 
 #[derive(Clone, Debug)]
@@ -30,15 +32,15 @@ pub(crate) struct Shard {
 impl Layout {
     pub(crate) fn new(mut shards: Vec<Shard>) -> Self {
         shards.sort_by_key(|shard| *shard.slots.start());
-        Self { shards, detours: HashMap::new() }
+        Self { shards, detours: HashMap::new(), credentials: Credentials::default() }
     }
 
     /// Asks the node at `address`, which may be edkv's, the floor's or Redis's.
-    pub(crate) fn discover(address: &str) -> anyhow::Result<Self> {
+    pub(crate) fn discover(address: &str, credentials: Credentials) -> anyhow::Result<Self> {
         let hint = || format!("nothing answers at {address}: run `edkv dev` first, or add --start");
         let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());
         let resolved = resolved.with_context(|| format!("{address} is not the host:port of a known host"))?;
-        let mut node = Connection::open(resolved, PATIENCE).with_context(hint)?;
+        let mut node = Connection::open_as(resolved, PATIENCE, &credentials).with_context(hint)?;
         let nodes = rows(&node.call(&["ED.NODES"])?, NodeInfo::parse);
         let shards = if nodes.is_empty() {
             rows(&node.call(&["CLUSTER", "SLOTS"])?, Shard::of_redis)
@@ -47,7 +49,7 @@ impl Layout {
         };
         let served: usize = shards.iter().map(|shard| shard.slots.len()).sum();
         ensure!(served == usize::from(SLOTS), "the cluster at {address} serves only {served} of {SLOTS} slots");
-        Ok(Self::new(shards))
+        Ok(Self { credentials, ..Self::new(shards) })
     }
 
     pub(crate) fn shard_of(&self, key: &[u8]) -> usize {

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::ensure;
+use edkv_secure::Credentials;
 use serde::{Deserialize, Serialize};
 
 use crate::{Clients, Event, Setup, Workload};
@@ -25,6 +26,9 @@ pub struct Options {
     /// The servers to start, if any.
     #[command(flatten)]
     pub setup: Setup,
+    /// What gets a client into an edkv cluster that is running already.
+    #[arg(skip)]
+    pub credentials: Credentials,
 }
 
 /// A kind of server.

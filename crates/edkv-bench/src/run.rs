@@ -34,7 +34,7 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     let cluster = servers.as_ref().map(|servers| &servers.cluster);
     let layout = match &servers {
         Some(servers) => servers.layout_from(options.clients.zone.as_deref())?,
-        None => Layout::discover(options.address_of(target)?)?,
+        None => Layout::discover(options.address_of(target)?, options.credentials.clone())?,
     };
     let load = Load::new(options, target, layout, reservation.as_ref().map_or(&[], |reserved| &reserved.cores))?;
     progress.set_message("writing every key once");

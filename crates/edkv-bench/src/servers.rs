@@ -48,6 +48,9 @@ pub struct Setup {
     /// Threads in each node of edkv and of the floor [default: the nodes share half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
+    /// Give edkv's nodes passwords, TLS for clients, and mutual TLS among themselves
+    #[arg(long)]
+    pub secure: bool,
     /// The program that edkv's nodes run, such as an older build [default: this one]
     #[arg(long, value_name = "PATH")]
     pub server: Option<PathBuf>,
@@ -83,7 +86,7 @@ impl Servers {
             Target::Redis => return redis::start(options, redis_masters),
         };
         let first = cluster.nodes()[0].addresses().client.to_string();
-        Ok(Self { layout: Layout::discover(&first)?, cluster, _relays: Vec::new() })
+        Ok(Self { layout: Layout::discover(&first, cluster.credentials())?, cluster, _relays: Vec::new() })
     }
 
     /// The layout as clients in `zone` find it: their way to other zones leads through the lab's relay.
@@ -105,6 +108,7 @@ impl Setup {
             leader_zones: self.leader_zones.clone(),
             timing: self.lease.map(|lease| Timing { lease, heartbeat: lease / 8 }).unwrap_or_default(),
             threads: self.threads,
+            secure: self.secure && target == Target::Edkv,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
         };
         options.threads = Some(options.threads_per_node());

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use crate::call::{Call, Decoded, Lane, Request, Shape};
 use crate::router::{Map, Router};
 use crate::scope::Ticket;
-use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver};
+use crate::{Answer, Connection, Credentials, Error, Fate, Options, Pending, Response, Scope, driver};
 
 /// A client of one cluster. Clones share its connections, and may be used from any task or thread.
 ///
@@ -26,9 +26,9 @@ struct Shared {
     router: Arc<Mutex<Router>>,
     /// For each shard, a key that routes to it.
     shard_keys: Box<[OnceLock<String>]>,
-    timeout: Duration,
     /// The `TIMEOUT` of a sync or fate: short enough that a healthy node never seems silent.
     verdict_timeout_ms: String,
+    options: Options,
 }
 
 impl Drop for Shared {
@@ -58,15 +58,21 @@ impl Client {
         seeds: impl IntoIterator<Item = impl Into<String>>,
         options: Options,
     ) -> Result<Self, Error> {
-        let map = first_map(seeds.into_iter().map(Into::into).collect(), options.reply_timeout).await?;
+        let map = first_map(seeds.into_iter().map(Into::into).collect(), &options).await?;
         let shared = Shared {
             shard_keys: vec![OnceLock::new(); map.shard_count()].into(),
-            timeout: options.timeout,
             verdict_timeout_ms: options.timeout.min(options.reply_timeout / 2).as_millis().max(1).to_string(),
-            router: Arc::new(Mutex::new(Router::new(map, options))),
+            router: Arc::new(Mutex::new(Router::new(map, options.clone()))),
+            options,
         };
         driver::spawn(shared.router.clone());
         Ok(Self(Arc::new(shared)))
+    }
+
+    /// A connection of its own to the node that advertises `address`, made as the client makes its others.
+    pub async fn connection_to(&self, address: &str) -> io::Result<Connection> {
+        let Options { dial, credentials, .. } = &self.0.options;
+        Connection::open_by(address, &dial(address), credentials).await
     }
 
     /// A new scope, for one piece of work.
@@ -172,7 +178,10 @@ impl Client {
     pub(crate) fn start<T>(&self, request: Request, ticket: Option<Ticket>, convert: Convert<T>) -> Pending<T> {
         let (caller, outcome) = oneshot::channel();
         let (shard, now) = (shard_of(request.slot, self.shard_count()), Instant::now());
-        self.0.router.lock().submit(Call { request, shard, deadline: now + self.0.timeout, caller, ticket }, now);
+        self.0
+            .router
+            .lock()
+            .submit(Call { request, shard, deadline: now + self.0.options.timeout, caller, ticket }, now);
         Pending { outcome, convert }
     }
 }
@@ -210,11 +219,12 @@ fn maybe_durable(args: &[&[u8]], durable: bool, shape: Shape) -> Request {
 }
 
 /// Asks all seeds at once, so that a silent one costs no time.
-async fn first_map(seeds: Vec<String>, patience: Duration) -> Result<Map, Error> {
+async fn first_map(seeds: Vec<String>, options: &Options) -> Result<Map, Error> {
     let mut attempts = JoinSet::new();
     for seed in seeds {
+        let (patience, credentials) = (options.reply_timeout, options.credentials.clone());
         attempts.spawn(async move {
-            let map = driver::within(patience, fetch_map(&seed)).await;
+            let map = driver::within(patience, fetch_map(&seed, &credentials)).await;
             map.map_err(|error| format!("{seed}: {error}"))
         });
     }
@@ -228,8 +238,8 @@ async fn first_map(seeds: Vec<String>, patience: Duration) -> Result<Map, Error>
     Err(Error::Connect(if failures.is_empty() { "no address was given".into() } else { failures.join("; ") }))
 }
 
-async fn fetch_map(seed: &str) -> io::Result<Map> {
-    let mut connection = Connection::open(seed).await?;
+async fn fetch_map(seed: &str, credentials: &Credentials) -> io::Result<Map> {
+    let mut connection = Connection::open(seed, credentials).await?;
     let (nodes, shards) = (connection.nodes().await?, connection.shards().await?);
     Map::new(nodes, shards).ok_or_else(|| io::Error::other("it described a cluster that cannot exist"))
 }

@@ -2,11 +2,11 @@
 
 use std::io;
 
+use edkv_secure::{Credentials, Stream};
 use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::status::NodeStatus;
 use edkv_wire::{NodeInfo, ShardInfo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 /// A longer reply is taken for a broken stream.
 const MAX_REPLY_BYTES: usize = 512 << 20;
@@ -18,16 +18,25 @@ const READ_BYTES: usize = 16 << 10;
 ///
 /// A call that is cancelled leaves its reply unread: drop the connection with it.
 pub struct Connection {
-    pub(crate) stream: TcpStream,
+    pub(crate) stream: Stream,
     inbox: Vec<u8>,
 }
 
 impl Connection {
-    /// Dials `address`, a `host:port`.
-    pub async fn open(address: &str) -> io::Result<Self> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        Ok(Self { stream, inbox: Vec::new() })
+    /// Dials `address`, a `host:port`, and logs in.
+    pub async fn open(address: &str, credentials: &Credentials) -> io::Result<Self> {
+        Self::open_by(address, address, credentials).await
+    }
+
+    /// The same, by dialling `route`.
+    pub(crate) async fn open_by(address: &str, route: &str, credentials: &Credentials) -> io::Result<Self> {
+        let mut connection = Self { stream: credentials.dial(address, route).await?, inbox: Vec::new() };
+        if let Some(password) = &credentials.password
+            && let Reply::Error(error) = connection.call(&[b"AUTH", password.reveal()]).await?
+        {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, error));
+        }
+        Ok(connection)
     }
 
     /// Sends a command and reads its reply, which may be an error.
@@ -35,6 +44,7 @@ impl Connection {
         let mut request = Vec::new();
         encode_request(&mut request, args);
         self.stream.write_all(&request).await?;
+        self.stream.flush().await?;
         loop {
             if let Some((reply, len)) = Reply::parse(&self.inbox).map_err(io::Error::other)? {
                 self.inbox.drain(..len);

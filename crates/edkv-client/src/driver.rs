@@ -60,28 +60,29 @@ async fn run_link(router: Arc<Mutex<Router>>, dial: Dial) {
 
 /// Moves bytes until the connection fails, or the router has no more use for it.
 async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
-    let mut connection = within(DIAL_TIMEOUT, Connection::open(&dial.address)).await?;
+    let mut connection =
+        within(DIAL_TIMEOUT, Connection::open_by(&dial.address, &dial.route, &dial.credentials)).await?;
     // Once a write is reported as unknown, the kernel should not go on trying to deliver it.
-    connection.stream.set_zero_linger()?;
+    connection.stream.socket().set_zero_linger()?;
     // No call is sent before this reply, so a node that accepts but is paused leaves no write in doubt.
     within(dial.patience, connection.forbid_holding()).await?;
     router.lock().greeted(dial.link, Instant::now());
 
-    let (mut reader, mut writer) = connection.stream.split();
+    let (mut reader, mut writer) = tokio::io::split(connection.stream);
     let (mut inbox, mut outbox, mut written) = (Vec::new(), Vec::new(), 0);
     loop {
-        if written == outbox.len() {
-            written = 0;
-            outbox.clear();
-            outbox.shrink_to(2 * BATCH_BYTES);
-        }
         let room = outbox.is_empty().then_some(&mut outbox);
         if !router.lock().take_requests(dial.link, room, Instant::now()) {
             return Ok(());
         }
         // Reading goes on while a write is blocked: the node may be waiting for room to answer.
         tokio::select! {
-            sent = writer.write(&outbox[written..]), if !outbox.is_empty() => written += sent?,
+            sent = write_rest(&mut writer, &outbox, &mut written), if !outbox.is_empty() => {
+                sent?;
+                written = 0;
+                outbox.clear();
+                outbox.shrink_to(2 * BATCH_BYTES);
+            }
             read = read_more(&mut reader, &mut inbox) => {
                 read?;
                 let used = router.lock().receive(dial.link, &inbox, Instant::now()).map_err(io::Error::other)?;
@@ -93,6 +94,14 @@ async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
             () = dial.bell.notified() => {}
         }
     }
+}
+
+/// Sends `bytes` from `written` on. If it is cancelled, `written` says where to go on.
+async fn write_rest(writer: &mut (impl AsyncWriteExt + Unpin), bytes: &[u8], written: &mut usize) -> io::Result<()> {
+    while *written < bytes.len() {
+        *written += writer.write(&bytes[*written..]).await?;
+    }
+    writer.flush().await
 }
 
 pub(crate) async fn within<T>(patience: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {

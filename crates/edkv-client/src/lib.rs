@@ -32,6 +32,7 @@ mod scope;
 pub use answer::{Answer, Fate, Pending, Response};
 pub use client::{Client, Put};
 pub use connection::Connection;
+pub use edkv_secure::{Authorities, Connector, Credentials, Password};
 pub use edkv_wire::resp::Reply;
 pub use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt, ShardInfo};
 pub use error::{Cause, Error, Lost, Operation};

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use edkv_secure::Credentials;
+
 type AddressMap = dyn Fn(&str) -> String + Send + Sync;
 
 /// How a [`Client`](crate::Client) behaves. The defaults suit a cluster with the default lease, in one region.
@@ -22,6 +24,8 @@ pub struct Options {
     pub backlog_bytes: usize,
     /// Turns the address that a node advertises into the one to dial, for NAT and proxies. Seeds are dialled as given.
     pub dial: Arc<AddressMap>,
+    /// The password, and whose certificates to trust. Default: no password, and no TLS.
+    pub credentials: Credentials,
 }
 
 impl Default for Options {
@@ -32,6 +36,7 @@ impl Default for Options {
             suspect_after: Duration::from_millis(50),
             backlog_bytes: 64 << 20,
             dial: Arc::new(str::to_owned),
+            credentials: Credentials::default(),
         }
     }
 }

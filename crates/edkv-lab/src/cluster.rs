@@ -10,12 +10,13 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use edkv_cluster::{ClusterFile, NodeEntry, Placement};
+use edkv_secure::Credentials;
 use rustix::process::Signal;
 
 use crate::addresses::AddressPlan;
 use crate::reaper::Reaper;
 use crate::relay::Fleet;
-use crate::{Network, Node, Options, Route, State, wait_for};
+use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
 /// Apart from each thread of each of its peers, about this many nodes call a node with news of leaders.
 const GOSSIP_CONNECTIONS: usize = 4;
@@ -39,6 +40,7 @@ pub(crate) struct Rig {
     pub(crate) witness_dir: PathBuf,
     pub(crate) relay: Fleet,
     pub(crate) reaper: Reaper,
+    pub(crate) secrets: Option<Secrets>,
     addresses: AddressPlan,
     _dir_lock: File,
 }
@@ -95,6 +97,16 @@ impl Cluster {
     /// The directory that holds `cluster.toml`, and each node's data and log.
     pub fn dir(&self) -> &Path {
         &self.rig.dir
+    }
+
+    /// Its passwords and its authority, if it is [secure](Options::secure).
+    pub fn secrets(&self) -> Option<&Secrets> {
+        self.rig.secrets.as_ref()
+    }
+
+    /// What a client needs to read and write its keys.
+    pub fn credentials(&self) -> Credentials {
+        self.rig.credentials()
     }
 
     /// Its cluster file.
@@ -259,8 +271,14 @@ impl Rig {
             network.set_round_trip(zone, other, round_trip);
         }
         let relay = Fleet::start(network, &options.binary)?;
+        let secrets = addresses.nodes.first().filter(|_| options.secure);
+        let secrets = secrets.map(|first| Secrets::create(&dir.join("secrets"), first.client.ip())).transpose()?;
         let cluster_path = dir.join("cluster.toml");
-        Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, addresses, _dir_lock: dir_lock })
+        Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, secrets, addresses, _dir_lock: dir_lock })
+    }
+
+    pub(crate) fn credentials(&self) -> Credentials {
+        self.secrets.as_ref().map(|secrets| secrets.data.clone()).unwrap_or_default()
     }
 }
 

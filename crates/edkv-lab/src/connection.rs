@@ -5,20 +5,41 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use edkv_secure::Credentials;
 use edkv_wire::resp::{Reply, encode_request};
 
 const READ_BYTES: usize = 256 << 10;
 
+trait Pipe: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Pipe for T {}
+
 /// A RESP connection to one node.
 pub struct Connection {
-    stream: TcpStream,
+    stream: Box<dyn Pipe>,
     unparsed: Vec<u8>,
 }
 
 impl Connection {
     /// Connects to `address`. No step will wait for longer than `timeout`.
     pub fn open(address: SocketAddr, timeout: Duration) -> Result<Self> {
-        Ok(Self { stream: dial(address, timeout)?, unparsed: Vec::new() })
+        Self::open_as(address, timeout, &Credentials::default())
+    }
+
+    /// The same, and logs in.
+    pub fn open_as(address: SocketAddr, timeout: Duration, credentials: &Credentials) -> Result<Self> {
+        let tcp = dial(address, timeout)?;
+        let stream: Box<dyn Pipe> = match &credentials.tls {
+            Some(tls) => Box::new(rustls::StreamOwned::new(tls.begin(&address.ip().to_string())?, tcp)),
+            None => Box::new(tcp),
+        };
+        let mut connection = Self { stream, unparsed: Vec::new() };
+        if let Some(password) = &credentials.password
+            && let Reply::Error(error) = connection.call(&[b"AUTH", password.reveal()])?
+        {
+            return Err(error.into());
+        }
+        Ok(connection)
     }
 
     /// Sends a command and waits for its reply.
@@ -36,7 +57,8 @@ impl Connection {
 
     /// Sends any bytes at all.
     pub fn send_raw(&mut self, bytes: &[u8]) -> Result<()> {
-        Ok(self.stream.write_all(bytes)?)
+        self.stream.write_all(bytes)?;
+        Ok(self.stream.flush()?)
     }
 
     /// Waits for the next reply.

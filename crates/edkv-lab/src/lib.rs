@@ -30,6 +30,7 @@ mod node;
 mod options;
 mod reaper;
 mod relay;
+mod secrets;
 mod wait;
 
 pub use addresses::Addresses;
@@ -39,4 +40,5 @@ pub use network::{Congestion, Network};
 pub use node::{DiskFile, Node, Slowness, State, Usage};
 pub use options::{Options, Rtt};
 pub use relay::{Relay, Route, serve_relay};
+pub use secrets::{Authority, Issued, Secrets};
 pub use wait::{PATIENCE, wait_for};

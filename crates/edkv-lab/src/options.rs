@@ -42,6 +42,8 @@ pub struct Options {
     pub port: Option<u16>,
     /// Where the nodes keep their data and logs, which then outlive the cluster. By default, a temporary directory.
     pub dir: Option<PathBuf>,
+    /// Whether the nodes have passwords, TLS for clients, and mutual TLS among themselves.
+    pub secure: bool,
     /// Environment variables for the nodes.
     pub env: Vec<(String, String)>,
 }
@@ -63,6 +65,7 @@ impl Options {
             threads: None,
             port: None,
             dir: None,
+            secure: false,
             env: Vec::new(),
         }
     }

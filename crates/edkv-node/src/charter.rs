@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use edkv_cluster::{ClusterFile, Placement};
+use edkv_secure::PeerTls;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
@@ -44,14 +45,14 @@ impl Charter {
     }
 
     /// The charter that node `id` should start with.
-    pub(crate) async fn find(origin: &Origin, id: &str, data: &Path) -> Result<Self, Error> {
+    pub(crate) async fn find(origin: &Origin, id: &str, data: &Path, tls: Option<&PeerTls>) -> Result<Self, Error> {
         let charter = match (origin, Self::load(data)?) {
             (Origin::Join(_), Some(saved)) => saved,
-            (Origin::Join(addresses), None) => Self::join(addresses, id).await,
+            (Origin::Join(addresses), None) => Self::join(addresses, id, tls).await,
             (Origin::File(file), saved) => {
                 let mut placement = match saved {
                     Some(saved) => saved.placement,
-                    None => ask_founders(file, id).await.unwrap_or_else(|| Placement::founding(file)),
+                    None => ask_founders(file, id, tls).await.unwrap_or_else(|| Placement::founding(file)),
                 };
                 placement.take_addresses(file);
                 Self { settings: ClusterFile::clone(file), placement }
@@ -61,12 +62,12 @@ impl Charter {
     }
 
     /// Asks until some node has heard that `id` was added.
-    async fn join(addresses: &[String], id: &str) -> Self {
+    async fn join(addresses: &[String], id: &str, tls: Option<&PeerTls>) -> Self {
         let mut complaints = vec![String::new(); addresses.len()];
         loop {
             for (address, last_complaint) in addresses.iter().zip(&mut complaints) {
                 let knows = |placement: &Placement| placement.node_named(id).is_some() || placement.has_removed(id);
-                let complaint = match peers::inquire(address, None, id, 0).await {
+                let complaint = match peers::inquire(address, tls, None, id, 0).await {
                     Ok(Some(charter)) if knows(&charter.placement) => return charter,
                     Ok(_) => format!("{address} knows of no node {id}; waiting for `edkv node add {id}`"),
                     Err(error) => format!("cannot join through the peer address {address}: {error}; trying again"),
@@ -112,11 +113,11 @@ fn checksum_of(json: &str) -> String {
 }
 
 /// The latest placement that some of the other founders have, if any of them answers with more than the first.
-async fn ask_founders(file: &ClusterFile, id: &str) -> Option<Placement> {
+async fn ask_founders(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Option<Placement> {
     let others = file.nodes.iter().filter(|other| other.id != id);
     let ask = |other: &edkv_cluster::NodeEntry| {
-        let (address, cluster, id) = (other.peer.clone(), file.name.clone(), id.to_owned());
-        async move { peers::inquire(&address, Some(&cluster), &id, 1).await.ok().flatten() }
+        let (address, tls, cluster, id) = (other.peer.clone(), tls.cloned(), file.name.clone(), id.to_owned());
+        async move { peers::inquire(&address, tls.as_ref(), Some(&cluster), &id, 1).await.ok().flatten() }
     };
     let asked = fastrand::Rng::with_seed(clock::entropy()).choose_multiple(others, MAX_ASKED);
     let answers = asked.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await;

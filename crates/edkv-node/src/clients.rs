@@ -7,29 +7,28 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use edkv_secure::Stream;
 use rustix::net::sockopt;
 use tokio::io::AsyncWrite;
-use tokio::net::TcpStream;
 
 use crate::buffer::ReadBuffer;
 use crate::node::Node;
 use crate::session::Session;
 
 /// The most requests' worth that one connection runs before the others on its thread get a turn.
-const READ_BYTES: usize = 32 << 10;
+pub(crate) const READ_BYTES: usize = 32 << 10;
 /// A client that takes none of its replies for this long, or whose machine is silent for this long, is hung up on.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Serves one client until it goes away.
-pub(crate) async fn attend(node: Arc<Node>, stream: TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    sockopt::set_tcp_user_timeout(&stream, SILENCE_TIMEOUT.as_millis() as u32)?;
-    sockopt::set_socket_keepalive(&stream, true)?;
-    sockopt::set_tcp_keepidle(&stream, SILENCE_TIMEOUT)?;
+/// Serves one client until it goes away. `input` holds what it sent at the door.
+pub(crate) async fn attend(node: Arc<Node>, stream: Stream, input: ReadBuffer) -> io::Result<()> {
+    sockopt::set_tcp_user_timeout(stream.socket(), SILENCE_TIMEOUT.as_millis() as u32)?;
+    sockopt::set_socket_keepalive(stream.socket(), true)?;
+    sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
 
     let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
     let session = Session::new(&node, waker);
-    let mut connection = Connection { stream, input: ReadBuffer::new(READ_BYTES), session, at_end: false };
+    let mut connection = Connection { stream, input, session, at_end: false };
     while poll_fn(|cx| connection.poll_turn(cx)).await? == Turn::Yield {
         tokio::task::yield_now().await;
     }
@@ -37,7 +36,7 @@ pub(crate) async fn attend(node: Arc<Node>, stream: TcpStream) -> io::Result<()>
 }
 
 struct Connection<'a> {
-    stream: TcpStream,
+    stream: Stream,
     input: ReadBuffer,
     session: Session<'a>,
     /// Whether the client has sent all that it will. It may still be waiting for replies.
@@ -83,6 +82,6 @@ impl Connection<'_> {
                 count => self.session.sent(count),
             }
         }
-        Poll::Ready(Ok(()))
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 }

@@ -15,11 +15,14 @@
 //!
 //! Which shards a node holds can change while it runs. The `registry` keeps the placement, gossip spreads it, each node
 //! keeps a copy in its `charter`, and its `steward` acts on it.
+//!
+//! No connection reaches a client thread or a lane until the `door` knows whose it is.
 
 mod buffer;
 mod charter;
 mod clients;
 mod clock;
+mod door;
 mod http;
 mod lane;
 mod leaders;
@@ -27,6 +30,7 @@ mod metrics;
 mod node;
 pub mod peers;
 mod registry;
+mod security;
 mod serve;
 mod session;
 pub mod shard;
@@ -34,4 +38,5 @@ mod steward;
 mod storage;
 
 pub use charter::Origin;
+pub use security::Security;
 pub use serve::{Error, Options, serve};

@@ -13,6 +13,7 @@ use crate::clock;
 use crate::lane::Inbox;
 use crate::leaders::Leaders;
 use crate::metrics::Metrics;
+use crate::security::Security;
 use crate::shard::{Shard, Urgency};
 use crate::storage::LogQueue;
 
@@ -20,6 +21,7 @@ pub(crate) struct Node {
     /// This node's entry in the placement, as it was at the start.
     pub(crate) me: edkv_cluster::Node,
     pub(crate) cluster: ClusterFile,
+    pub(crate) security: Security,
     /// The latest that this node has heard of.
     placement: watch::Sender<Arc<Placement>>,
     /// One for every shard of the cluster, and one for the registry.
@@ -46,7 +48,13 @@ struct Slot {
 
 impl Node {
     /// A node that holds no replica yet.
-    pub(crate) fn new(me: edkv_cluster::Node, cluster: ClusterFile, placement: Placement, lanes: usize) -> Self {
+    pub(crate) fn new(
+        me: edkv_cluster::Node,
+        cluster: ClusterFile,
+        security: Security,
+        placement: Placement,
+        lanes: usize,
+    ) -> Self {
         // The replicas that it holds now are dealt round the lanes. Any that it gets later fall as they may.
         let mut dealt = 0..;
         let slot = |(group, placed): (u32, &edkv_cluster::ShardPlacement)| {
@@ -64,6 +72,7 @@ impl Node {
             removed: Notify::new(),
             placement: watch::Sender::new(Arc::new(placement)),
             cluster,
+            security,
             me,
         }
     }

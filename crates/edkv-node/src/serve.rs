@@ -9,19 +9,23 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use edkv_log::{Log, Owner, RealDisk, Recovered, Witness};
+use edkv_secure::{PeerTls, Stream};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use tokio::time::{Instant, sleep};
 
+use crate::buffer::ReadBuffer;
 use crate::charter::{Charter, Origin};
+use crate::door::{Attendant, admit_clients, admit_peers};
 use crate::lane::Lane;
 use crate::node::Node;
 use crate::peers::{self, Caller};
+use crate::security::{Port, Security};
 use crate::shard::{RecoveryError, Shard};
 use crate::steward::Steward;
 use crate::{clients, clock, http, registry, storage};
@@ -32,11 +36,9 @@ const CLIENT_THREADS_PER_LANE: usize = 3;
 const MAX_UNATTENDED: usize = 256;
 /// How many connections may wait to be accepted.
 const BACKLOG: i32 = 4096;
-/// The pause after `accept` fails, which it does when there are no file descriptors left.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// What to run, and where.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Options {
     /// Where to find the cluster.
     pub origin: Origin,
@@ -54,6 +56,8 @@ pub struct Options {
     pub listen_http: Option<String>,
     /// How many threads serve clients.
     pub threads: NonZeroUsize,
+    /// Who may connect.
+    pub security: Security,
 }
 
 /// Why a node could not start, or had to stop.
@@ -68,6 +72,12 @@ pub enum Error {
     /// One of its addresses cannot be used.
     #[error("cannot listen on the {0} address {1}: {2}; stop whatever uses it, or pass --listen-{0}")]
     Listen(&'static str, String, io::Error),
+    /// Its peer certificate is not for its cluster.
+    #[error("the peer certificate is for a node of the cluster {0:?}, and this one is of {1:?}")]
+    OtherCluster(String, String),
+    /// Strangers could reach one of its addresses.
+    #[error("the {0} address {1} is beyond loopback, and would be open to strangers; pass {2}, or else --insecure")]
+    Exposed(&'static str, String, &'static str),
     /// Its data directory cannot be used.
     #[error("cannot use the data directory {0}: {1}")]
     Open(PathBuf, edkv_log::Error),
@@ -86,8 +96,12 @@ pub enum Error {
 /// after it.
 pub fn serve(options: Options) -> Result<(), Error> {
     let runtime = runtime()?;
+    let tls = options.security.peer_tls.as_ref();
     let Charter { settings, placement } =
-        runtime.block_on(Charter::find(&options.origin, &options.node, &options.data))?;
+        runtime.block_on(Charter::find(&options.origin, &options.node, &options.data, tls))?;
+    if let Some(other) = tls.map(PeerTls::cluster).filter(|&certified| certified != settings.name) {
+        return Err(Error::OtherCluster(other.to_owned(), settings.name));
+    }
     let me = placement.node_named(&options.node).ok_or_else(|| Error::UnknownNode(options.node.clone()))?.clone();
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).map_err(io::Error::from)?;
@@ -96,19 +110,20 @@ pub fn serve(options: Options) -> Result<(), Error> {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         // With a handler, a limit on file sizes shows as a failed write, like any other full disk.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-        let client_listener = bind("client", options.listen_client.as_ref().unwrap_or(&me.client)).await?;
-        let peer_listener = bind("peer", options.listen_peer.as_ref().unwrap_or(&me.peer)).await?;
+        let client_listener =
+            bind(&options, Port::Client, options.listen_client.as_ref().unwrap_or(&me.client)).await?;
+        let peer_listener = bind(&options, Port::Peer, options.listen_peer.as_ref().unwrap_or(&me.peer)).await?;
         let http_listener = match options.listen_http.as_ref().or(me.http.as_ref()) {
-            Some(address) => Some(bind("http", address).await?),
+            Some(address) => Some(bind(&options, Port::Http, address).await?),
             None => None,
         };
 
         let lanes = options.threads.get().div_ceil(CLIENT_THREADS_PER_LANE);
-        let node = Arc::new(Node::new(me, settings, placement, lanes));
+        let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes));
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
-        tokio::spawn(accept_peers(node.clone(), peer_listener, start_lanes(&node)?));
-        tokio::spawn(accept_clients(client_listener, start_client_threads(&node, options.threads)?));
+        tokio::spawn(admit_peers(node.clone(), peer_listener, start_lanes(&node)?));
+        tokio::spawn(admit_clients(node.clone(), client_listener, start_client_threads(&node, options.threads)?));
         if let Some(listener) = http_listener {
             tokio::spawn(http::serve(node.clone(), listener));
         }
@@ -136,8 +151,13 @@ fn runtime() -> io::Result<Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
 
-async fn bind(purpose: &'static str, address: &str) -> Result<TcpListener, Error> {
-    let listener = TcpListener::bind(address).await.map_err(|error| Error::Listen(purpose, address.into(), error))?;
+async fn bind(options: &Options, port: Port, address: &str) -> Result<TcpListener, Error> {
+    let failed = |error| Error::Listen(port.name(), address.into(), error);
+    let resolved: Vec<_> = tokio::net::lookup_host(address).await.map_err(failed)?.collect();
+    if let Some(flags) = resolved.iter().find_map(|&resolved| options.security.missing_for(port, resolved)) {
+        return Err(Error::Exposed(port.name(), address.into(), flags));
+    }
+    let listener = TcpListener::bind(resolved.as_slice()).await.map_err(failed)?;
     rustix::net::listen(&listener, BACKLOG).map_err(io::Error::from)?;
     Ok(listener)
 }
@@ -191,22 +211,19 @@ fn start_storage(node: &Arc<Node>, log: Log) -> io::Result<mpsc::Receiver<edkv_l
     Ok(failures)
 }
 
-/// A way to give a thread a connection, and something to know about it.
-type Attendant<T> = mpsc::Sender<(std::net::TcpStream, T)>;
-
 /// Starts a thread with an event loop of its own, which runs `main`, and `attend` for each connection that it is given.
 fn start_event_loop<T: Send + 'static, Main: Future + 'static, Attend: Future<Output = io::Result<()>> + 'static>(
     name: String,
     main: impl FnOnce() -> Main + Send + 'static,
-    attend: impl Fn(TcpStream, T) -> Attend + Send + 'static,
+    attend: impl Fn(Stream, T) -> Attend + Send + 'static,
 ) -> io::Result<Attendant<T>> {
     let (attendant, mut connections): (Attendant<T>, _) = mpsc::channel(MAX_UNATTENDED);
     let runtime = runtime()?;
     spawn_thread(name, move || {
         LocalSet::new().block_on(&runtime, async move {
             tokio::task::spawn_local(main());
-            while let Some((stream, about)) = connections.recv().await {
-                let attending = TcpStream::from_std(stream).map(|stream| attend(stream, about));
+            while let Some((mut stream, about)) = connections.recv().await {
+                let attending = stream.move_here().map(|()| attend(stream, about));
                 tokio::task::spawn_local(async {
                     if let Err(error) = async { attending?.await }.await {
                         tracing::debug!("a connection ended: {error}");
@@ -227,57 +244,16 @@ fn start_lanes(node: &Arc<Node>) -> io::Result<Vec<Attendant<Caller>>> {
     (0..node.lanes.len()).map(start).collect()
 }
 
-fn start_client_threads(node: &Arc<Node>, count: NonZeroUsize) -> io::Result<Vec<Attendant<()>>> {
+fn start_client_threads(node: &Arc<Node>, count: NonZeroUsize) -> io::Result<Vec<Attendant<ReadBuffer>>> {
     let start = |number| {
         let node = node.clone();
         start_event_loop(
             format!("client-{number}"),
             || async {},
-            move |stream, ()| clients::attend(node.clone(), stream),
+            move |stream, input| clients::attend(node.clone(), stream, input),
         )
     };
     (0..count.get()).map(start).collect()
-}
-
-async fn accept(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => return stream,
-            Err(error) => tracing::warn!("cannot accept a connection: {error}"),
-        }
-        sleep(ACCEPT_PAUSE).await;
-    }
-}
-
-async fn pass<T>(stream: TcpStream, about: T, attendant: &Attendant<T>) {
-    if let Ok(stream) = stream.into_std() {
-        // A thread outlives its senders, so this cannot fail.
-        let _ = attendant.send((stream, about)).await;
-    }
-}
-
-async fn accept_clients(listener: TcpListener, threads: Vec<Attendant<()>>) {
-    for thread in threads.iter().cycle() {
-        pass(accept(&listener).await, (), thread).await;
-    }
-}
-
-async fn accept_peers(node: Arc<Node>, listener: TcpListener, lanes: Vec<Attendant<Caller>>) {
-    let (lanes, last_refusal) = (Arc::new(lanes), Arc::new(Mutex::new(String::new())));
-    loop {
-        let mut stream = accept(&listener).await;
-        let (node, lanes, last_refusal) = (node.clone(), lanes.clone(), last_refusal.clone());
-        tokio::spawn(async move {
-            match peers::answer(&node, &mut stream).await {
-                Ok(Some(caller)) => pass(stream, caller, &lanes[caller.lane % lanes.len()]).await,
-                Ok(None) => {}
-                Err(why) if why.kind() != io::ErrorKind::PermissionDenied => {}
-                // A refused node keeps calling, and once is enough to say so.
-                Err(why) if std::mem::replace(&mut *last_refusal.lock(), why.to_string()) == why.to_string() => {}
-                Err(why) => tracing::warn!("refused a call to the peer address: {why}"),
-            }
-        });
-    }
 }
 
 /// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost.

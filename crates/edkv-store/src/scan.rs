@@ -51,6 +51,11 @@ impl<'a> Scan<'a> {
         Ok(scan)
     }
 
+    /// About how many keys a step really looks at.
+    pub fn step_size(&self) -> usize {
+        self.count.clamp(1, MAX_COUNT)
+    }
+
     pub(crate) fn matches(&self, key: &[u8]) -> bool {
         self.pattern.is_none_or(|pattern| glob::matches(pattern, key))
     }
@@ -68,7 +73,7 @@ impl<'a> Scan<'a> {
         let mut previous = start;
         for (seen, slot) in in_order.enumerate() {
             // Keys that share a position must be in one step, since no cursor lies between them.
-            if seen >= self.count.clamp(1, MAX_COUNT) && position(slot) != previous {
+            if seen >= self.step_size() && position(slot) != previous {
                 return mark << POSITION_BITS | position(slot);
             }
             previous = position(slot);

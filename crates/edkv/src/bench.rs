@@ -7,6 +7,8 @@ use anyhow::{Context, ensure};
 use edkv_bench::report::{comparison, result_line};
 use edkv_bench::{Floor, Options, Report, Sweep};
 
+use crate::secrets::CredentialFlags;
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub(crate) struct Args {
@@ -15,6 +17,8 @@ pub(crate) struct Args {
     /// Print each report as one line of JSON, and the text on standard error
     #[arg(long, global = true)]
     json: bool,
+    #[command(flatten)]
+    credentials: CredentialFlags,
     #[command(flatten)]
     options: Options,
 }
@@ -47,13 +51,13 @@ enum Tool {
     Floor(Floor),
 }
 
-pub(crate) fn run(Args { tool, json, options }: Args) -> anyhow::Result<()> {
-    let output = Output { json };
+pub(crate) fn run(Args { tool, json, credentials, options }: Args) -> anyhow::Result<()> {
+    let (output, credentials) = (Output { json }, credentials.load()?);
     let reports = match tool {
         Some(Tool::Floor(floor)) => return floor.serve(),
         Some(Tool::Plot { svg, files }) => return edkv_bench::plot(&read(&files)?, &svg),
         Some(Tool::Sweep { options, sweep }) => {
-            let reports = sweep.run(&options, |report| output.report(report))?;
+            let reports = sweep.run(&Options { credentials, ..*options }, |report| output.report(report))?;
             edkv_bench::plot(&reports, &sweep.svg)?;
             output.text(format!("The plot is in {}", sweep.svg.display()));
             return ensure_right(&reports);
@@ -64,6 +68,7 @@ pub(crate) fn run(Args { tool, json, options }: Args) -> anyhow::Result<()> {
             reports
         }
         None => {
+            let options = Options { credentials, ..options };
             let measure = |&target| edkv_bench::run(&options, target).inspect(|report| output.report(report));
             options.targets.iter().map(measure).collect::<anyhow::Result<_>>()?
         }

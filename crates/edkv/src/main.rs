@@ -5,6 +5,7 @@ mod dev;
 mod keys;
 mod receipts;
 mod remote;
+mod secrets;
 mod serve;
 mod status;
 mod torture;
@@ -27,7 +28,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run one node of a cluster
-    Serve(serve::Args),
+    Serve(Box<serve::Args>),
     /// Run a whole cluster on this machine, or break the one that is running
     Dev(dev::Args),
     /// Measure a cluster under Kestrel's traffic, checking every answer
@@ -53,7 +54,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
-        Command::Serve(args) => serve::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Serve(args) => serve::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => bench::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Torture(args) => torture::run(args),

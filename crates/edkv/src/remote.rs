@@ -10,6 +10,7 @@ use edkv_client::{Client, Error, Options};
 use serde_json::Value;
 
 pub(crate) use self::failure::describe_cut;
+use crate::secrets::CredentialFlags;
 
 /// Shown at the end of `--help`.
 pub(crate) const EXIT_CODES: &str = "\
@@ -47,6 +48,8 @@ pub(crate) struct Remote {
     /// Print one JSON object on stdout, for failures too
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    credentials: CredentialFlags,
 }
 
 /// A subcommand's result, for people and for programs.
@@ -62,7 +65,7 @@ pub(crate) struct Report {
 impl Remote {
     /// Connects, does `work`, and prints its report.
     pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Error>) -> anyhow::Result<ExitCode> {
-        let options = Options { timeout: self.timeout, ..Options::default() };
+        let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(async { work(Client::connect_with(&self.addr, options).await?).await });
         let report = result.unwrap_or_else(|error| failure::explain(&error));

@@ -9,6 +9,8 @@ use edkv_cluster::ClusterFile;
 use edkv_node::Origin;
 use tracing_subscriber::EnvFilter;
 
+use crate::secrets::SecurityFlags;
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The cluster file, which every node must agree on
@@ -38,6 +40,8 @@ pub(crate) struct Args {
     /// How many threads serve clients [default: three for every four cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    #[command(flatten)]
+    security: SecurityFlags,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -59,6 +63,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let cores = std::thread::available_parallelism()?.get();
     Ok(edkv_node::serve(edkv_node::Options {
         origin,
+        security: args.security.load(&args.node)?,
         node: args.node,
         data: args.data,
         witness: args.witness,

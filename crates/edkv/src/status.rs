@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use comfy_table::{Table, presets};
-use edkv_client::{Client, Connection, NodeInfo, ShardInfo};
+use edkv_client::{Client, NodeInfo, ShardInfo};
 use edkv_wire::status::{NodeStatus, ReplicaStatus};
 use serde::Serialize;
 use serde_json::json;
@@ -84,10 +84,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn ask_nodes(client: &Client, patience: Duration) -> Vec<Node> {
     let turns = Arc::new(Semaphore::new(MAX_ASKING));
     let ask = |(position, info): (usize, NodeInfo)| {
-        let turns = turns.clone();
+        let (turns, client) = (turns.clone(), client.clone());
         async move {
             let _turn = turns.acquire().await;
-            let asked = tokio::time::timeout(patience, async { Connection::open(&info.address).await?.status().await });
+            let asked =
+                tokio::time::timeout(patience, async { client.connection_to(&info.address).await?.status().await });
             let answer = asked.await.unwrap_or_else(|_| Err(std::io::ErrorKind::TimedOut.into()));
             (position, Node { info, error: answer.as_ref().err().map(ToString::to_string), status: answer.ok() })
         }

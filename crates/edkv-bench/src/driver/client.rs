@@ -17,7 +17,8 @@ impl Batching {
         let layout = load.layout.clone();
         let seed = layout.shards[usize::from(load.shards_in_use[0])].address.clone();
         let dial = Arc::new(move |address: &str| layout.way_to(address));
-        let options = Options { timeout: load.workload.timeout, dial, ..Options::default() };
+        let credentials = load.layout.credentials.clone();
+        let options = Options { timeout: load.workload.timeout, dial, credentials, ..Options::default() };
         let connect = || Client::connect_with([&seed], options.clone());
         Ok(Self { writers: connect().await?, billing: connect().await? })
     }

@@ -2,23 +2,26 @@
 
 use std::io;
 
+use edkv_secure::{Credentials, Stream};
 use edkv_wire::resp::{Reply, encode_request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 const READ_BYTES: usize = 4096;
 
 pub(super) struct Connection {
-    stream: TcpStream,
+    stream: Stream,
     /// Holds the request, and then the reply.
     buffer: Vec<u8>,
 }
 
 impl Connection {
-    pub(super) async fn open(address: &str) -> io::Result<Self> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        Ok(Self { stream, buffer: Vec::new() })
+    pub(super) async fn open(address: &str, credentials: &Credentials) -> io::Result<Self> {
+        let mut connection = Self { stream: credentials.dial(address, address).await?, buffer: Vec::new() };
+        if let Some(password) = &credentials.password {
+            // A refusal shows in the reply to every request.
+            connection.call(&[b"AUTH", password.reveal()]).await?;
+        }
+        Ok(connection)
     }
 
     /// After an error, or if this is cancelled, the connection is out of step and must be dropped.
@@ -26,6 +29,7 @@ impl Connection {
         self.buffer.clear();
         encode_request(&mut self.buffer, args);
         self.stream.write_all(&self.buffer).await?;
+        self.stream.flush().await?;
         self.buffer.clear();
         loop {
             self.buffer.reserve(READ_BYTES);

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
+use edkv_secure::Credentials;
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use tokio::sync::Semaphore;
@@ -31,6 +32,7 @@ pub(super) struct Pool {
 
 struct Node {
     address: String,
+    credentials: Credentials,
     /// Requests queue here when every connection is busy, and the wait is part of their latency.
     turns: Semaphore,
     /// The longest idle goes next, as if each belonged to a client of its own.
@@ -57,7 +59,7 @@ impl Pool {
             let node = pool.node(pool.find_or_add(address));
             for _ in 0..connections_per_node {
                 // One that fails now is opened when it is needed, and a failure then counts as a miss.
-                let opened = Connection::open(&node.address).await;
+                let opened = Connection::open(&node.address, &node.credentials).await;
                 node.idle.borrow_mut().extend(opened);
             }
         }
@@ -72,7 +74,12 @@ impl Pool {
         let (mut nodes, address) = (self.nodes.borrow_mut(), self.layout.way_to(address));
         nodes.iter().position(|node| node.address == address).unwrap_or_else(|| {
             let turns = Semaphore::new(self.connections_per_node);
-            nodes.push(Rc::new(Node { address, turns, idle: RefCell::default() }));
+            nodes.push(Rc::new(Node {
+                address,
+                credentials: self.layout.credentials.clone(),
+                turns,
+                idle: RefCell::default(),
+            }));
             nodes.len() - 1
         })
     }
@@ -133,7 +140,9 @@ impl Node {
         let idle = self.idle.borrow_mut().pop_front();
         let mut connection = match idle {
             Some(connection) => connection,
-            None => Connection::open(&self.address).await.map_err(|_| Miss::refused("cannot connect"))?,
+            None => {
+                Connection::open(&self.address, &self.credentials).await.map_err(|_| Miss::refused("cannot connect"))?
+            }
         };
         let broken = |_| {
             self.idle.borrow_mut().clear();

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use edkv_secure::Credentials;
 use edkv_wire::resp::encode_request;
 use tokio::sync::Notify;
 
@@ -28,7 +29,11 @@ pub(crate) struct LinkId {
 /// The order to open a connection.
 pub(crate) struct Dial {
     pub(crate) link: LinkId,
+    /// The node's own address, which its certificate must be for.
     pub(crate) address: String,
+    /// What to dial to get there.
+    pub(crate) route: String,
+    pub(crate) credentials: Credentials,
     /// How long to wait for the reply to the greeting.
     pub(crate) patience: Duration,
     /// Rung when there is something to take, and when the link is no longer wanted.
@@ -170,8 +175,14 @@ impl Links {
     fn open(&mut self, node: NodeId, address: &str, lane: Lane, now: Instant) -> LinkId {
         let (id, bell) = (LinkId { node, serial: self.next_serial }, Arc::new(Notify::new()));
         self.next_serial += 1;
-        let address = (self.options.dial)(address);
-        self.dials.push(Dial { link: id, address, patience: self.options.reply_timeout, bell: bell.clone() });
+        self.dials.push(Dial {
+            link: id,
+            address: address.to_owned(),
+            route: (self.options.dial)(address),
+            credentials: self.options.credentials.clone(),
+            patience: self.options.reply_timeout,
+            bell: bell.clone(),
+        });
         self.driver.notify_one();
         let (due, awaited, questions) = Default::default();
         self.links.insert(id, Link { lane, greeted: false, due, awaited, questions, quiet_since: now, bell });

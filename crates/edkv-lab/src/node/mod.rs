@@ -147,7 +147,7 @@ impl Node {
 
     /// Starts it on whatever its disk holds, unless it has a process already. Does not wait for it to serve.
     pub fn start(&self) -> Result<()> {
-        self.start_stand_in(&mut self.serve_command())
+        self.start_stand_in(&mut self.serve_command()?)
     }
 
     /// Starts some other server in its place, with the same log and the same clean-up.
@@ -226,7 +226,7 @@ impl Node {
         }
     }
 
-    fn serve_command(&self) -> Command {
+    fn serve_command(&self) -> Result<Command> {
         let options = &self.rig.options;
         let paths: [(&str, &Path); 3] =
             [("--cluster", &self.rig.cluster_path), ("--data", &self.data_dir()), ("--witness", &self.witness_dir())];
@@ -238,7 +238,10 @@ impl Node {
         }
         command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);
         command.args(["--threads", &options.threads_per_node().to_string()]);
-        command
+        if let Some(secrets) = &self.rig.secrets {
+            command.envs(secrets.enrol(&options.name, &self.id)?);
+        }
+        Ok(command)
     }
 
     fn spawn(&self, command: &mut Command) -> Result<Child> {

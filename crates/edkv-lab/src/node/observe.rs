@@ -47,7 +47,7 @@ impl Usage {
 impl Node {
     /// Opens a client connection, which no delay or cut affects.
     pub fn connect(&self) -> Result<Connection> {
-        Connection::open(self.addresses.client, PATIENCE)
+        Connection::open_as(self.addresses.client, PATIENCE, &self.rig.credentials())
     }
 
     /// Its answer to `ED.STATUS`.
@@ -95,7 +95,7 @@ impl Node {
 
     fn ask(&self, command: &str) -> Result<Reply> {
         self.ensure_can_answer()?;
-        Connection::open(self.addresses.client, PROBE_TIMEOUT)?.call(&[command])
+        Connection::open_as(self.addresses.client, PROBE_TIMEOUT, &self.rig.credentials())?.call(&[command])
     }
 
     /// A paused node's kernel still takes connections, so asking it would only run into the timeout.

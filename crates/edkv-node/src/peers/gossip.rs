@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_cluster::Placement;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::task::JoinSet;
 
 use super::Frame;
 use super::handshake::dial;
+use super::opening::send;
 use crate::node::Node;
 
 /// The pause after each frame, in which a failover's many changes gather into the next.
@@ -74,7 +75,7 @@ async fn tell(node: &Node, neighbour: NodeId) -> io::Result<()> {
             their_version = placement.version;
         }
         Frame::Reigns(table.borrow_and_update().since(&mut told)).encode(&mut packet);
-        stream.write_all(&packet).await?;
+        send(&mut stream, &packet).await?;
         tokio::time::sleep(GATHER).await;
         tokio::select! {
             changed = table.changed() => changed.map_err(io::Error::other)?,

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ed_raft::NodeId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use edkv_secure::Stream;
+use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
 
 use super::Frame;
 use super::handshake::dial;
+use super::opening::send;
 use crate::node::Node;
 
 /// The most that may wait for one peer, apart from the last frame.
@@ -102,12 +103,12 @@ impl Link {
         tokio::select! { () = carrying => {}, () = self.closed.notified() => {} }
     }
 
-    async fn pump(&self, node: &Node, mut stream: TcpStream) -> io::Result<std::convert::Infallible> {
+    async fn pump(&self, node: &Node, mut stream: Stream) -> io::Result<std::convert::Infallible> {
         let mut packet = Vec::new();
         loop {
             std::mem::swap(&mut packet, &mut self.queued.borrow_mut());
             if !packet.is_empty() {
-                stream.write_all(&packet).await?;
+                send(&mut stream, &packet).await?;
                 node.metrics.peer_packets.inc();
                 packet.clear();
                 packet.shrink_to(KEPT_BYTES);

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tokio::net::TcpStream;
+use edkv_secure::Stream;
 
 use super::{Caller, Frame};
 use crate::buffer::ReadBuffer;
@@ -13,7 +13,7 @@ use crate::node::Node;
 const READ_BYTES: usize = 256 << 10;
 
 /// Hands each frame from `caller` to whatever it is for, until the connection ends.
-pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: TcpStream) -> io::Result<()> {
+pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: Stream) -> io::Result<()> {
     let mut input = ReadBuffer::new(READ_BYTES);
     while input.fill(&mut stream).await? > 0 {
         let now = clock::now();

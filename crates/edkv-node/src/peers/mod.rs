@@ -9,6 +9,7 @@ mod gossip;
 mod handshake;
 mod links;
 mod listen;
+mod opening;
 
 pub use self::frame::{BadFrame, Frame};
 pub(crate) use self::gossip::gossip;

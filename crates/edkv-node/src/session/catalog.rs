@@ -25,28 +25,33 @@ pub(super) enum Action {
     /// The same, with a receipt.
     Receipted(&'static Spec),
     Mark,
-    /// Waits for a verdict from its key's shard.
-    Wait(Run),
+    /// Is about the whole shard of its key, and so cannot be part of a `MULTI`.
+    Routed(Run),
+    /// Has no key, and reads every shard that this node leads.
+    Survey(Run),
     /// Runs at once, even inside `MULTI`.
     Steer(Run),
     /// Has no key, and is about this node or this session.
     Local(Run),
+    /// Has no key, and needs the password for administration.
+    Admin(Run),
 }
 
 /// The most used come first, because [`find`] searches in order.
 static CATALOG: LazyLock<Vec<Command>> = LazyLock::new(|| {
-    use Action::{Local, Mark, Steer, Wait};
+    use Action::{Admin, Local, Mark, Routed, Steer, Survey};
     let receipted = |plain: &[u8]| Action::Receipted(lookup(plain).expect("the store has it"));
     let own: [(&str, i32, Action); _] = [
         ("ed.set", -3, receipted(b"set")),
         ("ed.get", -2, receipted(b"get")),
-        ("ed.sync", -2, Wait(|session, args| session.sync(args))),
+        ("ed.sync", -2, Routed(|session, args| session.sync(args))),
         ("ed.del", -2, receipted(b"del")),
-        ("ed.fate", -3, Wait(|session, args| session.fate(args))),
+        ("ed.fate", -3, Routed(|session, args| session.fate(args))),
         ("ed.mark", 2, Mark),
+        ("ed.scan", -3, Routed(|session, args| session.scan_shard(args))),
         ("ed.hold", 2, Local(|session, args| session.set_hold(args))),
         ("ed.nodes", 1, Local(|session, args| session.list_nodes(args))),
-        ("ed.place", 2, Local(|session, args| session.place(args))),
+        ("ed.place", 2, Admin(|session, args| session.place(args))),
         ("ed.placement", 1, Local(|session, args| session.show_placement(args))),
         ("ed.shards", 1, Local(|session, args| session.list_shards(args))),
         ("ed.status", 1, Local(|session, args| session.status(args))),
@@ -56,6 +61,11 @@ static CATALOG: LazyLock<Vec<Command>> = LazyLock::new(|| {
         ("watch", -2, Steer(|session, args| session.watch(args))),
         ("quit", -1, Steer(|session, args| session.quit(args))),
         ("unwatch", 1, Local(|session, args| session.unwatch(args))),
+        ("scan", -2, Survey(|session, args| session.scan(args))),
+        ("keys", 2, Survey(|session, args| session.keys(args))),
+        ("dbsize", 1, Survey(|session, args| session.count_keys(args))),
+        ("flushall", -1, Admin(|session, args| session.flush_all(args))),
+        ("flushdb", -1, Admin(|session, args| session.flush_all(args))),
         ("asking", 1, Local(|session, args| session.accept(args))),
         ("auth", -2, Local(|session, args| session.auth(args))),
         ("client", -2, Local(|session, args| session.client(args))),
@@ -63,12 +73,14 @@ static CATALOG: LazyLock<Vec<Command>> = LazyLock::new(|| {
         ("command", -1, Local(|session, args| session.command(args))),
         ("config", -2, Local(|session, args| session.config(args))),
         ("echo", 2, Local(|session, args| session.ping(args))),
+        ("function", -2, Local(|session, args| session.function(args))),
         ("hello", -1, Local(|session, args| session.hello(args))),
         ("info", -1, Local(|session, args| session.info(args))),
         ("ping", -1, Local(|session, args| session.ping(args))),
         ("readonly", 1, Local(|session, args| session.accept(args))),
         ("readwrite", 1, Local(|session, args| session.accept(args))),
         ("select", 2, Local(|session, args| session.select(args))),
+        ("time", 1, Local(|session, args| session.time(args))),
         ("wait", -1, Local(|session, args| session.refuse_wait(args))),
         ("waitaof", -1, Local(|session, args| session.refuse_wait(args))),
     ];
@@ -111,9 +123,9 @@ impl Command {
     fn key_positions(&self) -> [i32; 3] {
         match self.action {
             Action::Data(spec) => [spec.first_key, spec.last_key, spec.key_step],
-            Action::Receipted(_) | Action::Mark | Action::Wait(_) => [1, 1, 1],
+            Action::Receipted(_) | Action::Mark | Action::Routed(_) => [1, 1, 1],
             Action::Steer(_) if self.name == "watch" => [1, -1, 1],
-            Action::Steer(_) | Action::Local(_) => [0, 0, 0],
+            Action::Steer(_) | Action::Survey(_) | Action::Local(_) | Action::Admin(_) => [0, 0, 0],
         }
     }
 

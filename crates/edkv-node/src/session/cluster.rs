@@ -62,6 +62,13 @@ impl Session<'_> {
         (0..self.node.cluster.shards).map(master).collect()
     }
 
+    /// The shards for which that is this node.
+    pub(super) fn shards_mastered(&self) -> Vec<u32> {
+        let placement = self.node.placement();
+        let is_me = |(shard, master): (u32, &Node)| (master.number == self.node.me.number).then_some(shard);
+        (0..).zip(self.masters(&placement)).filter_map(is_me).collect()
+    }
+
     /// Followers serve nothing, but they are listed so that a client whose master has died has someone to ask.
     fn cluster_slots(&mut self, placement: &Placement) {
         let (masters, shards) = (self.masters(placement), self.node.cluster.shards);

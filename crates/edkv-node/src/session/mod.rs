@@ -4,10 +4,12 @@
 //! behind it go on running. A command that its shard refuses for the moment is *held*: it stays in the input, and
 //! nothing behind it runs until it has, or until the client's limit on holding has passed.
 
+mod access;
 mod bell;
 mod catalog;
 mod cluster;
 mod keyed;
+mod keyspace;
 mod placement;
 mod replies;
 mod server;
@@ -22,12 +24,15 @@ use edkv_wire::resp::{Limits, RequestParser, Writer};
 use edkv_wire::{ErrorReply, shard_of};
 use smallvec::SmallVec;
 
+pub(crate) use self::access::vet;
 use self::bell::Bell;
 use self::catalog::{Action, Command};
+use self::keyspace::Listing;
 use self::replies::Replies;
 use self::transaction::Transaction;
 use crate::clock;
 use crate::node::Node;
+use crate::security::Rights;
 use crate::shard::{Awaited, Now, Shard};
 
 /// How long a command is held, unless the client says otherwise with `ED.HOLD`.
@@ -40,6 +45,7 @@ type Args<'a> = &'a [&'a [u8]];
 
 pub(crate) struct Session<'a> {
     node: &'a Node,
+    rights: Rights,
     /// Taken out while a request borrows from it.
     parser: Option<RequestParser>,
     replies: Replies,
@@ -50,6 +56,7 @@ pub(crate) struct Session<'a> {
     hold: Duration,
     is_held: bool,
     transaction: Transaction,
+    listing: Option<Box<Listing>>,
     name: Vec<u8>,
     /// Nothing more is run: the client has quit, or its input cannot be followed.
     is_closing: bool,
@@ -87,6 +94,7 @@ impl<'a> Session<'a> {
     pub(crate) fn new(node: &'a Node, waker: Waker) -> Self {
         Self {
             node,
+            rights: node.security.rights_of_strangers(),
             parser: Some(RequestParser::new(Limits::default())),
             replies: Replies::default(),
             bell: Bell::new(waker),
@@ -95,6 +103,7 @@ impl<'a> Session<'a> {
             hold: DEFAULT_HOLD,
             is_held: false,
             transaction: Transaction::default(),
+            listing: None,
             name: Vec::new(),
             is_closing: false,
         }
@@ -166,10 +175,12 @@ impl<'a> Session<'a> {
         if args.is_empty() {
             return;
         }
-        let outcome = match catalog::find(args) {
+        let outcome = match catalog::find(args).and_then(|command| self.permit(command)) {
             Ok(command) if self.transaction.is_open() && !command.steers_transaction() => self.enqueue(command, args),
             Ok(command) => self.perform(command, args),
             Err(stop) => {
+                // A web page can make a browser post to loopback. Its body must not be taken for commands.
+                self.is_closing = args[0] == b"POST" || args[0].eq_ignore_ascii_case(b"host:");
                 self.transaction.spoil();
                 Err(stop)
             }
@@ -182,7 +193,11 @@ impl<'a> Session<'a> {
             Action::Data(spec) => self.data(spec, args),
             Action::Receipted(spec) => self.receipted(spec, args),
             Action::Mark => self.mark(args),
-            Action::Wait(run) | Action::Steer(run) | Action::Local(run) => run(self, args),
+            Action::Routed(run)
+            | Action::Survey(run)
+            | Action::Steer(run)
+            | Action::Local(run)
+            | Action::Admin(run) => run(self, args),
         }
     }
 

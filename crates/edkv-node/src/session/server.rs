@@ -3,14 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use edkv_wire::ErrorReply;
-use edkv_wire::resp::Protocol;
-
 use super::catalog::unknown_subcommand;
 use super::{Args, Session, Stop, bad_input};
 
 /// The version of Redis whose replies edkv follows. Clients choose their features by it.
-const REDIS_VERSION: &str = "7.0.15";
+pub(super) const REDIS_VERSION: &str = "7.0.15";
 /// The longest that a client may ask for its commands to be held.
 const MAX_HOLD: Duration = Duration::from_secs(60);
 
@@ -62,47 +59,6 @@ impl Session<'_> {
         Err(bad_input("edkv has no WAIT or WAITAOF, because they could confirm a lost put; use ED.SYNC key receipt"))
     }
 
-    pub(super) fn auth(&mut self, _: Args) -> Result<(), Stop> {
-        Err(bad_input("AUTH called without any password configured"))
-    }
-
-    /// `HELLO [version [AUTH user password] [SETNAME name]]`
-    pub(super) fn hello(&mut self, args: Args) -> Result<(), Stop> {
-        let protocol = match args.get(1).copied() {
-            None => self.out().protocol(),
-            Some(b"2") => Protocol::Resp2,
-            Some(b"3") => Protocol::Resp3,
-            Some(_) => return Err(ErrorReply::Other("NOPROTO unsupported protocol version".into()).into()),
-        };
-        let mut options = args.get(2..).unwrap_or_default();
-        while !options.is_empty() {
-            options = match options {
-                [word, _user, _password, rest @ ..] if word.eq_ignore_ascii_case(b"auth") => rest,
-                [word, name, rest @ ..] if word.eq_ignore_ascii_case(b"setname") => {
-                    self.name = name.to_vec();
-                    rest
-                }
-                _ => return Err(bad_input("syntax error in HELLO's options")),
-            };
-        }
-
-        let out = self.out();
-        out.set_protocol(protocol);
-        out.map(7);
-        for (field, value) in [("server", "edkv"), ("version", REDIS_VERSION), ("mode", "cluster"), ("role", "master")]
-        {
-            out.bulk(field);
-            out.bulk(value);
-        }
-        for (field, value) in [("proto", if protocol == Protocol::Resp3 { 3 } else { 2 }), ("id", 0)] {
-            out.bulk(field);
-            out.int(value);
-        }
-        out.bulk("modules");
-        out.array(0);
-        Ok(())
-    }
-
     /// `CLIENT SETINFO | SETNAME | GETNAME`
     pub(super) fn client(&mut self, args: Args) -> Result<(), Stop> {
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
@@ -118,10 +74,27 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// `TIME`
+    pub(super) fn time(&mut self, _: Args) -> Result<(), Stop> {
+        let (unix_ms, out) = (self.now.unix_ms, self.out());
+        out.array(2);
+        out.bulk((unix_ms / 1000).to_string());
+        out.bulk((unix_ms % 1000 * 1000).to_string());
+        Ok(())
+    }
+
+    /// `FUNCTION FLUSH`, which has no functions to remove.
+    pub(super) fn function(&mut self, args: Args) -> Result<(), Stop> {
+        if args[1].eq_ignore_ascii_case(b"flush") { self.accept(args) } else { Err(unknown_subcommand(args)) }
+    }
+
     /// `CONFIG GET name ...`, for the few settings that Redis's tools ask about.
     pub(super) fn config(&mut self, args: Args) -> Result<(), Stop> {
-        if !args[1].eq_ignore_ascii_case(b"get") {
-            return Err(bad_input("edkv is configured by its cluster file; only CONFIG GET is supported"));
+        match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
+            (b"get", _) => {}
+            // These only choose how Redis lays a hash out in memory, so no reply depends on them.
+            (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.accept(args),
+            _ => return Err(bad_input("edkv is configured by its cluster file; only CONFIG GET is supported")),
         }
         let limit = self.node.cluster.max_memory.unwrap_or(0).to_string();
         let settings = [("appendonly", "yes"), ("maxmemory", &limit), ("maxmemory-policy", "noeviction"), ("save", "")];

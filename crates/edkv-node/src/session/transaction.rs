@@ -6,6 +6,7 @@ use edkv_store::Watch;
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt, slot};
 
+use super::access::no_access_to_keys;
 use super::catalog::{Action, Command};
 use super::keyed::{common_slot, cross_slot, is_error, open_pair, without_durable};
 use super::{Args, Session, Stop, bad_input};
@@ -13,6 +14,8 @@ use crate::shard::{Now, Shard};
 
 /// The most that a session may have queued, or be watching, counting a little for each argument.
 const MAX_BYTES: usize = 2 * MAX_REQUEST_BYTES;
+/// The store bounds its own replies, but a short command such as `ED.NODES` can have a long one too.
+const MAX_KEYLESS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Transaction {
@@ -24,6 +27,7 @@ pub(super) struct Transaction {
     /// The slot of every key that is queued or watched.
     slot: Option<u16>,
     bytes: usize,
+    keyless: usize,
 }
 
 struct Queued {
@@ -89,6 +93,9 @@ impl Session<'_> {
         if self.transaction.is_open() {
             return Err(bad_input("WATCH inside MULTI is not allowed"));
         }
+        if !self.rights.data {
+            return Err(no_access_to_keys());
+        }
         let (slot, keys) = (common_slot(args[1..].iter().copied())?, &args[1..]);
         // Whoever is redirected starts again elsewhere, and must not find this session tied to the slot.
         self.on_shard(slot, false, |shard, now, _| shard.serving(now))?;
@@ -122,9 +129,20 @@ impl Session<'_> {
             Action::Data(spec) => Some(common_slot(spec.keys(args))?),
             Action::Receipted(spec) if !without_durable(spec, args)?.1 => Some(slot(args[1])),
             Action::Mark => Some(slot(args[1])),
-            Action::Local(_) | Action::Steer(_) => None,
-            Action::Receipted(_) | Action::Wait(_) => {
-                return Err(bad_input("nothing can wait inside MULTI; queue ED.MARK, and sync from it after EXEC"));
+            Action::Local(_) | Action::Steer(_) if self.transaction.keyless < MAX_KEYLESS => {
+                self.transaction.keyless += 1;
+                None
+            }
+            Action::Local(_) | Action::Steer(_) => {
+                return Err(bad_input(format!("a transaction may hold {MAX_KEYLESS} commands without a key at most")));
+            }
+            Action::Survey(_) | Action::Admin(_) => {
+                return Err(bad_input("a MULTI stays within one slot, and this command does not"));
+            }
+            Action::Receipted(_) | Action::Routed(_) => {
+                return Err(bad_input(
+                    "nothing can wait or scan inside MULTI; queue ED.MARK, and sync from it after EXEC",
+                ));
             }
         };
         // As in Redis, a client hears at once that it has the wrong node. Other refusals may be over by `EXEC`.
@@ -224,7 +242,7 @@ fn run_all<'a>(queued: &'a [Queued], keys: &mut edkv_store::Transaction, out: &m
                 open_pair(out, |out| keys.run(spec, &queued.args(), out)).then_some(Late::Receipt)
             }
             Action::Mark => Some(Late::Mark),
-            Action::Local(_) | Action::Steer(_) | Action::Wait(_) => Some(Late::Local(queued)),
+            _ => Some(Late::Local(queued)),
         };
         late.map(|late| (out.len(), late))
     };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ed_raft::{History, Index, Refusal, Term, Time};
-use edkv_store::{Context, NeedsWindow, Transaction, Watch};
+use edkv_store::{Context, NeedsWindow, Scan, Transaction, Watch};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
@@ -46,6 +46,39 @@ impl Shard {
         })
     }
 
+    /// One step of a scan. Returns the next cursor, and a receipt that covers all that the step saw or missed.
+    pub fn scan(
+        &self,
+        now: Now,
+        cursor: u64,
+        scan: &Scan,
+        found: impl FnMut(&[u8]),
+    ) -> Result<(u64, Receipt), Refusal> {
+        let receipt = self.mark(now)?;
+        Ok((self.store.scan(cursor, scan, found), receipt))
+    }
+
+    /// How many keys there are.
+    pub fn count(&self, now: Now) -> Result<usize, Refusal> {
+        self.serving(now).map(|_| self.store.len())
+    }
+
+    /// Whether a write would be taken at `now`.
+    pub fn writable(&self, now: Now) -> Result<(), Refusal> {
+        self.serving(now)?;
+        if self.replica.has_room(now.time) { Ok(()) } else { Err(Refusal::WindowFull) }
+    }
+
+    /// Deletes every key, as one log entry.
+    pub fn delete_all(&mut self, now: Now) -> Result<(), Refusal> {
+        self.serving(now)?;
+        let outcome = self.store.flush(self.context(now, true)).map_err(|NeedsWindow| Refusal::WindowFull)?;
+        if let Some(effect) = outcome.effect {
+            self.propose(now, effect);
+        }
+        Ok(())
+    }
+
     /// Starts to watch a key. The watch breaks if this replica stops leading.
     pub fn watch_key(&mut self, now: Now, key: &[u8]) -> Result<Watch, Refusal> {
         self.serving(now)?;
@@ -60,7 +93,7 @@ impl Shard {
     /// Logs the deletion of some keys that have expired. Returns when to come back for more, if that is soon.
     pub(super) fn expire(&mut self, now: Now) -> Time {
         let is_due = |shard: &Self| shard.store.next_expiry().is_some_and(|expiry| expiry <= now.unix_ms);
-        if !is_due(self) || self.serving(now).is_err() || !self.replica.has_room(now.time) {
+        if !is_due(self) || self.writable(now).is_err() {
             return Time::NEVER;
         }
         if let Some(effect) = self.store.expire(self.context(now, true), EXPIRE_AT_ONCE) {

@@ -11,7 +11,8 @@ pub(super) fn explain(error: &Error) -> Report {
         Error::Connect(_) => (
             Exit::Unavailable,
             "unavailable",
-            "Give the client address of a running node with --addr or EDKV_ADDR, or start a cluster with `edkv dev`.",
+            "Give the client address of a running node with --addr or EDKV_ADDR, or start a cluster with `edkv dev`.\n\
+             A cluster that is closed to strangers needs --password-file, and perhaps --tls-ca.",
         ),
         Error::Unavailable { .. } => {
             (Exit::Unavailable, "unavailable", "It is safe to try again. `edkv status` shows what the shard lacks.")

@@ -1,0 +1,115 @@
+//! Passwords and certificates for a lab cluster, made afresh each time that it starts.
+
+use std::fs::{self, DirBuilder};
+use std::net::IpAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow};
+use edkv_secure::{Authorities, Connector, Credentials, Password, peer_name};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd};
+
+/// A certificate authority, and the directory that it keeps its files in. Its own key is never written down.
+pub struct Authority {
+    dir: PathBuf,
+    issuer: CertifiedIssuer<'static, KeyPair>,
+}
+
+/// The PEM files of a certificate and of its key.
+#[derive(Clone, Debug)]
+pub struct Issued {
+    /// The certificate.
+    pub certificate: PathBuf,
+    /// The key.
+    pub key: PathBuf,
+}
+
+impl Authority {
+    /// A new one, in `dir`.
+    pub fn create(dir: &Path) -> Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.key_usages.push(rcgen::KeyUsagePurpose::KeyCertSign);
+        params.distinguished_name.push(DnType::CommonName, "edkv lab");
+        let authority =
+            Self { dir: dir.to_owned(), issuer: CertifiedIssuer::self_signed(params, KeyPair::generate()?)? };
+        fs::write(authority.certificate(), authority.issuer.pem())?;
+        Ok(authority)
+    }
+
+    /// The file of its own certificate.
+    pub fn certificate(&self) -> PathBuf {
+        self.dir.join("ca.pem")
+    }
+
+    /// Signs a certificate for a DNS name or an IP address.
+    pub fn issue(&self, name: &str) -> Result<Issued> {
+        self.sign(name, CertificateParams::new([name.to_owned()])?)
+    }
+
+    /// The same, but it ran out long ago.
+    pub fn issue_expired(&self, name: &str) -> Result<Issued> {
+        let mut params = CertificateParams::new([name.to_owned()])?;
+        params.not_after = date_time_ymd(2020, 1, 1);
+        self.sign(&format!("expired-{name}"), params)
+    }
+
+    fn sign(&self, stem: &str, mut params: CertificateParams) -> Result<Issued> {
+        params.use_authority_key_identifier_extension = true;
+        let (key, issued) = (KeyPair::generate()?, self.files(stem));
+        fs::write(&issued.certificate, params.signed_by(&key, &self.issuer)?.pem())?;
+        fs::write(&issued.key, key.serialize_pem())?;
+        Ok(issued)
+    }
+
+    fn files(&self, stem: &str) -> Issued {
+        Issued { certificate: self.dir.join(format!("{stem}.pem")), key: self.dir.join(format!("{stem}.key")) }
+    }
+}
+
+/// All that closes a cluster to strangers.
+pub struct Secrets {
+    /// It signs for the client addresses and for the peers alike.
+    pub authority: Authority,
+    /// The file that holds the password for data.
+    pub password_file: PathBuf,
+    /// The same for administration.
+    pub admin_password_file: PathBuf,
+    /// What a client needs to read and write keys.
+    pub data: Credentials,
+    /// What an administrator needs.
+    pub admin: Credentials,
+    for_clients: Issued,
+}
+
+impl Secrets {
+    /// For a cluster whose nodes all take clients at `ip`.
+    pub(crate) fn create(dir: &Path, ip: IpAddr) -> Result<Self> {
+        let authority = Authority::create(dir)?;
+        let tls = Connector::new(&Authorities::load(&authority.certificate())?, None);
+        let credentials = |file: &Path| {
+            let secret = format!("{:016x}", getrandom::u64().map_err(|error| anyhow!(error))?);
+            fs::write(file, &secret)?;
+            anyhow::Ok(Credentials { password: Some(Password::new(secret)), tls: Some(tls.clone()) })
+        };
+        let (password_file, admin_password_file) = (dir.join("password"), dir.join("admin-password"));
+        let (data, admin) = (credentials(&password_file)?, credentials(&admin_password_file)?);
+        let for_clients = authority.issue(&ip.to_string())?;
+        Ok(Self { authority, password_file, admin_password_file, data, admin, for_clients })
+    }
+
+    /// Signs a node's certificate, and returns the environment in which `edkv serve` finds its secrets.
+    pub(crate) fn enrol(&self, cluster: &str, node: &str) -> Result<Vec<(&'static str, PathBuf)>> {
+        let (for_clients, for_peers) = (self.for_clients.clone(), self.authority.issue(&peer_name(cluster, node))?);
+        Ok(vec![
+            ("EDKV_PASSWORD_FILE", self.password_file.clone()),
+            ("EDKV_ADMIN_PASSWORD_FILE", self.admin_password_file.clone()),
+            ("EDKV_TLS_CERT", for_clients.certificate),
+            ("EDKV_TLS_KEY", for_clients.key),
+            ("EDKV_PEER_CERT", for_peers.certificate),
+            ("EDKV_PEER_KEY", for_peers.key),
+            ("EDKV_PEER_CA", self.authority.certificate()),
+        ])
+    }
+}

@@ -1,0 +1,105 @@
+//! Accepting connections, and finding out whose they are.
+//!
+//! All of it happens on the node's first thread, which serves no put. A caller stays in a [`Lobby`] there until it has
+//! proved itself, and only then is passed to a client thread or a lane. So strangers, and TLS handshakes, never take a
+//! turn from either.
+
+mod challenge;
+mod lobby;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use edkv_secure::Stream;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+
+use self::challenge::challenge;
+pub(crate) use self::lobby::Lobby;
+use crate::buffer::ReadBuffer;
+use crate::clients;
+use crate::node::Node;
+use crate::peers::{self, Caller};
+
+/// The pause after `accept` fails, which it does when there are no file descriptors left.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// How many different refusals are logged, and in what time. Strangers must not be able to fill the disk.
+const MAX_COMPLAINTS: (usize, Duration) = (32, Duration::from_secs(60));
+
+/// A way to give a thread a connection, and something to know about it.
+pub(crate) type Attendant<T> = mpsc::Sender<(Stream, T)>;
+
+/// Starts a task for each connection that comes to `listener`. The tasks must bound their own number, with a [`Lobby`].
+pub(crate) async fn accept_each<Visit>(listener: TcpListener, mut visit: impl FnMut(TcpStream) -> Visit)
+where
+    Visit: Future<Output: Send> + Send + 'static,
+{
+    loop {
+        match listener.accept().await {
+            Ok((tcp, _)) => drop(tokio::spawn(visit(tcp))),
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// Lets clients in, and deals them out to `threads` with whatever they have sent already.
+pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, threads: Vec<Attendant<ReadBuffer>>) {
+    let (lobby, mut threads) = (Arc::new(Lobby::default()), threads.into_iter().cycle());
+    let visit = |tcp: TcpStream| {
+        let (node, lobby, thread) = (node.clone(), lobby.clone(), threads.next().expect("there is a client thread"));
+        async move {
+            let mut input = ReadBuffer::new(clients::READ_BYTES);
+            let admitted = async {
+                tcp.set_nodelay(true)?;
+                challenge(&node.security, tcp, &mut input).await
+            };
+            match lobby.host(admitted).await {
+                Ok(stream) => pass(stream, input, &thread).await,
+                Err(why) => tracing::debug!("a client did not get in: {why}"),
+            }
+        }
+    };
+    accept_each(listener, visit).await;
+}
+
+/// Lets peers in, and gives each to the lane that pairs with the one that is calling.
+pub(crate) async fn admit_peers(node: Arc<Node>, listener: TcpListener, lanes: Vec<Attendant<Caller>>) {
+    let shared = Arc::new((node, lanes, Lobby::default(), Mutex::new(Complaints::default())));
+    let visit = |tcp| {
+        let shared = shared.clone();
+        async move {
+            let (node, lanes, lobby, complaints) = &*shared;
+            match lobby.host(peers::answer(node, tcp)).await {
+                Ok(Some((stream, caller))) => pass(stream, caller, &lanes[caller.lane % lanes.len()]).await,
+                Err(why) if why.kind() == io::ErrorKind::PermissionDenied => complaints.lock().log(why.to_string()),
+                Ok(None) | Err(_) => {}
+            }
+        }
+    };
+    accept_each(listener, visit).await;
+}
+
+async fn pass<T>(stream: Stream, about: T, attendant: &Attendant<T>) {
+    // A thread outlives its senders, so this cannot fail.
+    let _ = attendant.send((stream, about)).await;
+}
+
+/// The refusals that have been logged lately. A refused node keeps calling, and once is enough to say so.
+#[derive(Default)]
+struct Complaints(Vec<(String, Instant)>);
+
+impl Complaints {
+    fn log(&mut self, why: String) {
+        let (most, span) = MAX_COMPLAINTS;
+        self.0.retain(|(_, at)| at.elapsed() < span);
+        if self.0.len() < most && self.0.iter().all(|(said, _)| *said != why) {
+            tracing::warn!("refused a call to the peer address: {why}");
+            self.0.push((why, Instant::now()));
+        }
+    }
+}

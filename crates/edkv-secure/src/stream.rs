@@ -1,0 +1,79 @@
+//! A connection that may be encrypted.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+/// A TCP connection, with or without TLS. Without, it adds one branch to each read and write.
+///
+/// TLS may keep back the end of what it was given, so every write must be followed by a flush.
+pub enum Stream {
+    /// Not encrypted.
+    Plain(TcpStream),
+    /// Encrypted, with the handshake done.
+    Tls(Box<TlsStream<TcpStream>>),
+}
+
+impl Stream {
+    /// The socket, for its options.
+    pub fn socket(&self) -> &TcpStream {
+        match self {
+            Self::Plain(tcp) => tcp,
+            Self::Tls(tls) => tls.get_ref().0,
+        }
+    }
+
+    /// Makes the current thread's event loop the one that watches the socket, in place of the one that opened it.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        // tokio ties a descriptor to its loop for good, so the socket gets another descriptor.
+        let here = TcpStream::from_std(self.socket().as_fd().try_clone_to_owned()?.into())?;
+        match self {
+            Self::Plain(tcp) => *tcp = here,
+            Self::Tls(tls) => *tls.get_mut().0 = here,
+        }
+        Ok(())
+    }
+}
+
+impl From<TcpStream> for Stream {
+    fn from(tcp: TcpStream) -> Self {
+        Self::Plain(tcp)
+    }
+}
+
+macro_rules! either {
+    ($stream:ident.$method:ident($($arg:expr),*)) => {
+        match $stream.get_mut() {
+            Stream::Plain(tcp) => Pin::new(tcp).$method($($arg),*),
+            Stream::Tls(tls) => Pin::new(tls).$method($($arg),*),
+        }
+    };
+}
+
+impl AsyncRead for Stream {
+    #[inline]
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        either!(self.poll_read(cx, buffer))
+    }
+}
+
+impl AsyncWrite for Stream {
+    #[inline]
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        either!(self.poll_write(cx, bytes))
+    }
+
+    #[inline]
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        either!(self.poll_flush(cx))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        either!(self.poll_shutdown(cx))
+    }
+}

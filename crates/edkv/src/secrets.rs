@@ -1,0 +1,97 @@
+//! The flags for passwords and certificates. No flag takes a secret itself, because anybody can read a command line.
+
+use std::env;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use edkv_node::Security;
+use edkv_secure::{Acceptor, Authorities, Connector, Credentials, Identity, Password, PeerTls};
+
+const PASSWORD: &str = "EDKV_PASSWORD";
+const ADMIN_PASSWORD: &str = "EDKV_ADMIN_PASSWORD";
+
+/// A client's.
+#[derive(clap::Args)]
+pub(crate) struct CredentialFlags {
+    /// A file whose first line is the password [default: $EDKV_PASSWORD]
+    #[arg(long, global = true, env = "EDKV_PASSWORD_FILE", value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// Speak TLS, and trust the authorities in this PEM file
+    #[arg(long, global = true, env = "EDKV_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+}
+
+impl CredentialFlags {
+    pub(crate) fn load(&self) -> Result<Credentials> {
+        let authorities = self.tls_ca.as_deref().map(Authorities::load).transpose()?;
+        Ok(Credentials {
+            password: passwords(self.password_file.as_deref(), PASSWORD)?.into_iter().next(),
+            tls: authorities.map(|authorities| Connector::new(&authorities, None)),
+        })
+    }
+}
+
+/// A node's.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Security")]
+pub(crate) struct SecurityFlags {
+    /// The passwords for reading and writing keys, one on each line [default: $EDKV_PASSWORD]
+    #[arg(long, env = "EDKV_PASSWORD_FILE", value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// The passwords for administration [default: $EDKV_ADMIN_PASSWORD]
+    #[arg(long, env = "EDKV_ADMIN_PASSWORD_FILE", value_name = "FILE")]
+    admin_password_file: Option<PathBuf>,
+    /// Speak only TLS to clients, with this PEM certificate for the host of the client address
+    #[arg(long, env = "EDKV_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// Its private key
+    #[arg(long, env = "EDKV_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Speak only mutual TLS to other nodes, with this PEM certificate for the name NODE.CLUSTER.edkv
+    #[arg(long, env = "EDKV_PEER_CERT", value_name = "FILE", requires = "peer_key")]
+    peer_cert: Option<PathBuf>,
+    /// Its private key
+    #[arg(long, env = "EDKV_PEER_KEY", value_name = "FILE", requires = "peer_ca")]
+    peer_key: Option<PathBuf>,
+    /// The authorities that sign the certificates of this cluster's nodes
+    #[arg(long, env = "EDKV_PEER_CA", value_name = "FILE", requires = "peer_cert")]
+    peer_ca: Option<PathBuf>,
+    /// Listen beyond loopback even without a password or peer certificates
+    #[arg(long)]
+    insecure: bool,
+}
+
+impl SecurityFlags {
+    pub(crate) fn load(&self, node: &str) -> Result<Security> {
+        let data_passwords = passwords(self.password_file.as_deref(), PASSWORD)?;
+        let admin_passwords = passwords(self.admin_password_file.as_deref(), ADMIN_PASSWORD)?;
+        let is_shared = |admin: &Password| data_passwords.iter().any(|data| data.matches(admin.reveal()));
+        ensure!(!admin_passwords.iter().any(is_shared), "a password for administration must not be one for data too");
+
+        let client_tls = identity(&self.tls_cert, &self.tls_key)?.map(|identity| Acceptor::new(&identity, None));
+        let peer_tls = match identity(&self.peer_cert, &self.peer_key)?.zip(self.peer_ca.as_deref()) {
+            Some((identity, ca)) => Some(PeerTls::new(node, &identity, &Authorities::load(ca)?)?),
+            None => None,
+        };
+        Ok(Security { data_passwords, admin_passwords, client_tls, peer_tls, insecure: self.insecure })
+    }
+}
+
+fn identity(certificate: &Option<PathBuf>, key: &Option<PathBuf>) -> Result<Option<Identity>> {
+    let paths = certificate.as_deref().zip(key.as_deref());
+    Ok(paths.map(|(certificate, key)| Identity::load(certificate, key)).transpose()?)
+}
+
+/// Those in `file`, or else the one in the environment's `variable`.
+fn passwords(file: Option<&Path>, variable: &str) -> Result<Vec<Password>> {
+    match (file, env::var_os(variable)) {
+        (Some(file), _) => Ok(Password::load_all(file)?),
+        (None, Some(secret)) => {
+            // A script that failed to fetch the secret must not leave a node open.
+            ensure!(!secret.is_empty(), "{variable} is set, but empty");
+            Ok(vec![Password::new(secret.into_vec())])
+        }
+        (None, None) => Ok(Vec::new()),
+    }
+}
