@@ -1,11 +1,11 @@
 //! A node that is started wrongly says what is wrong, and harms nothing.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use edkv_cluster::ClusterFile;
 use edkv_lab::{Cluster, wait_for};
 
@@ -45,12 +45,18 @@ fn a_wrong_cluster_file_is_refused_by_the_name_of_the_field() -> Result<()> {
 fn a_port_in_use_is_named() -> Result<()> {
     let cluster = Cluster::prepare(single())?;
     let (node, addresses) = (cluster.node("a0"), cluster.node("a0").addresses());
-    for address in [addresses.client, addresses.listen_peer, addresses.http] {
-        let _squatter = TcpListener::bind(address)?;
+    // A process that another test is starting holds a copy of each socket for a moment, so a port that was let go may
+    // not be free yet. Hence they are taken in the reverse of the node's order, and let go together.
+    let (ports, mut squatters) = ([addresses.http, addresses.listen_peer, addresses.client], Vec::new());
+    for address in ports {
+        squatters.push(TcpListener::bind(address)?);
         node.start()?;
         assert!(!node.wait_for_exit()?.success());
         assert_says(node.log().lines().last().unwrap_or_default(), &address.to_string());
     }
+    drop(squatters);
+    let is_free = |address| TcpStream::connect(address).is_err();
+    wait_for("the ports to be free", || ports.iter().all(is_free).then_some(()).context("one is still held"))?;
     node.start()?;
     cluster.wait_ready()
 }
