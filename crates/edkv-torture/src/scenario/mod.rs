@@ -68,7 +68,9 @@ impl Setup {
     /// Kestrel's cluster and its full load. `server` is the `edkv` program that the nodes run.
     pub fn full(server: impl Into<PathBuf>, replicas: usize) -> Self {
         let rtt = "4-8ms".parse().expect("that is a range of round trips");
-        let cluster = edkv_lab::Options { replicas, rtt, ..edkv_lab::Options::new(server) };
+        // A report quotes the last lines of a node that dies, and a backtrace would push the reason out of them.
+        let env = vec![("RUST_BACKTRACE".to_owned(), "0".to_owned())];
+        let cluster = edkv_lab::Options { replicas, rtt, env, ..edkv_lab::Options::new(server) };
         Self { cluster, workload: Workload::FULL, beat: Duration::from_millis(1500), busy_machine: false }
     }
 

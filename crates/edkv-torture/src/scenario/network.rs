@@ -11,7 +11,7 @@ use crate::record::Stranded;
 use crate::report::Line;
 
 /// How much more memory a leader may take than a healthy follower with the same data, while another follower lags.
-/// At full load, that follower misses several times as much.
+/// At full load, that follower misses more than twice as much.
 const LEADER_ALLOWANCE: u64 = 256 << 20;
 
 /// One node leads everything, so that the others are only followers. The lease is made longer than the window's age:
