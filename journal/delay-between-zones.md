@@ -45,6 +45,17 @@ is dropped: otherwise a leader that was cut off and killed would replicate from 
 The first version read the clock and then the socket. Bytes that came in between were delivered early. The tests
 passed; the benchmark found it, when a lateness came out negative.
 
+A thousand nodes make about 10,000 connections, each of which costs the relay two descriptors, and our limit was 20,000 a
+process. So a large cluster's listeners are dealt over several relay processes. The first try with 1,002 nodes, at low
+priority on a machine that was already saturated, ran out of descriptors all the same and was not ready after a minute.
+Two things could have done that: the relay took every redial to a node that had not started yet, and up to 1,024 accepted
+connections could queue for each starved worker. Now the nodes start before the relay listens, and that queue holds 32.
+
+After that, 1,002 nodes with 1,024 shards, confined to 8 cores, were ready in 12 s, and the lab's own process held 10,545
+descriptors. Cutting off a zone took 7 ms. That run had a lease of 2 s and a heartbeat of 250 ms, to fit those cores. With
+the default timing we have run only 300 nodes, on the saturated machine: they were ready within 12 s once, and once
+not within 22 s.
+
 ## What it does not imitate
 
 The relay accepts a call even when the link is cut or the node is down, so a dialler never sees a connect fail or hang.

@@ -10,12 +10,13 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use edkv_cluster::{ClusterFile, NodeEntry, Placement};
+use edkv_secure::Credentials;
 use rustix::process::Signal;
 
 use crate::addresses::AddressPlan;
 use crate::reaper::Reaper;
 use crate::relay::Fleet;
-use crate::{Network, Node, Options, Route, State, wait_for};
+use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
 /// Apart from each thread of each of its peers, about this many nodes call a node with news of leaders.
 const GOSSIP_CONNECTIONS: usize = 4;
@@ -39,6 +40,7 @@ pub(crate) struct Rig {
     pub(crate) witness_dir: PathBuf,
     pub(crate) relay: Fleet,
     pub(crate) reaper: Reaper,
+    pub(crate) secrets: Option<Secrets>,
     addresses: AddressPlan,
     _dir_lock: File,
 }
@@ -46,13 +48,21 @@ pub(crate) struct Rig {
 impl Cluster {
     /// Starts every node, and returns without waiting for them: see [`Cluster::wait_ready`].
     pub fn start(options: Options) -> Result<Self> {
-        let cluster = Self::prepare(options)?;
+        let cluster = Self::lay_out(options)?;
+        // Nodes first: the relay would take every call to a peer that is not up yet, and many nodes make that a storm.
         cluster.nodes.iter().try_for_each(Node::start)?;
+        cluster.open_peer_addresses()?;
         Ok(cluster)
     }
 
     /// Writes the cluster file and starts the network, but no node.
     pub fn prepare(options: Options) -> Result<Self> {
+        let cluster = Self::lay_out(options)?;
+        cluster.open_peer_addresses()?;
+        Ok(cluster)
+    }
+
+    fn lay_out(options: Options) -> Result<Self> {
         let rig = Arc::new(Rig::set_up(options)?);
         let file = cluster_file(&rig);
         file.validate()?;
@@ -63,14 +73,20 @@ impl Cluster {
         fs::write(&rig.cluster_path, file.to_toml())?;
 
         rig.relay.change(|network| file.nodes.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
-        let mut nodes = Vec::new();
-        for ((entry, placed), &addresses) in file.nodes.iter().zip(&placement.nodes).zip(&rig.addresses.nodes) {
-            let callers = placement.peers_of(placed.number).len() * rig.options.threads_per_node() + GOSSIP_CONNECTIONS;
-            let route = Route { from: None, to: entry.id.clone(), target: addresses.listen_peer };
-            rig.relay.listen(addresses.peer, route, callers)?;
-            nodes.push(Node::new(Arc::clone(&rig), entry, addresses));
-        }
+        let entries = file.nodes.iter().zip(&rig.addresses.nodes);
+        let nodes = entries.map(|(entry, &addresses)| Node::new(Arc::clone(&rig), entry, addresses)).collect();
         Ok(Self { nodes, file, placement, rig })
+    }
+
+    fn open_peer_addresses(&self) -> Result<()> {
+        let threads = self.options().threads_per_node();
+        for placed in &self.placement.nodes {
+            let addresses = self.node(&placed.id).addresses();
+            let callers = self.placement.peers_of(placed.number).len() * threads + GOSSIP_CONNECTIONS;
+            let route = Route { from: None, to: placed.id.clone(), target: addresses.listen_peer };
+            self.rig.relay.listen(addresses.peer, route, callers)?;
+        }
+        Ok(())
     }
 
     /// The options that it was started with.
@@ -81,6 +97,16 @@ impl Cluster {
     /// The directory that holds `cluster.toml`, and each node's data and log.
     pub fn dir(&self) -> &Path {
         &self.rig.dir
+    }
+
+    /// Its passwords and its authority, if it is [secure](Options::secure).
+    pub fn secrets(&self) -> Option<&Secrets> {
+        self.rig.secrets.as_ref()
+    }
+
+    /// What a client needs to read and write its keys.
+    pub fn credentials(&self) -> Credentials {
+        self.rig.credentials()
     }
 
     /// Its cluster file.
@@ -162,6 +188,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// As [`Node::stop`], for every node at once.
+    pub fn stop_all(&self) -> Result<()> {
+        Node::stop_together(&self.nodes)
+    }
+
     /// Kills every node at the same moment, as nearly as signals allow.
     pub fn kill_all(&self) {
         self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
@@ -240,8 +271,14 @@ impl Rig {
             network.set_round_trip(zone, other, round_trip);
         }
         let relay = Fleet::start(network, &options.binary)?;
+        let secrets = addresses.nodes.first().filter(|_| options.secure);
+        let secrets = secrets.map(|first| Secrets::create(&dir.join("secrets"), first.client.ip())).transpose()?;
         let cluster_path = dir.join("cluster.toml");
-        Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, addresses, _dir_lock: dir_lock })
+        Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, secrets, addresses, _dir_lock: dir_lock })
+    }
+
+    pub(crate) fn credentials(&self) -> Credentials {
+        self.secrets.as_ref().map(|secrets| secrets.data.clone()).unwrap_or_default()
     }
 }
 

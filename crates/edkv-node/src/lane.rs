@@ -80,6 +80,7 @@ impl Lane {
                 return true;
             }
             let collect = |shard: &mut Shard| {
+                shard.note_congestion(|peer| self.links.is_congested(peer));
                 Tended::after(shard.collect(now, transfers < MAX_TRANSFERS, &mut self.output), shard)
             };
             let collected = self.node.with_shard_quietly(number, collect);
@@ -107,7 +108,12 @@ impl Tended {
             memory: shard.store().memory() as u64,
             transferring: shard.is_transferring(),
             leading: replica.leading(),
-            reign: settled_leader.map(|leader| Reign { shard: shard.number(), epoch, leader }),
+            reign: settled_leader.map(|leader| Reign {
+                shard: shard.number(),
+                epoch,
+                leader,
+                arrival: shard.arrival(),
+            }),
         }
     }
 
@@ -121,7 +127,7 @@ impl Tended {
         }
         if let Some(reign) = self.reign.filter(|_| self.reign != before.reign) {
             node.leaders.learn(reign);
-            if reign.leader == node.id() {
+            if reign.leader == node.id() && before.reign.is_none_or(|old| old.epoch != reign.epoch) {
                 tracing::info!(shard = reign.shard, epoch = reign.epoch.0, "serving");
             }
         }

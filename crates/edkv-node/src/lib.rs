@@ -12,10 +12,17 @@
 //! Each shard sits behind a lock of its own (`node`). The thread that reads a put takes that lock, changes the keys,
 //! appends to the log in memory, and writes the reply: no other thread, no disk and no peer is on its path. Afterwards
 //! the shard's *lane* collects what is new, sends it to the peers and hands it to the log thread.
+//!
+//! Which shards a node holds can change while it runs. The `registry` keeps the placement, gossip spreads it, each node
+//! keeps a copy in its `charter`, and its `steward` acts on it.
+//!
+//! No connection reaches a client thread or a lane until the `door` knows whose it is.
 
 mod buffer;
+mod charter;
 mod clients;
 mod clock;
+mod door;
 mod http;
 mod inbox;
 mod lane;
@@ -23,9 +30,14 @@ mod leaders;
 mod metrics;
 mod node;
 pub mod peers;
+mod registry;
+mod security;
 mod serve;
 mod session;
 pub mod shard;
+mod steward;
 mod storage;
 
+pub use charter::Origin;
+pub use security::Security;
 pub use serve::{Error, Options, serve};

@@ -36,6 +36,10 @@ impl Leader {
         }
     }
 
+    pub(crate) fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
+        self.followers.iter_mut().for_each(|(&id, progress)| progress.congested = is_congested(id));
+    }
+
     pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, from: Header, answer: Answer) {
         let Some(progress) = self.followers.get_mut(&from.from) else { return };
         let incarnation = from.standing.incarnation;
@@ -68,7 +72,8 @@ impl Leader {
         let flushed = self.agreed(local, local.disk.flushed(), |progress| Some(progress.flushed));
         // An entry of an earlier term can be on a quorum and still be replaced, so it commits only behind one of ours.
         let ours = flushed.and_then(|index| local.log.position(index)).filter(|entry| entry.term == local.term());
-        if let Some(entry) = ours {
+        // Once a group has served, an empty disk is a loss. So its first commit waits until none says that it is empty.
+        if let Some(entry) = ours.filter(|_| local.log.commit() > Index(0) || self.losses(local) == 0) {
             // Tell the followers at once that the epoch has begun: the previous leader's clients are waiting to know.
             self.round_wanted |= local.log.ledger().last().term != local.term();
             local.log.commit_to(entry.index);
@@ -119,6 +124,9 @@ impl Leader {
 
 /// Sends one follower as many entries as it has credit for. Returns whether there were any.
 fn stream(local: &Local, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Vec<Entry>)) -> bool {
+    if progress.congested && progress.sent < local.log.commit() {
+        return false;
+    }
     // A learner cannot campaign, so it must never hold the best log: an election that needs every vote would be stuck.
     let end = if local.log.roster().is_voter(id) { local.log.last().index } else { local.log.commit() };
     let start = progress.sent;

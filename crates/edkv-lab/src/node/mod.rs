@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::slice;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -146,7 +147,7 @@ impl Node {
 
     /// Starts it on whatever its disk holds, unless it has a process already. Does not wait for it to serve.
     pub fn start(&self) -> Result<()> {
-        self.start_stand_in(&mut self.serve_command())
+        self.start_stand_in(&mut self.serve_command()?)
     }
 
     /// Starts some other server in its place, with the same log and the same clean-up.
@@ -169,14 +170,7 @@ impl Node {
 
     /// SIGTERM. Returns once it has handed over and exited, and fails unless it exited well.
     pub fn stop(&self) -> Result<()> {
-        if self.pid().is_none() {
-            return Ok(());
-        }
-        self.resume();
-        self.signal(Signal::TERM);
-        let status = self.wait_for_exit()?;
-        ensure!(status.success(), "{} ended badly after SIGTERM ({status}):\n{}", self.id, self.log_tail());
-        Ok(())
+        Self::stop_together(slice::from_ref(self))
     }
 
     /// [`Node::stop`], and then [`Node::start`].
@@ -213,13 +207,26 @@ impl Node {
         self.signal(Signal::CONT);
     }
 
+    pub(crate) fn stop_together(nodes: &[Self]) -> Result<()> {
+        let alive: Vec<&Self> = nodes.iter().filter(|node| node.pid().is_some()).collect();
+        for node in &alive {
+            node.resume();
+            node.signal(Signal::TERM);
+        }
+        for node in alive {
+            let status = node.wait_for_exit()?;
+            ensure!(status.success(), "{} ended badly after SIGTERM ({status}):\n{}", node.id, node.log_tail());
+        }
+        Ok(())
+    }
+
     pub(crate) fn signal(&self, signal: Signal) {
         if let Some(process) = self.process.lock().as_mut() {
             process.signal(signal);
         }
     }
 
-    fn serve_command(&self) -> Command {
+    fn serve_command(&self) -> Result<Command> {
         let options = &self.rig.options;
         let paths: [(&str, &Path); 3] =
             [("--cluster", &self.rig.cluster_path), ("--data", &self.data_dir()), ("--witness", &self.witness_dir())];
@@ -231,7 +238,10 @@ impl Node {
         }
         command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);
         command.args(["--threads", &options.threads_per_node().to_string()]);
-        command
+        if let Some(secrets) = &self.rig.secrets {
+            command.envs(secrets.enrol(&options.name, &self.id)?);
+        }
+        Ok(command)
     }
 
     fn spawn(&self, command: &mut Command) -> Result<Child> {

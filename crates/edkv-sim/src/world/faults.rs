@@ -1,0 +1,176 @@
+//! Everything that goes wrong. Each fault ends by itself, after a span that is drawn around the length of a lease.
+//!
+//! Any number of machines may crash, reboot, pause or be cut off. Only the loss of *data* is rationed, to what the
+//! promises allow: see [`disks`](super::disks).
+
+use std::time::Duration;
+
+use ed_raft::{Change, NodeId, Time};
+
+use super::clock::{Clock, HONEST_RATES, WILD_RATES};
+use super::machine::Input;
+use super::{Event, World, trace};
+use crate::Count;
+use crate::dice::Dice;
+use crate::host::{Disk, Host};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// Cuts the victim off, in one direction or both.
+    Isolate,
+    /// Cuts the victim and some others off from the rest.
+    Split,
+    /// Cuts some of the victim's links and leaves the others.
+    Fray,
+    /// Holds up some of what the victim sends or is sent, and then delivers it.
+    Stall,
+    Pause,
+    SlowDisk,
+    Drift,
+    /// An orderly stop, with a limit on the time it may take, and a restart.
+    Stop,
+    Crash,
+    Reboot,
+    PowerCut,
+    OldDisk,
+    EmptyDisk,
+    DamagedDisk,
+    /// A new machine takes the victim's place; or the one that was replaced comes back, disk, witness and all.
+    Replace,
+    HandOver,
+    ChangeMembers,
+    /// A majority of the disks lose data, each in a way that shows.
+    Disaster,
+}
+
+impl Fault {
+    #[rustfmt::skip]
+    pub(crate) const ALL: [Self; 18] = [
+        Self::Isolate, Self::Split, Self::Fray, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
+        Self::Crash, Self::Reboot, Self::PowerCut, Self::OldDisk, Self::EmptyDisk, Self::DamagedDisk, Self::Replace,
+        Self::HandOver, Self::ChangeMembers, Self::Disaster,
+    ];
+}
+
+impl<H: Host> World<H> {
+    /// Strikes `victim`, or else more likely a leader than another.
+    pub(super) fn strike(&mut self, victim: Option<NodeId>) {
+        let Some(fault) = self.io.rng.weighted(&self.scenario.faults) else { return };
+        let shard = self.any_shard();
+        let leader = self.any_leader(shard).filter(|_| self.io.rng.percent(40));
+        let id = victim.or(leader).unwrap_or_else(|| self.any_machine());
+        let span = self.io.rng.scaled(self.scenario.config.lease * 6, 4);
+        let until = self.agenda.now + span;
+        trace!(self, "FAULT {fault:?} at n{id}, for {span:.1?}");
+        match fault {
+            Fault::Isolate | Fault::Split | Fault::Fray | Fault::Stall => self.partition(fault, id, until),
+            Fault::Pause if self.io.rng.bool() => self.pause(id, until),
+            Fault::Pause => self.pause_before_sending = Some((id, span)),
+            Fault::SlowDisk => self.machine(id).slow_until = until,
+            Fault::Drift => self.drift(id),
+            Fault::Stop => {
+                self.feed(id, Input::Retire);
+                self.plan_input(self.agenda.now + span / 4, id, Input::Retire);
+                self.agenda.plan(self.agenda.now + span / 2, Event::Stop(id));
+            }
+            Fault::Crash => self.crash(id),
+            Fault::Reboot => self.reboot(id),
+            Fault::PowerCut => {
+                self.io.tally.count(Count::PowerCuts);
+                self.scenario.machines().for_each(|id| self.reboot(id));
+            }
+            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => self.spoil_disk(fault, id),
+            Fault::Replace => self.replace(id),
+            Fault::HandOver => {
+                let successor = self.any_machine();
+                self.scenario.machines().for_each(|id| self.feed(id, Input::HandOver(shard, successor)));
+            }
+            Fault::ChangeMembers => {
+                // Most changes are steps of a longer move, so they come in runs.
+                for step in 0..self.io.rng.u32(1..=8) {
+                    self.agenda.plan(self.agenda.now + span * step / 4, Event::ChangeMembers(shard));
+                }
+            }
+            Fault::Disaster => self.disaster(shard),
+        }
+        if self.scenario.wild_clocks && self.io.rng.bool() {
+            self.drift(id);
+        }
+    }
+
+    fn partition(&mut self, fault: Fault, victim: NodeId, until: Time) {
+        self.io.tally.count(Count::Partitions);
+        let side = (1 << victim.0) | if fault == Fault::Split { self.io.rng.u32(..) & self.io.rng.u32(..) } else { 0 };
+        let is_inside = |id: NodeId| side >> id.0 & 1 == 1;
+        let (outward, inward) = self.io.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        let is_partial = fault == Fault::Fray || (fault == Fault::Stall && self.io.rng.bool());
+        for inside in self.scenario.machines().filter(|&id| is_inside(id)) {
+            for outside in self.scenario.machines().filter(|&id| !is_inside(id)) {
+                if is_partial && self.io.rng.bool() {
+                    continue;
+                }
+                for (from, to) in
+                    outward.then_some((inside, outside)).into_iter().chain(inward.then_some((outside, inside)))
+                {
+                    trace!(self, "  n{from} cannot reach n{to}");
+                    let link = self.link(from, to);
+                    let end = if fault == Fault::Stall { &mut link.stalled_until } else { &mut link.cut_until };
+                    *end = until.max(*end);
+                }
+            }
+        }
+    }
+
+    fn drift(&mut self, id: NodeId) {
+        let (rate, jump) = match self.scenario.wild_clocks {
+            true if self.io.rng.percent(20) => {
+                (self.io.rng.pick(&WILD_RATES), self.io.rng.up_to(self.scenario.config.lease * 2))
+            }
+            true => (self.io.rng.pick(&WILD_RATES), Duration::ZERO),
+            false => (self.io.rng.pick(&HONEST_RATES), Duration::ZERO),
+        };
+        self.set_clock(id, rate, jump);
+    }
+
+    pub(super) fn set_clock(&mut self, id: NodeId, rate: u64, jump: Duration) {
+        trace!(self, "  n{id}'s clock jumps {jump:.1?} and runs at {rate}/1000");
+        let now = self.agenda.now;
+        let clock = &mut self.machine(id).clock;
+        *clock = Clock::new(now, clock.read(now) + jump, rate);
+        self.wake_by(id, now);
+    }
+
+    /// Half of all restarts come at once, while the old process's packets are still on their way.
+    pub(super) fn crash(&mut self, id: NodeId) {
+        self.io.tally.count(Count::Crashes);
+        self.kill(id);
+        let longest = if self.io.rng.bool() { self.scenario.latency } else { self.scenario.config.lease * 4 };
+        let back = self.agenda.now + self.io.rng.scaled(longest, 4);
+        self.agenda.plan(back, Event::Start(id));
+    }
+
+    pub(super) fn reboot(&mut self, id: NodeId) {
+        self.io.tally.count(Count::Reboots);
+        self.crash(id);
+        self.machines[id.0 as usize].disk.lose_power(&mut self.io.rng);
+        self.reset_clock(id);
+    }
+
+    pub(super) fn change_members(&mut self, shard: usize) {
+        let Some(leader) = self.any_leader(shard) else { return };
+        let id = self.any_machine();
+        let Some(roster) = self.replica(leader, shard).map(|replica| replica.roster()) else { return };
+        let has_spare_voter = roster.voters().count() as u32 > self.scenario.fewest_voters;
+        let change = match roster.member(id).map(|member| member.voter) {
+            None => Change::Add(id),
+            Some(false) if self.io.rng.percent(85) => Change::Promote(id),
+            Some(true) if !has_spare_voter => return,
+            Some(_) => Change::Remove(id),
+        };
+        // A paused leader would act on this later, when the count of voters may be another.
+        if !self.has_stray() && !self.is_paused(leader) {
+            self.replaced = None;
+            self.feed(leader, Input::Change(shard, change));
+        }
+    }
+}
