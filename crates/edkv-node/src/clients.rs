@@ -5,6 +5,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use edkv_secure::Stream;
@@ -26,9 +27,7 @@ pub(crate) async fn attend(node: Arc<Node>, stream: Stream, input: ReadBuffer) -
     sockopt::set_socket_keepalive(stream.socket(), true)?;
     sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
 
-    let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
-    let session = Session::new(&node, waker);
-    let mut connection = Connection { stream, input, session, at_end: false };
+    let mut connection = Connection { stream, input, session: Session::new(&node), thread: None, at_end: false };
     while poll_fn(|cx| connection.poll_turn(cx)).await? == Turn::Yield {
         tokio::task::yield_now().await;
     }
@@ -39,6 +38,8 @@ struct Connection<'a> {
     stream: Stream,
     input: ReadBuffer,
     session: Session<'a>,
+    /// The thread that gave it its last turn.
+    thread: Option<ThreadId>,
     /// Whether the client has sent all that it will. It may still be waiting for replies.
     at_end: bool,
 }
@@ -52,6 +53,13 @@ enum Turn {
 impl Connection<'_> {
     /// Runs, writes and reads until each of the three has to wait.
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<io::Result<Turn>> {
+        let thread = Some(std::thread::current().id());
+        if std::mem::replace(&mut self.thread, thread) != thread {
+            // With no descriptor to spare, the old thread goes on watching the socket. That is only slower.
+            let _ = self.stream.move_here();
+            self.session.wake_through(cx.waker().clone());
+        }
+
         let mut has_had_enough = false;
         loop {
             let consumed = self.session.run(self.input.unread());

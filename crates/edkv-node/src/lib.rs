@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  clients ──▶ client threads ──▶ ┌────────┐ ◀──▶ lanes ◀──▶ peers
-//!              (`clients`,        │ shards │      (`lane`,   (`peers`)
+//!              (`crew`, `clients`,│ shards │      (`lane`,   (`peers`)
 //!               `session`)        └────────┘        │ ▲
 //!                                      ▲            ▼ │
 //!                        checkpoint thread ◀── log thread ──▶ disk
@@ -22,6 +22,7 @@ mod buffer;
 mod charter;
 mod clients;
 mod clock;
+mod crew;
 mod door;
 mod http;
 mod inbox;
@@ -37,6 +38,7 @@ mod session;
 pub mod shard;
 mod steward;
 mod storage;
+mod threads;
 
 pub use charter::Origin;
 pub use security::Security;

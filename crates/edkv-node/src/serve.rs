@@ -9,31 +9,31 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use edkv_log::{Log, Owner, RealDisk, Recovered, Witness};
-use edkv_secure::{PeerTls, Stream};
+use edkv_secure::PeerTls;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::task::LocalSet;
 use tokio::time::{Instant, sleep};
 
-use crate::buffer::ReadBuffer;
 use crate::charter::{Charter, Origin};
-use crate::door::{Attendant, admit_clients, admit_peers};
+use crate::crew::Crew;
+use crate::door::{LaneDoor, admit_clients, admit_peers};
 use crate::inbox::Inbox;
 use crate::lane::Lane;
 use crate::node::Node;
-use crate::peers::{self, Caller};
 use crate::security::{Port, Security};
 use crate::shard::{RecoveryError, Shard};
 use crate::steward::Steward;
-use crate::{clients, clock, http, registry, storage};
+use crate::threads::{self, Slice};
+use crate::{clock, http, peers, registry, storage};
 
 /// Replicating a put takes about a third of the time that answering it does.
 const CLIENT_THREADS_PER_LANE: usize = 3;
-/// How many accepted connections may wait for the thread that will serve them.
+/// Each lane has its own packets to each peer, so more than it takes to fill a disk would be waste.
+const MAX_LANES: usize = 4;
+/// How many peers' connections may wait for the lane that will read them.
 const MAX_UNATTENDED: usize = 256;
 /// How many connections may wait to be accepted.
 const BACKLOG: i32 = 4096;
@@ -55,8 +55,10 @@ pub struct Options {
     pub listen_peer: Option<String>,
     /// The same for HTTP.
     pub listen_http: Option<String>,
-    /// How many threads serve clients.
+    /// The most threads that serve clients.
     pub threads: NonZeroUsize,
+    /// How long one of them, under heavy traffic, polls for the next request before it sleeps.
+    pub linger: Duration,
     /// Who may connect.
     pub security: Security,
 }
@@ -96,7 +98,7 @@ pub enum Error {
 /// Runs a node until SIGTERM or SIGINT, or until it is removed or its disk fails. Some threads outlive the call: exit
 /// after it.
 pub fn serve(options: Options) -> Result<(), Error> {
-    let runtime = runtime()?;
+    let runtime = threads::runtime()?;
     let tls = options.security.peer_tls.as_ref();
     let Charter { settings, placement } =
         runtime.block_on(Charter::find(&options.origin, &options.node, &options.data, tls))?;
@@ -119,13 +121,14 @@ pub fn serve(options: Options) -> Result<(), Error> {
             None => None,
         };
 
-        let lanes = options.threads.get().div_ceil(CLIENT_THREADS_PER_LANE);
+        let lanes = options.threads.get().div_ceil(CLIENT_THREADS_PER_LANE).min(MAX_LANES);
+        let lanes = crate::inbox::knob("EDKV_LANES", lanes as u64);
         let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
         let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes));
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
         tokio::spawn(admit_peers(node.clone(), peer_listener, start_lanes(&node)?));
-        tokio::spawn(admit_clients(node.clone(), client_listener, start_client_threads(&node, options.threads)?));
+        tokio::spawn(admit_clients(node.clone(), client_listener, Crew::start(options.threads, options.linger)?));
         if let Some(listener) = http_listener {
             tokio::spawn(http::serve(node.clone(), listener));
         }
@@ -147,10 +150,6 @@ pub fn serve(options: Options) -> Result<(), Error> {
             () = told_to_stop => Ok(()),
         }
     })
-}
-
-fn runtime() -> io::Result<Runtime> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
 
 async fn bind(options: &Options, port: Port, address: &str) -> Result<TcpListener, Error> {
@@ -196,66 +195,29 @@ fn open(node: &Node, options: &Options) -> edkv_log::Result<(Log, Recovered)> {
     edkv_log::open(Arc::new(disk), witness, &owner, edkv_log::Options::default(), clock::entropy())
 }
 
-fn spawn_thread(name: String, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    std::thread::Builder::new().name(name).spawn(work).map(drop)
-}
-
 /// Returns where a failure of the disk will be reported.
 fn start_storage(node: &Arc<Node>, log: Log) -> io::Result<mpsc::Receiver<edkv_log::Error>> {
     let (report, failures) = mpsc::channel(1);
     let (for_log, for_checkpoints, checkpoints) = (node.clone(), node.clone(), log.checkpoints());
     let report = move |outcome: edkv_log::Result<()>| drop(outcome.map_err(|error| report.try_send(error)));
     let report_too = report.clone();
-    spawn_thread("log".into(), move || report(storage::flush_for_ever(&for_log, log)))?;
-    spawn_thread("checkpoint".into(), move || {
+    threads::spawn("log".into(), Slice::BACKGROUND, move || report(storage::flush_for_ever(&for_log, log)))?;
+    threads::spawn("checkpoint".into(), Slice::BACKGROUND, move || {
         report_too(storage::checkpoint_for_ever(&for_checkpoints, &checkpoints))
     })?;
     Ok(failures)
 }
 
-/// Starts a thread with an event loop of its own, which runs `main`, and `attend` for each connection that it is given.
-fn start_event_loop<T: Send + 'static, Main: Future + 'static, Attend: Future<Output = io::Result<()>> + 'static>(
-    name: String,
-    main: impl FnOnce() -> Main + Send + 'static,
-    attend: impl Fn(Stream, T) -> Attend + Send + 'static,
-) -> io::Result<Attendant<T>> {
-    let (attendant, mut connections): (Attendant<T>, _) = mpsc::channel(MAX_UNATTENDED);
-    let runtime = runtime()?;
-    spawn_thread(name, move || {
-        LocalSet::new().block_on(&runtime, async move {
-            tokio::task::spawn_local(main());
-            while let Some((mut stream, about)) = connections.recv().await {
-                let attending = stream.move_here().map(|()| attend(stream, about));
-                tokio::task::spawn_local(async {
-                    if let Err(error) = async { attending?.await }.await {
-                        tracing::debug!("a connection ended: {error}");
-                    }
-                });
-            }
-        });
-    })?;
-    Ok(attendant)
-}
-
-fn start_lanes(node: &Arc<Node>) -> io::Result<Vec<Attendant<Caller>>> {
+fn start_lanes(node: &Arc<Node>) -> io::Result<Vec<LaneDoor>> {
     let start = |number| {
-        let (for_lane, node) = (node.clone(), node.clone());
-        let listen = move |stream, caller| peers::listen_to(node.clone(), caller, stream);
-        start_event_loop(format!("lane-{number}"), move || Lane::run(for_lane, number), listen)
+        let (node, (door, connections)) = (node.clone(), mpsc::channel(MAX_UNATTENDED));
+        threads::spawn_event_loop(format!("lane-{number}"), Slice::BACKGROUND, connections, move || {
+            tokio::task::spawn_local(Lane::run(node.clone(), number));
+            move |(stream, caller)| peers::listen_to(node.clone(), caller, stream)
+        })?;
+        Ok(door)
     };
     (0..node.lanes.len()).map(start).collect()
-}
-
-fn start_client_threads(node: &Arc<Node>, count: NonZeroUsize) -> io::Result<Vec<Attendant<ReadBuffer>>> {
-    let start = |number| {
-        let node = node.clone();
-        start_event_loop(
-            format!("client-{number}"),
-            || async {},
-            move |stream, input| clients::attend(node.clone(), stream, input),
-        )
-    };
-    (0..count.get()).map(start).collect()
 }
 
 /// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost.

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use edkv_cluster::ClusterFile;
@@ -37,9 +38,13 @@ pub(crate) struct Args {
     /// The same for /health, /ready and /metrics
     #[arg(long, value_name = "ADDR")]
     listen_http: Option<String>,
-    /// How many threads serve clients [default: three for every four cores]
+    /// The most threads that serve clients. Only as many work as the load needs [default: three for every four cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// How long such a thread, under heavy traffic, polls for the next request before it sleeps. It buys latency with
+    /// CPU [default: 200us, or 0s with fewer than four cores]
+    #[arg(long, value_name = "TIME", env = "EDKV_LINGER", value_parser = humantime::parse_duration)]
+    linger: Option<Duration>,
     #[command(flatten)]
     security: SecurityFlags,
 }
@@ -70,6 +75,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         listen_client: args.listen_client,
         listen_peer: args.listen_peer,
         listen_http: args.listen_http,
+        linger: args.linger.unwrap_or(if cores >= 4 { Duration::from_micros(200) } else { Duration::ZERO }),
         threads: args.threads.or(NonZeroUsize::new(cores * 3 / 4)).unwrap_or(NonZeroUsize::MIN),
     })?)
 }

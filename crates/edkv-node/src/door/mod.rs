@@ -20,6 +20,7 @@ use self::challenge::challenge;
 pub(crate) use self::lobby::Lobby;
 use crate::buffer::ReadBuffer;
 use crate::clients;
+use crate::crew::Crew;
 use crate::node::Node;
 use crate::peers::{self, Caller};
 
@@ -28,8 +29,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// How many different refusals are logged, and in what time. Strangers must not be able to fill the disk.
 const MAX_COMPLAINTS: (usize, Duration) = (32, Duration::from_secs(60));
 
-/// A way to give a thread a connection, and something to know about it.
-pub(crate) type Attendant<T> = mpsc::Sender<(Stream, T)>;
+/// A way to give a lane a peer's connection.
+pub(crate) type LaneDoor = mpsc::Sender<(Stream, Caller)>;
 
 /// Starts a task for each connection that comes to `listener`. The tasks must bound their own number, with a [`Lobby`].
 pub(crate) async fn accept_each<Visit>(listener: TcpListener, mut visit: impl FnMut(TcpStream) -> Visit)
@@ -47,11 +48,11 @@ where
     }
 }
 
-/// Lets clients in, and deals them out to `threads` with whatever they have sent already.
-pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, threads: Vec<Attendant<ReadBuffer>>) {
-    let (lobby, mut threads) = (Arc::new(Lobby::default()), threads.into_iter().cycle());
+/// Lets clients in, and gives them to `crew` with whatever they have sent already.
+pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, crew: Arc<Crew>) {
+    let lobby = Arc::new(Lobby::default());
     let visit = |tcp: TcpStream| {
-        let (node, lobby, thread) = (node.clone(), lobby.clone(), threads.next().expect("there is a client thread"));
+        let (node, lobby, crew) = (node.clone(), lobby.clone(), crew.clone());
         async move {
             let mut input = ReadBuffer::new(clients::READ_BYTES);
             let admitted = async {
@@ -59,7 +60,7 @@ pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, thread
                 challenge(&node.security, tcp, &mut input).await
             };
             match lobby.host(admitted).await {
-                Ok(stream) => pass(stream, input, &thread).await,
+                Ok(stream) => crew.take_on(Box::pin(clients::attend(node, stream, input))).await,
                 Err(why) => tracing::debug!("a client did not get in: {why}"),
             }
         }
@@ -68,25 +69,21 @@ pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, thread
 }
 
 /// Lets peers in, and gives each to the lane that pairs with the one that is calling.
-pub(crate) async fn admit_peers(node: Arc<Node>, listener: TcpListener, lanes: Vec<Attendant<Caller>>) {
+pub(crate) async fn admit_peers(node: Arc<Node>, listener: TcpListener, lanes: Vec<LaneDoor>) {
     let shared = Arc::new((node, lanes, Lobby::default(), Mutex::new(Complaints::default())));
     let visit = |tcp| {
         let shared = shared.clone();
         async move {
             let (node, lanes, lobby, complaints) = &*shared;
             match lobby.host(peers::answer(node, tcp)).await {
-                Ok(Some((stream, caller))) => pass(stream, caller, &lanes[caller.lane % lanes.len()]).await,
+                // A lane outlives its senders, so this cannot fail.
+                Ok(Some((stream, caller))) => drop(lanes[caller.lane % lanes.len()].send((stream, caller)).await),
                 Err(why) if why.kind() == io::ErrorKind::PermissionDenied => complaints.lock().log(why.to_string()),
                 Ok(None) | Err(_) => {}
             }
         }
     };
     accept_each(listener, visit).await;
-}
-
-async fn pass<T>(stream: Stream, about: T, attendant: &Attendant<T>) {
-    // A thread outlives its senders, so this cannot fail.
-    let _ = attendant.send((stream, about)).await;
 }
 
 /// The refusals that have been logged lately. A refused node keeps calling, and once is enough to say so.

@@ -14,6 +14,7 @@ const READ_BYTES: usize = 256 << 10;
 
 /// Hands each frame from `caller` to whatever it is for, until the connection ends.
 pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: Stream) -> io::Result<()> {
+    stream.move_here()?;
     let mut input = ReadBuffer::new(READ_BYTES);
     while input.fill(&mut stream).await? > 0 {
         let now = clock::now();

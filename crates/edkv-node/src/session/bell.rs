@@ -12,19 +12,23 @@ pub(super) enum Ticket {
     Wait(u64),
 }
 
-pub(super) struct Bell(Arc<Shared>);
+pub(super) struct Bell(Arc<Mutex<Shared>>);
 
 struct Shared {
     /// Bounded, because a command has one waker out at a time.
-    rung: Mutex<Vec<Ticket>>,
+    rung: Vec<Ticket>,
     task: Waker,
 }
 
-struct Pull(Arc<Shared>, Ticket);
+struct Pull(Arc<Mutex<Shared>>, Ticket);
 
 impl Bell {
-    pub(super) fn new(task: Waker) -> Self {
-        Self(Arc::new(Shared { rung: Mutex::default(), task }))
+    pub(super) fn new() -> Self {
+        Self(Arc::new(Mutex::new(Shared { rung: Vec::new(), task: Waker::noop().clone() })))
+    }
+
+    pub(super) fn wake_through(&self, task: Waker) {
+        self.0.lock().task = task;
     }
 
     pub(super) fn for_held(&self) -> Waker {
@@ -41,7 +45,7 @@ impl Bell {
     }
 
     pub(super) fn take(&self) -> Vec<Ticket> {
-        std::mem::take(&mut self.0.rung.lock())
+        std::mem::take(&mut self.0.lock().rung)
     }
 }
 
@@ -52,12 +56,10 @@ impl Wake for Pull {
 /// Letting go of a waker rings too, so a replica that leaves the node leaves nobody waiting.
 impl Drop for Pull {
     fn drop(&mut self) {
-        let Self(shared, ticket) = self;
-        let mut rung = shared.rung.lock();
-        rung.push(*ticket);
-        if rung.len() == 1 {
-            drop(rung);
-            shared.task.wake_by_ref();
-        }
+        let mut shared = self.0.lock();
+        shared.rung.push(self.1);
+        let task = (shared.rung.len() == 1).then(|| shared.task.clone());
+        drop(shared);
+        task.into_iter().for_each(Waker::wake);
     }
 }

@@ -90,14 +90,13 @@ fn bad_input(words: impl Into<std::borrow::Cow<'static, str>>) -> Stop {
 }
 
 impl<'a> Session<'a> {
-    /// `waker` is woken whenever [`Self::run`] may get further without new input.
-    pub(crate) fn new(node: &'a Node, waker: Waker) -> Self {
+    pub(crate) fn new(node: &'a Node) -> Self {
         Self {
             node,
             rights: node.security.rights_of_strangers(),
             parser: Some(RequestParser::new(Limits::default())),
             replies: Replies::default(),
-            bell: Bell::new(waker),
+            bell: Bell::new(),
             now: clock::now(),
             batch: Batch::default(),
             hold: DEFAULT_HOLD,
@@ -107,6 +106,11 @@ impl<'a> Session<'a> {
             name: Vec::new(),
             is_closing: false,
         }
+    }
+
+    /// Has `waker` woken from now on whenever [`Self::run`] may get further without new input. Call `run` next.
+    pub(crate) fn wake_through(&mut self, waker: Waker) {
+        self.bell.wake_through(waker);
     }
 
     /// Notes that more input has arrived, which `continues` a request that was cut short, or not.

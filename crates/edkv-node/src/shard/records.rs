@@ -168,6 +168,8 @@ impl Checkpoint {
         put(Record::Begin)?;
         while self.keys.next_chunk(&mut chunk) {
             put(Record::Keys(Cow::Borrowed(&chunk)))?;
+            // A thread with a put to answer may have been woken on this core.
+            std::thread::yield_now();
         }
         let Stored { hard, ledger, entries, commit } = std::mem::take(&mut self.image);
         put(Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries: Vec::new(), commit }))?;
