@@ -1,34 +1,137 @@
-//! What a node counts, for `/metrics`.
+//! What a node reports at `/metrics`. `docs/operations.md` says how to read it.
+//!
+//! A put counts nothing. Nearly every figure is state that a replica keeps anyway, read from its [`ReplicaStatus`] when
+//! somebody asks. The few that must be counted as they happen are counted once for a whole flush, packet or sync.
 
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use edkv_wire::status::{NodeStatus, ReplicaStatus, Timings};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType::{self, Counter as COUNTER, Gauge as GAUGE};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
+/// In seconds. One bound is 20 ms, so that the share of syncs that miss that target is exact.
+const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0];
+
+/// A name, a type, some help, and how to read the figure.
+type Figure<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
+
+const OF_THE_NODE: [Figure<NodeStatus>; 6] = [
+    ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
+    ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
+    ("memory_bytes", GAUGE, "The memory that the keys take", |node| node.memory_bytes as f64),
+    ("max_memory_bytes", GAUGE, "The limit on that, or 0", |node| node.max_memory_bytes as f64),
+    ("log_bytes", GAUGE, "The log that a restart would replay", |node| node.log_bytes as f64),
+    ("checkpoint_bytes", GAUGE, "The checkpoints that it would load", |node| node.checkpoint_bytes as f64),
+];
+
+const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 13] = [
+    ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),
+    ("shard_away_from_home", GAUGE, "1 if it leads, and another should", |it| it.is_away_from_home().into()),
+    ("shard_proved", GAUGE, "1 if it counts towards a majority", |it| it.proved.into()),
+    ("shard_data_loss_suspected", GAUGE, "1 if it waits for an operator", |it| it.suspects_data_loss.into()),
+    ("shard_epoch", GAUGE, "The latest epoch that it knows of", |it| it.epoch as f64),
+    ("shard_keys", GAUGE, "The keys that it holds", |it| it.keys as f64),
+    ("shard_commits", COUNTER, "Durable entries in the shard's history", |it| it.commit_index as f64),
+    ("shard_cuts", COUNTER, "Epochs of that history that ended cut", |it| it.cuts as f64),
+    ("shard_backpressure", COUNTER, "Times that a write met a full window here", |it| it.backpressure as f64),
+    ("shard_window_entries", GAUGE, "Entries that are speculative", |it| it.window_entries as f64),
+    ("shard_window_bytes", GAUGE, "The size of those entries", |it| it.window_bytes as f64),
+    ("shard_window_age_seconds", GAUGE, "The age of the oldest", |it| it.window_age_ms as f64 / 1e3),
+    ("shard_window_fill_ratio", GAUGE, "How near the nearest bound is", |it| it.window_percent as f64 / 1e2),
+];
+
+/// What is counted as it happens.
+#[derive(Default)]
 pub(crate) struct Metrics {
-    pub(crate) flushes: Counter,
+    pub(crate) flushes: Timer,
+    pub(crate) syncs: Timer,
+    pub(crate) losses_reported: Counter,
     pub(crate) peer_packets: Counter,
     pub(crate) elections: Counter,
-    registry: Registry,
+    pub(crate) log_bytes: AtomicU64,
+    pub(crate) checkpoint_bytes: AtomicU64,
+}
+
+/// How long something takes: a histogram for Prometheus, and totals for `edkv top`.
+pub(crate) struct Timer {
+    histogram: Histogram,
+    count: AtomicU64,
+    micros: AtomicU64,
+}
+
+impl Default for Timer {
+    fn default() -> Self {
+        Self { histogram: Histogram::new(BUCKETS), count: AtomicU64::new(0), micros: AtomicU64::new(0) }
+    }
+}
+
+impl Timer {
+    pub(crate) fn observe(&self, time: Duration) {
+        self.histogram.observe(time.as_secs_f64());
+        self.count.fetch_add(1, Relaxed);
+        self.micros.fetch_add(time.as_micros() as u64, Relaxed);
+    }
+
+    pub(crate) fn totals(&self) -> Timings {
+        Timings { count: self.count.load(Relaxed), micros: self.micros.load(Relaxed) }
+    }
 }
 
 impl Metrics {
-    pub(crate) fn new() -> Self {
+    /// These and the figures of `status`, in the OpenMetrics format.
+    pub(crate) fn render(&self, status: NodeStatus) -> String {
         let mut registry = Registry::with_prefix("edkv");
-        let mut counter = |name: &str, help: &str| {
-            let counter = Counter::default();
-            registry.register(name, help, counter.clone());
-            counter
-        };
-        Self {
-            flushes: counter("flushes", "Flushes of the write-ahead log"),
-            peer_packets: counter("peer_packets", "Batches of letters written to peers"),
-            elections: counter("elections", "Terms that a replica on this node has won, by handover too"),
-            registry,
-        }
-    }
+        registry.register("flush_seconds", "How long flushes of the log take", self.flushes.histogram.clone());
+        registry.register("sync_wait_seconds", "How long syncs wait for a verdict", self.syncs.histogram.clone());
+        registry.register("losses_reported", "Answers of LOST", self.losses_reported.clone());
+        registry.register("peer_packets", "Batches of letters written to peers", self.peer_packets.clone());
+        registry.register("elections", "Terms won on this node, by handover too", self.elections.clone());
+        registry.register_collector(Box::new(Figures(status)));
 
-    pub(crate) fn render(&self) -> String {
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.registry).expect("a string takes any text");
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
         text
     }
+}
+
+#[derive(Debug)]
+struct Figures(NodeStatus);
+
+impl Collector for Figures {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Self(node) = self;
+        for (name, kind, help, read) in OF_THE_NODE {
+            encode(&mut encoder, (name, kind, help), [(Vec::new(), read(node))])?;
+        }
+        let shard = |replica: &ReplicaStatus| ("shard", replica.shard.to_string());
+        for (name, kind, help, read) in OF_EACH_REPLICA {
+            encode(&mut encoder, (name, kind, help), node.replicas.iter().map(|it| (vec![shard(it)], read(it))))?;
+        }
+        let lags = node.replicas.iter().flat_map(|leader| {
+            leader.lags.iter().map(move |(id, &lag)| (vec![shard(leader), ("follower", id.clone())], lag as f64))
+        });
+        encode(&mut encoder, ("shard_follower_lag_entries", GAUGE, "Durable entries that a follower lacks"), lags)
+    }
+}
+
+fn encode(
+    encoder: &mut DescriptorEncoder,
+    (name, kind, help): (&str, MetricType, &str),
+    samples: impl IntoIterator<Item = (Vec<(&'static str, String)>, f64)>,
+) -> fmt::Result {
+    let mut metric = encoder.encode_descriptor(name, &format!("{help}."), None, kind)?;
+    let write = |sample: &mut MetricEncoder, value: f64| match kind {
+        COUNTER => sample.encode_counter::<NoLabelSet, _, f64>(&(value as u64), None),
+        _ => sample.encode_gauge(&value),
+    };
+    samples.into_iter().try_for_each(|(labels, value)| match labels[..] {
+        [] => write(&mut metric, value),
+        _ => write(&mut metric.encode_family(&labels)?, value),
+    })
 }

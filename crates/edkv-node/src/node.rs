@@ -66,7 +66,7 @@ impl Node {
             lanes: (0..lanes).map(|_| Inbox::default()).collect(),
             log: LogQueue::default(),
             leaders: Leaders::new(placement.groups().count()),
-            metrics: Metrics::new(),
+            metrics: Metrics::default(),
             memory: AtomicU64::new(0),
             stopping: AtomicBool::new(false),
             removed: Notify::new(),
@@ -198,6 +198,11 @@ impl Node {
             zone: self.me.zone.clone(),
             ready: self.is_ready(),
             memory_bytes: self.memory.load(Ordering::Relaxed),
+            max_memory_bytes: self.cluster.max_memory.unwrap_or(0),
+            log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
+            checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
+            flushes: self.metrics.flushes.totals(),
+            syncs: self.metrics.syncs.totals(),
             replicas: self.each_shard(|shard| shard.status(clock::now(), name_of)).collect(),
         }
     }

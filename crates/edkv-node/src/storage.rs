@@ -3,6 +3,7 @@
 //! The **log thread** takes whatever the lanes have submitted since its last flush, and flushes it as one. The
 //! **checkpoint thread** does all that is slow and can wait: checkpoints, the log's chores, and freeing large things.
 
+use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -96,8 +97,9 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
     let mut surveyed = Instant::now();
     loop {
         node.log.take(&mut batch, &mut marks);
+        let began = Instant::now();
         log.write([&batch])?;
-        node.metrics.flushes.inc();
+        node.metrics.flushes.observe(began.elapsed());
         marks.iter().for_each(|&(shard, mark)| node.lane_of(shard).flushed(shard, mark));
         marks.drain(..).for_each(|(shard, _)| node.lane_of(shard).ring());
 
@@ -110,6 +112,8 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
         }
         if surveyed.elapsed() >= SURVEY_EVERY {
             surveyed = Instant::now();
+            node.metrics.log_bytes.store(log.log_bytes(), Ordering::Relaxed);
+            node.metrics.checkpoint_bytes.store(log.checkpoint_bytes(), Ordering::Relaxed);
             let in_the_way = log.in_the_way();
             let is_wanted = !in_the_way.is_empty();
             if std::mem::replace(&mut *node.log.in_the_way.lock(), in_the_way).is_empty() && is_wanted {

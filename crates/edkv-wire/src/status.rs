@@ -1,5 +1,6 @@
 //! The reply to `ED.STATUS`, which travels as one bulk string of JSON.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,27 @@ pub struct NodeStatus {
     pub ready: bool,
     /// The memory that its data takes.
     pub memory_bytes: u64,
+    /// The limit on that, or 0 if there is none.
+    pub max_memory_bytes: u64,
+    /// The size of the log that a restart would replay.
+    pub log_bytes: u64,
+    /// The size of the checkpoints that a restart would load.
+    pub checkpoint_bytes: u64,
+    /// The flushes of its log.
+    pub flushes: Timings,
+    /// The syncs that it has answered, and their waits.
+    pub syncs: Timings,
     /// The replicas that it holds.
     pub replicas: Vec<ReplicaStatus>,
+}
+
+/// How often something has happened since the node started, and how long it took in all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timings {
+    /// How often.
+    pub count: u64,
+    /// How long, in microseconds.
+    pub micros: u64,
 }
 
 /// One replica of one shard.
@@ -52,10 +72,27 @@ pub struct ReplicaStatus {
     pub window_bytes: u64,
     /// The age of the oldest of them.
     pub window_age_ms: u64,
+    /// How near those three are to the window's bounds: the greatest of them, in percent.
+    pub window_percent: u64,
+    /// How many times a write has met a full window here since the node started.
+    pub backpressure: u64,
+    /// If it leads: for each follower, how many durable entries that one has yet to flush.
+    pub lags: BTreeMap<String, u64>,
+    /// Whether this is the replica that should lead.
+    pub is_home: bool,
+    /// Whether it has found that half or more of the shard's disks have lost data.
+    pub suspects_data_loss: bool,
     /// How many of the shard's epochs have ended cut.
     pub cuts: u64,
     /// If something is wrong: what it is, and what an operator can do about it.
     pub problem: Option<String>,
+}
+
+impl ReplicaStatus {
+    /// Whether it leads in the place of the replica that should.
+    pub fn is_away_from_home(&self) -> bool {
+        self.role == Role::Leader && !self.is_home
+    }
 }
 
 /// A replica's part in its group.

@@ -19,6 +19,7 @@ pub(super) struct Waiter {
     slot: u16,
     kind: Kind,
     wait: Wait,
+    began: Time,
     deadline: Time,
     /// Set when the shard first refuses the question. It is then held, like any command, but it holds up no other.
     held_until: Option<Time>,
@@ -93,8 +94,14 @@ impl Session<'_> {
     }
 
     fn begin_wait(&mut self, slot: u16, kind: Kind, question: Question, timeout: Duration, draft: usize) {
-        let waiter =
-            Waiter { slot, kind, wait: Wait::new(question), deadline: self.now.time + timeout, held_until: None };
+        let waiter = Waiter {
+            slot,
+            kind,
+            wait: Wait::new(question),
+            began: self.now.time,
+            deadline: self.now.time + timeout,
+            held_until: None,
+        };
         let number = self.replies.leave_gap(waiter, draft);
         self.pursue(number);
     }
@@ -120,11 +127,17 @@ impl Session<'_> {
     }
 
     fn end_wait(&mut self, number: u64, waiter: &Waiter, end: End) {
+        if let (End::Verdict(_) | End::TimedOut, Kind::Sync) = (&end, waiter.kind) {
+            self.node.metrics.syncs.observe(self.now.time - waiter.began);
+        }
         let error = match (end, waiter.kind) {
             (End::Verdict(Verdict::Durable(next)), Kind::Sync) => return self.replies.reply_in(number).receipt(next),
             (End::Verdict(Verdict::Durable(_)), Kind::Fate) => return self.replies.reply_in(number).simple("DURABLE"),
             (End::Verdict(Verdict::Durable(_)), _) => return,
-            (End::Verdict(Verdict::Lost(loss)), _) => ErrorReply::Lost(loss),
+            (End::Verdict(Verdict::Lost(loss)), _) => {
+                self.node.metrics.losses_reported.inc();
+                ErrorReply::Lost(loss)
+            }
             (End::Verdict(Verdict::NeverIssued), _) => {
                 ErrorReply::Err("this shard never issued that receipt; is it from another cluster's history?".into())
             }

@@ -109,6 +109,8 @@ pub struct Shard {
     output: Output,
     last_write: WriteId,
     urgency: Urgency,
+    /// How many times a write has met a full window.
+    backpressure: u64,
     rng: fastrand::Rng,
 }
 

@@ -115,6 +115,7 @@ impl Shard {
             output: Output::default(),
             last_write: WriteId::default(),
             urgency: Urgency::Idle,
+            backpressure: 0,
             rng,
         };
         shard.catch_up();

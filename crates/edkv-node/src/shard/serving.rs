@@ -39,7 +39,10 @@ impl Shard {
     ) -> Result<Receipt, Refusal> {
         let committed = self.serving(now)?;
         let context = self.context(now, may_grow);
-        let outcome = self.store.execute_all(context, out, commands).map_err(|NeedsWindow| Refusal::WindowFull)?;
+        let outcome = self.store.execute_all(context, out, commands).map_err(|NeedsWindow| {
+            self.backpressure += 1;
+            Refusal::WindowFull
+        })?;
         Ok(match outcome.effect {
             Some(effect) => self.propose(now, effect),
             None => Receipt { index: committed.index.max(outcome.depends_on), ..committed },

@@ -1,6 +1,6 @@
 //! A replica's account of itself, for operators.
 
-use ed_raft::{Ending, NodeId, Refusal, RoleName, Status};
+use ed_raft::{Ending, Member, NodeId, Refusal, RoleName, Status, Tail, Window};
 use edkv_wire::status::{ReplicaStatus, Role};
 
 use super::{Now, Shard};
@@ -10,6 +10,7 @@ impl Shard {
     pub fn status(&self, now: Now, name_of: impl Fn(NodeId) -> Option<String>) -> ReplicaStatus {
         let (replica, ledger) = (&self.replica, self.replica.ledger());
         let tail = replica.tail(now.time).unwrap_or_default();
+        let lag_of = |member: &Member| replica.lag(member.id).and_then(|lag| Some((name_of(member.id)?, lag)));
         ReplicaStatus {
             shard: self.number,
             role: match replica.role() {
@@ -19,7 +20,7 @@ impl Shard {
             },
             term: replica.term().0,
             epoch: ledger.last().term.0,
-            leader: replica.leader().and_then(name_of),
+            leader: replica.leader().and_then(&name_of),
             serving: self.serving(now).is_ok(),
             proved: replica.is_proved(),
             last_index: replica.last().index.0,
@@ -28,6 +29,11 @@ impl Shard {
             window_entries: tail.entries,
             window_bytes: tail.bytes,
             window_age_ms: tail.age.as_millis() as u64,
+            window_percent: percent_of(replica.config().window, tail),
+            backpressure: self.backpressure,
+            lags: replica.roster().members().iter().filter_map(lag_of).collect(),
+            is_home: replica.config().favoured,
+            suspects_data_loss: replica.suspects_data_loss(),
             cuts: ledger.epochs().iter().filter(|epoch| epoch.ending == Some(Ending::Cut)).count() as u64,
             problem: self.problem(now).map(str::to_owned),
         }
@@ -64,4 +70,10 @@ impl Shard {
             },
         })
     }
+}
+
+fn percent_of(window: Window, tail: Tail) -> u64 {
+    let ages = (tail.age.as_micros() as u64, window.age.as_micros() as u64);
+    let parts = [ages, (tail.entries, window.entries), (tail.bytes, window.bytes)];
+    parts.into_iter().map(|(used, bound)| used.saturating_mul(100) / bound.max(1)).fold(0, u64::max)
 }

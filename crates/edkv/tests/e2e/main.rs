@@ -8,6 +8,7 @@ mod client;
 mod command_line;
 mod dev;
 mod disk;
+mod monitoring;
 mod python;
 mod restarts;
 mod routing;

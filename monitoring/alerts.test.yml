@@ -1,0 +1,170 @@
+# Each alert stays quiet at first, and then fires. There is one sample a minute.
+rule_files: [alerts.yml]
+
+tests:
+  - name: one replica that suspects a loss is enough
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_data_loss_suspected{job="edkv", instance="a0", shard="3"}', values: 0x4 1x15 }
+      - { series: 'edkv_shard_data_loss_suspected{job="edkv", instance="b0", shard="3"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: EdkvDataLossSuspected, eval_time: 4m }
+      - alertname: EdkvDataLossSuspected
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: edkv, shard: "3", severity: page }
+            exp_annotations: { summary: "Shard 3 has stopped: half or more of its disks have lost data" }
+
+  - name: a failover is no outage
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_serving{job="edkv", instance="a0", shard="3"}', values: 1x2 0x17 }
+      - { series: 'edkv_shard_serving{job="edkv", instance="b0", shard="3"}', values: 0x2 1x6 0x10 }
+    alert_rule_test:
+      - { alertname: EdkvShardNotServing, eval_time: 9m }
+      - alertname: EdkvShardNotServing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { job: edkv, shard: "3", severity: page }
+            exp_annotations: { summary: "Nobody serves shard 3" }
+
+  - name: a restart is not reported
+    interval: 1m
+    input_series:
+      - { series: 'up{job="edkv", instance="a0"}', values: 1 0 1 1 0x15 }
+    alert_rule_test:
+      - { alertname: EdkvNodeDown, eval_time: 5m }
+      - alertname: EdkvNodeDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: page }
+            exp_annotations: { summary: "a0 does not answer" }
+
+  - name: one burst is not reported
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_backpressure_total{job="edkv", instance="a0", shard="3"}', values: 0 0 50x8 60+10x10 }
+    alert_rule_test:
+      - { alertname: EdkvBackpressure, eval_time: 5m }
+      - alertname: EdkvBackpressure
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: edkv, shard: "3", severity: page }
+            exp_annotations: { summary: "Writes to shard 3 keep meeting a full window" }
+
+  - name: half a percent of slow syncs is fine, and ten are not
+    interval: 1m
+    input_series:
+      - { series: 'edkv_sync_wait_seconds_count{job="edkv", instance="a0"}', values: 0+1000x30 }
+      - { series: 'edkv_sync_wait_seconds_bucket{job="edkv", instance="a0", le="0.02"}', values: 0+995x10 10850+900x19 }
+    alert_rule_test:
+      - { alertname: EdkvSyncsSlow, eval_time: 10m }
+      - alertname: EdkvSyncsSlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: edkv, severity: page }
+            exp_annotations: { summary: "More than 1% of syncs wait for over 20 ms" }
+
+  - name: a rebuilt replica that learns of old cuts is not a new cut
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_cuts_total{job="edkv", instance="a0", shard="3"}', values: 2x14 3x5 }
+      - { series: 'edkv_shard_cuts_total{job="edkv", instance="b0", shard="3"}', values: 2x10 0 2x8 }
+    alert_rule_test:
+      - { alertname: EdkvCut, eval_time: 14m }
+      - alertname: EdkvCut
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { job: edkv, shard: "3", severity: ticket }
+            exp_annotations: { summary: "An epoch of shard 3 ended cut, so puts may have been lost" }
+
+  - name: a node is given time to catch up
+    interval: 1m
+    input_series:
+      - { series: 'edkv_ready{job="edkv", instance="a0"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: EdkvNodeNotReady, eval_time: 9m }
+      - alertname: EdkvNodeNotReady
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "a0 is not ready, so its shards cannot spare another node" }
+
+  - name: leaders are given time to go home
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_away_from_home{job="edkv", instance="b0", shard="3"}', values: 1x20 }
+      - { series: 'edkv_shard_away_from_home{job="edkv", instance="c0", shard="4"}', values: 1x20 }
+    alert_rule_test:
+      - { alertname: EdkvLeadersAwayFromHome, eval_time: 4m }
+      - alertname: EdkvLeadersAwayFromHome
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: edkv, severity: ticket }
+            exp_annotations: { summary: "2 shards are led away from home, so their puts cross zones" }
+
+  - name: a window that is a tenth full is normal
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_window_fill_ratio{job="edkv", instance="a0", shard="3"}', values: 0.1x9 0.8x10 }
+    alert_rule_test:
+      - { alertname: EdkvWindowFilling, eval_time: 9m }
+      - alertname: EdkvWindowFilling
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { job: edkv, shard: "3", severity: ticket }
+            exp_annotations: { summary: "The window of shard 3 is more than half full" }
+
+  - name: a follower may be a little behind
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_follower_lag_entries{job="edkv", instance="a0", shard="3", follower="c0"}', values: 40x9 50000x10 }
+    alert_rule_test:
+      - { alertname: EdkvFollowerLagging, eval_time: 9m }
+      - alertname: EdkvFollowerLagging
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: edkv, follower: c0, severity: ticket }
+            exp_annotations: { summary: "Node c0 is far behind a leader" }
+
+  - name: a disk that turns slow
+    interval: 1m
+    input_series:
+      - { series: 'edkv_flush_seconds_bucket{job="edkv", instance="a0", le="0.012"}', values: 0+100x14 1450+50x20 }
+      - { series: 'edkv_flush_seconds_bucket{job="edkv", instance="a0", le="0.05"}', values: 0+100x35 }
+      - { series: 'edkv_flush_seconds_bucket{job="edkv", instance="a0", le="+Inf"}', values: 0+100x35 }
+    alert_rule_test:
+      - { alertname: EdkvFlushesSlow, eval_time: 14m }
+      - alertname: EdkvFlushesSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "The disk of a0 is too slow for syncs of 20 ms" }
+
+  - name: a log of 100 MB beside tiny checkpoints is normal
+    interval: 1m
+    input_series:
+      - { series: 'edkv_log_bytes{job="edkv", instance="a0"}', values: 100000000x14 900000000x15 }
+      - { series: 'edkv_checkpoint_bytes{job="edkv", instance="a0"}', values: 1000x30 }
+    alert_rule_test:
+      - { alertname: EdkvLogOutgrowsCheckpoints, eval_time: 14m }
+      - alertname: EdkvLogOutgrowsCheckpoints
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "Checkpoints on a0 do not keep up with its log" }
+
+  - name: a node without a limit is never nearly full
+    interval: 1m
+    input_series:
+      - { series: 'edkv_memory_bytes{job="edkv", instance="a0"}', values: 50x9 90x10 }
+      - { series: 'edkv_max_memory_bytes{job="edkv", instance="a0"}', values: 100x20 }
+      - { series: 'edkv_memory_bytes{job="edkv", instance="b0"}', values: 90x20 }
+      - { series: 'edkv_max_memory_bytes{job="edkv", instance="b0"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: EdkvMemoryNearlyFull, eval_time: 9m }
+      - alertname: EdkvMemoryNearlyFull
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "a0 will soon refuse writes for want of memory" }
