@@ -6,7 +6,6 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use ed_raft::Time;
@@ -18,12 +17,10 @@ use tokio::sync::Notify;
 use crate::clock;
 use crate::shard::{Mark, Urgency};
 
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
-}
-
-static SLOW_BEAT: LazyLock<Duration> = LazyLock::new(|| Duration::from_micros(knob("EDKV_SLOW", 5000)));
-static QUICK_BEAT: LazyLock<Duration> = LazyLock::new(|| Duration::from_micros(knob("EDKV_QUICK", 1000)));
+/// The longest that a write waits to be sent when nobody is waiting for it.
+const SLOW_BEAT: Duration = Duration::from_millis(5);
+/// The same when somebody is. A burst of syncs, however large, shares these beats.
+const QUICK_BEAT: Duration = Duration::from_micros(500);
 
 pub(crate) struct Inbox {
     news: Mutex<News>,
@@ -60,8 +57,8 @@ impl Inbox {
     pub(crate) fn stir(&self, shard: u32, urgency: Urgency) {
         let due = match urgency {
             Urgency::Idle => return,
-            Urgency::Writes => clock::now().time.next_multiple_of(*SLOW_BEAT),
-            Urgency::Awaited => clock::now().time.next_multiple_of(*QUICK_BEAT),
+            Urgency::Writes => clock::now().time.next_multiple_of(SLOW_BEAT),
+            Urgency::Awaited => clock::now().time.next_multiple_of(QUICK_BEAT),
             Urgency::News => Time::ZERO,
         };
         let mut news = self.news.lock();

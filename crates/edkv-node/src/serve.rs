@@ -122,7 +122,6 @@ pub fn serve(options: Options) -> Result<(), Error> {
         };
 
         let lanes = options.threads.get().div_ceil(CLIENT_THREADS_PER_LANE).min(MAX_LANES);
-        let lanes = crate::inbox::knob("EDKV_LANES", lanes as u64);
         let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
         let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes));
         let (log, steward) = recover(&node, &options)?;
