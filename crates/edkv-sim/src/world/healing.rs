@@ -1,19 +1,23 @@
-//! The end of a run: the faults stop, and the group must recover completely.
+//! The end of a run: the faults stop, and the group must recover completely. In some runs it must then go on without
+//! a minority, its leader among them.
 
 use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Time};
 
 use super::clock::TRUE_RATE;
 use super::machine::Input;
 use super::{Words, World, trace};
 use crate::Count;
 use crate::check::Rule;
+use crate::dice::Dice;
 use crate::host::Host;
 use crate::model::{KEYS, Reply, Request, Step};
 
-/// How many leases recovery may take. Faults that have already struck last for up to eight of them.
+/// How many leases recovery may take.
 const PATIENCE: u32 = 100;
+/// How many leases a fault that has already struck can last.
+const LONGEST_FAULT: u32 = 10;
 
 impl<H: Host> World<H> {
     pub(super) fn heal(&mut self) {
@@ -23,23 +27,46 @@ impl<H: Host> World<H> {
         for id in self.scenario.machines() {
             self.set_clock(id, TRUE_RATE, Duration::ZERO);
         }
-        let limit = self.agenda.now + self.scenario.config.lease * PATIENCE;
         for shard in 0..self.scenario.shards {
-            let mut has_recovered = false;
-            while !has_recovered && self.agenda.now < limit && !self.has_stopped(shard) {
-                self.run_for(self.scenario.config.lease / 2);
-                if self.is_whole(shard) {
-                    self.compare_members(shard);
-                    has_recovered = self.serves(shard);
-                }
-            }
+            self.demand(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));
             if self.has_stopped(shard) {
                 self.io.tally.count(Count::Stops);
-            } else if !has_recovered {
-                let replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
-                let replicas: String =
-                    replicas.map(|replica| format!("\n  n{}: {}", replica.id(), Words(replica))).collect();
-                self.violations.require(false, Rule::Progress, || format!("shard {shard} did not recover:{replicas}"));
+            }
+        }
+        let shard = self.any_shard();
+        if !self.had_disaster && self.io.rng.percent(25) {
+            self.run_for(self.scenario.config.lease * LONGEST_FAULT);
+            self.lose_a_minority(shard);
+            self.demand(shard, "go on without a minority", |world| world.serves(shard));
+        }
+    }
+
+    /// Lets time pass until `is_done`, which must be within the limit.
+    fn demand(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
+        let limit = self.agenda.now + self.scenario.config.lease * PATIENCE;
+        while self.agenda.now < limit {
+            self.run_for(self.scenario.config.lease / 2);
+            if is_done(self) {
+                return;
+            }
+        }
+        let replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
+        let replicas: String = replicas.map(|replica| format!("\n  n{}: {}", replica.id(), Words(replica))).collect();
+        self.violations.require(false, Rule::Progress, || format!("shard {shard} did not {task}:{replicas}"));
+    }
+
+    /// Cuts off, for good, as many voters as the shard can do without.
+    fn lose_a_minority(&mut self, shard: usize) {
+        let roster = self.shards[shard].invariants.durable().roster();
+        let mut voters: Vec<NodeId> = roster.voters().map(|member| member.id).collect();
+        self.io.rng.shuffle(&mut voters);
+        let leader = self.any_leader(shard);
+        voters.sort_by_key(|&id| Some(id) != leader);
+        for &lost in &voters[..voters.len().saturating_sub(1) / 2] {
+            trace!(self, "n{lost} is cut off for good");
+            for other in self.scenario.machines() {
+                self.link(lost, other).cut_until = Time::NEVER;
+                self.link(other, lost).cut_until = Time::NEVER;
             }
         }
     }
@@ -48,6 +75,14 @@ impl<H: Host> World<H> {
     fn has_stopped(&self, shard: usize) -> bool {
         let mut replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
         self.had_disaster && replicas.any(|replica| replica.suspects_data_loss())
+    }
+
+    fn has_recovered(&mut self, shard: usize) -> bool {
+        if !self.is_whole(shard) {
+            return false;
+        }
+        self.compare_members(shard);
+        self.serves(shard)
     }
 
     /// Whether every member is proved, and has committed all that anybody has.
