@@ -7,6 +7,7 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, anyhow};
+use edkv_cluster::NodeEntry;
 
 /// Ports of one kind come in a block, so that `7001` and `7101` belong to the same node.
 const BLOCK: usize = 100;
@@ -29,6 +30,13 @@ pub struct Addresses {
     pub listen_peer: SocketAddr,
 }
 
+impl Addresses {
+    pub(crate) fn entry(self, id: String, zone: String) -> NodeEntry {
+        let [client, peer, http] = [self.client, self.peer, self.http].map(|address| address.to_string());
+        NodeEntry { id, zone, client, peer, http: Some(http) }
+    }
+}
+
 /// The addresses of all of a cluster's nodes, reserved for as long as this lives.
 pub(crate) struct AddressPlan {
     pub(crate) nodes: Vec<Addresses>,
@@ -36,9 +44,9 @@ pub(crate) struct AddressPlan {
 }
 
 impl AddressPlan {
-    /// Addresses on 127.0.0.1, from `first_port` up.
-    pub(crate) fn starting_at(first_port: u16, nodes: usize) -> Result<Self> {
-        Ok(Self { nodes: lay_out(Ipv4Addr::LOCALHOST, first_port, nodes)?, _claim: None })
+    /// Addresses on 127.0.0.1, from `first_port` up. Those of the spares need not be free, since they may never be used.
+    pub(crate) fn starting_at(first_port: u16, nodes: usize, spares: usize) -> Result<Self> {
+        Ok(Self { nodes: lay_out(Ipv4Addr::LOCALHOST, first_port, nodes + spares, nodes)?, _claim: None })
     }
 
     /// Addresses that no other cluster has, or can get.
@@ -47,19 +55,22 @@ impl AddressPlan {
             let [x, y, z, _] = getrandom::u32().map_err(|error| anyhow!(error))?.to_le_bytes();
             let ip = Ipv4Addr::new(127, x.clamp(1, 254), y, z.clamp(1, 254));
             let claim = TcpListener::bind((ip, CLAIM_PORT))?;
-            anyhow::Ok(Self { nodes: lay_out(ip, first_port, nodes)?, _claim: Some(claim) })
+            anyhow::Ok(Self { nodes: lay_out(ip, first_port, nodes, nodes)?, _claim: Some(claim) })
         };
         let first_ports = FIRST_PORTS_TO_TRY.into_iter().cycle().take(CLAIM_ATTEMPTS);
         first_ports.map(attempt).find_map(Result::ok).context("found no free addresses on loopback")
     }
 }
 
-fn lay_out(ip: Ipv4Addr, first_port: u16, nodes: usize) -> Result<Vec<Addresses>> {
+/// Makes sure that the addresses of the first `needed` nodes are free.
+fn lay_out(ip: Ipv4Addr, first_port: u16, nodes: usize, needed: usize) -> Result<Vec<Addresses>> {
     let address = |kind: usize, node: usize| {
         let port = usize::from(first_port) + kind * nodes.next_multiple_of(BLOCK) + node;
         let port = u16::try_from(port).ok().context("the cluster's ports would run past 65535")?;
         let address = SocketAddr::from((ip, port));
-        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}; choose another port"))?;
+        if node < needed {
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}; choose another port"))?;
+        }
         anyhow::Ok(address)
     };
     let addresses = |node| {

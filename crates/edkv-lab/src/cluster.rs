@@ -3,8 +3,10 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use std::{env, thread};
 
@@ -26,9 +28,12 @@ const CLIENT_CONNECTIONS: usize = 16;
 
 /// Running nodes, and the network between them. Dropping it kills them, and so does the death of this process.
 pub struct Cluster {
-    nodes: Vec<Node>,
+    /// The founders, and then the spares.
+    pub(crate) nodes: Vec<Node>,
     file: ClusterFile,
     placement: Placement,
+    /// A version of the placement in which every order so far is in force.
+    pub(crate) ordered: AtomicU64,
     rig: Arc<Rig>,
 }
 
@@ -41,7 +46,7 @@ pub(crate) struct Rig {
     pub(crate) relay: Fleet,
     pub(crate) reaper: Reaper,
     pub(crate) secrets: Option<Secrets>,
-    addresses: AddressPlan,
+    pub(crate) addresses: AddressPlan,
     _dir_lock: File,
 }
 
@@ -50,8 +55,11 @@ impl Cluster {
     pub fn start(options: Options) -> Result<Self> {
         let cluster = Self::lay_out(options)?;
         // Nodes first: the relay would take every call to a peer that is not up yet, and many nodes make that a storm.
-        cluster.nodes.iter().try_for_each(Node::start)?;
+        cluster.nodes().iter().try_for_each(Node::start)?;
         cluster.open_peer_addresses()?;
+        for added_before in cluster.spares().iter().filter(|spare| spare.data_dir().exists()) {
+            cluster.enlist(added_before)?;
+        }
         Ok(cluster)
     }
 
@@ -72,21 +80,22 @@ impl Cluster {
         }
         fs::write(&rig.cluster_path, file.to_toml())?;
 
-        rig.relay.change(|network| file.nodes.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
-        let entries = file.nodes.iter().zip(&rig.addresses.nodes);
+        let entries = entries(&rig);
+        rig.relay.change(|network| entries.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
+        let entries = entries.iter().zip(&rig.addresses.nodes);
         let nodes = entries.map(|(entry, &addresses)| Node::new(Arc::clone(&rig), entry, addresses)).collect();
-        Ok(Self { nodes, file, placement, rig })
+        Ok(Self { nodes, file, placement, ordered: AtomicU64::new(0), rig })
     }
 
     fn open_peer_addresses(&self) -> Result<()> {
-        let threads = self.options().threads_per_node();
-        for placed in &self.placement.nodes {
-            let addresses = self.node(&placed.id).addresses();
-            let callers = self.placement.peers_of(placed.number).len() * threads + GOSSIP_CONNECTIONS;
-            let route = Route { from: None, to: placed.id.clone(), target: addresses.listen_peer };
-            self.rig.relay.listen(addresses.peer, route, callers)?;
-        }
-        Ok(())
+        let peers = |number| self.placement.peers_of(number).len();
+        self.placement.nodes.iter().try_for_each(|node| self.open_peer_address(self.node(&node.id), peers(node.number)))
+    }
+
+    pub(crate) fn open_peer_address(&self, node: &Node, peers: usize) -> Result<()> {
+        let callers = peers * self.options().threads_per_node() + GOSSIP_CONNECTIONS;
+        let route = Route { from: None, to: node.id().to_owned(), target: node.addresses().listen_peer };
+        self.rig.relay.listen(node.addresses().peer, route, callers).map(drop)
     }
 
     /// The options that it was started with.
@@ -124,9 +133,9 @@ impl Cluster {
         &self.placement
     }
 
-    /// Its nodes, zone by zone.
+    /// Its founding nodes, zone by zone. See also [`Cluster::members`].
     pub fn nodes(&self) -> &[Node] {
-        &self.nodes
+        &self.nodes[..self.file.nodes.len()]
     }
 
     /// The node called `id`.
@@ -137,19 +146,21 @@ impl Cluster {
         self.nodes.iter().find(|node| node.id() == id).unwrap_or_else(|| panic!("there is no node {id}"))
     }
 
-    /// The node that leads `shard` when all is well.
+    /// The node that leads `shard` when all is well, by the founding placement.
     pub fn home_node(&self, shard: u32) -> &Node {
         self.node(&self.placement.home_node(shard).id)
     }
 
-    /// The nodes that hold `shard`.
+    /// The nodes that founded `shard`.
     pub fn replicas(&self, shard: u32) -> impl Iterator<Item = &Node> {
         self.placement.replicas(shard).map(|node| self.node(&node.id))
     }
 
     /// The node that serves `shard` at this moment, by its own account.
     pub fn leader(&self, shard: u32) -> Option<&Node> {
-        self.replicas(shard).find(|node| node.serving().is_ok_and(|shards| shards.contains(&shard)))
+        let serves = |node: &&Node| node.serving().is_ok_and(|shards| shards.contains(&shard));
+        let moved = || self.current_placement().ok()?.holders(shard).map(|node| self.node(&node.id)).find(serves);
+        self.replicas(shard).find(serves).or_else(moved)
     }
 
     /// Waits until some node serves `shard`.
@@ -157,7 +168,8 @@ impl Cluster {
         wait_for(&format!("a leader of shard {shard}"), || self.leader(shard).context("no node serves it"))
     }
 
-    /// Waits until every node is ready, and every shard serves from its home zone. Fails at once if a node has exited.
+    /// Waits until every node is ready, and every shard is in its place and serves from home. Fails at once if a node
+    /// has exited.
     pub fn wait_ready(&self) -> Result<()> {
         wait_for("the cluster to be ready", || match self.check_none_exited() {
             Ok(()) => self.check_ready().map(Ok),
@@ -167,7 +179,7 @@ impl Cluster {
 
     /// Fails with the last words of a node that has exited, if one has.
     pub fn check_none_exited(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(|node| match node.state() {
+        self.members().into_iter().try_for_each(|node| match node.state() {
             State::Exited(status) => bail!("{} has exited ({status}):\n{}", node.id(), node.log_tail()),
             _ => Ok(()),
         })
@@ -175,15 +187,19 @@ impl Cluster {
 
     /// Fails with the reason why the cluster is not ready at this moment, if it is not.
     pub fn check_ready(&self) -> Result<()> {
-        let mut leaders = HashMap::new();
-        for node in &self.nodes {
+        let (placement, mut leaders) = (self.settled_placement()?, HashMap::new());
+        for node in placement.nodes.iter().map(|node| self.node(&node.id)) {
             let (status, reason) = node.http_get("/ready")?;
             ensure!(status == 200, "{} is not ready: {}", node.id(), reason.trim());
             leaders.extend(node.serving()?.into_iter().map(|shard| (shard, node)));
         }
-        for (shard, placed) in (0..).zip(&self.placement.shards) {
+        for shard in 0..self.file.shards {
             let leader = leaders.get(&shard).with_context(|| format!("no node serves shard {shard}"))?;
-            ensure!(leader.zone() == placed.home_zone, "shard {shard} is away from home, at {}", leader.id());
+            ensure!(
+                leader.id() == placement.home_node(shard).id,
+                "shard {shard} is away from home, at {}",
+                leader.id()
+            );
         }
         Ok(())
     }
@@ -261,10 +277,10 @@ impl Rig {
         let dir_lock = File::open(&dir)?;
         dir_lock.try_lock().map_err(|_| anyhow!("another cluster is running in {}", dir.display()))?;
 
-        let nodes = options.zones().len() * options.nodes_per_zone;
+        let [nodes, spares] = [options.nodes_per_zone, options.spares_per_zone].map(|each| each * options.replicas);
         let addresses = match options.port {
-            Some(port) => AddressPlan::starting_at(port, nodes)?,
-            None => AddressPlan::claim(nodes)?,
+            Some(port) => AddressPlan::starting_at(port, nodes, spares)?,
+            None => AddressPlan::claim(nodes + spares)?,
         };
         let mut network = Network::default();
         for (zone, other, round_trip) in options.rtt.between(&options.zones()) {
@@ -282,16 +298,19 @@ impl Rig {
     }
 }
 
-fn cluster_file(Rig { options, addresses, .. }: &Rig) -> ClusterFile {
-    let zones = options.zones();
-    let places = zones.iter().flat_map(|zone| (0..options.nodes_per_zone).map(move |position| (zone, position)));
-    let nodes = places.zip(&addresses.nodes).map(|((zone, position), addresses)| NodeEntry {
-        id: format!("{zone}{position}"),
-        zone: zone.clone(),
-        client: addresses.client.to_string(),
-        peer: addresses.peer.to_string(),
-        http: Some(addresses.http.to_string()),
-    });
+/// The founders, and then the spares.
+fn entries(Rig { options, addresses, .. }: &Rig) -> Vec<NodeEntry> {
+    let (zones, founders) = (options.zones(), options.nodes_per_zone);
+    let places = |range: Range<usize>| zones.iter().flat_map(move |zone| range.clone().map(move |place| (zone, place)));
+    let places = places(0..founders).chain(places(founders..founders + options.spares_per_zone));
+    let nodes = places
+        .zip(&addresses.nodes)
+        .map(|((zone, place), addresses)| addresses.entry(format!("{zone}{place}"), zone.clone()));
+    nodes.collect()
+}
+
+fn cluster_file(rig @ Rig { options, .. }: &Rig) -> ClusterFile {
+    let nodes = entries(rig).into_iter().take(options.nodes_per_zone * options.zones().len());
     ClusterFile {
         name: options.name.clone(),
         shards: options.shards,

@@ -25,6 +25,7 @@
 mod addresses;
 mod cluster;
 mod connection;
+mod growth;
 mod network;
 mod node;
 mod options;

@@ -26,6 +26,8 @@ pub struct Options {
     pub replicas: usize,
     /// How many nodes each zone has.
     pub nodes_per_zone: usize,
+    /// How many more each zone can be given: see [`Cluster::add_node`](crate::Cluster::add_node).
+    pub spares_per_zone: usize,
     /// The round trip between zones.
     pub rtt: Rtt,
     /// As in the cluster file.
@@ -57,6 +59,7 @@ impl Options {
             shards: 64,
             replicas: 3,
             nodes_per_zone: 1,
+            spares_per_zone: 0,
             rtt: Duration::from_millis(6).into(),
             leader_zones: Vec::new(),
             window: Window::default(),

@@ -3,6 +3,7 @@
 mod bench;
 mod dev;
 mod keys;
+mod node;
 mod receipts;
 mod remote;
 mod secrets;
@@ -47,6 +48,11 @@ enum Command {
     Fate(receipts::FateArgs),
     /// Show the nodes and shards, and what is wrong with any
     Status(status::Args),
+    /// Add, drain, remove or replace nodes, while the cluster serves
+    #[command(subcommand)]
+    Node(node::Command),
+    /// Give shards another home zone, while the cluster serves
+    Home(node::HomeArgs),
     /// Carry part of the network of a large `edkv dev`, which starts this itself
     #[command(hide = true)]
     Relay,
@@ -64,6 +70,8 @@ fn main() -> ExitCode {
         Command::Sync(args) => receipts::sync(args),
         Command::Fate(args) => receipts::fate(args),
         Command::Status(args) => status::run(args),
+        Command::Node(command) => node::run(command),
+        Command::Home(args) => node::home(args),
         Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {

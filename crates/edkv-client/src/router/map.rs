@@ -16,6 +16,8 @@ pub(crate) struct Map {
     nodes: Vec<Node>,
     by_name: HashMap<String, NodeId>,
     shards: Vec<Shard>,
+    /// Whether it has been sent to a node that it does not know, since it last had the list.
+    pub(super) lacks_a_node: bool,
 }
 
 struct Node {
@@ -36,7 +38,7 @@ impl Map {
         if nodes.is_empty() || !numbered || !(1..=SLOTS.into()).contains(&shards.len()) {
             return None;
         }
-        let mut map = Self { nodes: Vec::new(), by_name: HashMap::new(), shards: Vec::new() };
+        let mut map = Self { nodes: Vec::new(), by_name: HashMap::new(), shards: Vec::new(), lacks_a_node: false };
         nodes.into_iter().for_each(|node| map.learn_node(node));
         map.shards = shards.into_iter().map(|info| Shard { leader: map.named_leader(&info), info }).collect();
         Some(map)
@@ -101,6 +103,7 @@ impl Map {
             _ if *leader != Some(from) => {}
             ErrorReply::Moved { address, .. } => {
                 *leader = self.nodes.iter().position(|node| node.info.address == *address).map(NodeId);
+                self.lacks_a_node |= leader.is_none();
             }
             ErrorReply::ClusterDown(_) => *leader = None,
             _ => {}
@@ -108,6 +111,7 @@ impl Map {
     }
 
     pub(super) fn learn_nodes(&mut self, reply: &Reply) {
+        self.lacks_a_node = false;
         rows(reply, NodeInfo::parse).into_iter().flatten().for_each(|node| self.learn_node(node));
     }
 
@@ -115,6 +119,7 @@ impl Map {
     pub(super) fn learn_shards(&mut self, reply: &Reply, in_doubt: &BTreeSet<u32>) {
         for info in rows(reply, ShardInfo::parse).into_iter().flatten() {
             let leader = self.named_leader(&info);
+            self.lacks_a_node |= info.leader.is_some() && leader.is_none();
             let is_lead = in_doubt.contains(&info.shard) && leader.is_some_and(|leader| !self.is_suspect(leader));
             if let Some(shard) = self.shards.get_mut(info.shard as usize)
                 && (info.epoch > shard.info.epoch || is_lead)

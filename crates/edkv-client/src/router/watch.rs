@@ -17,7 +17,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(5);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(15);
 /// The most nodes that one survey asks.
 const SURVEY_NODES: usize = 8;
-/// The list of nodes is long and rarely changes, so a survey asks for it at most this often.
+/// The list of nodes is long and rarely changes, so unless one is missing a survey asks for it at most this often.
 const NODE_LIST_INTERVAL: Duration = Duration::from_secs(1);
 /// A deposed leader is given up after this many times `suspect_after`. One that is merely slow would answer.
 const DEPOSED_PATIENCE: u32 = 4;
@@ -88,7 +88,7 @@ impl Router {
             return;
         }
         self.surveyed_at = Some(now);
-        let with_nodes = elapsed(self.nodes_asked_at, NODE_LIST_INTERVAL);
+        let with_nodes = self.map.lacks_a_node || elapsed(self.nodes_asked_at, NODE_LIST_INTERVAL);
         let informants: BTreeSet<_> = in_doubt.into_iter().flat_map(|shard| self.map.informants(shard)).collect();
         let mut asked = fastrand::choose_multiple(informants, SURVEY_NODES);
         if with_nodes {

@@ -7,7 +7,7 @@ mod slow;
 use std::fmt;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::slice;
 use std::sync::Arc;
@@ -120,6 +120,11 @@ impl Node {
         self.addresses
     }
 
+    /// What a cluster file or an order would say of it.
+    pub fn entry(&self) -> NodeEntry {
+        self.addresses.entry(self.id.clone(), self.zone.clone())
+    }
+
     /// Its `--data`.
     pub fn data_dir(&self) -> PathBuf {
         self.rig.dir.join(&self.id)
@@ -228,13 +233,19 @@ impl Node {
 
     fn serve_command(&self) -> Result<Command> {
         let options = &self.rig.options;
-        let paths: [(&str, &Path); 3] =
-            [("--cluster", &self.rig.cluster_path), ("--data", &self.data_dir()), ("--witness", &self.witness_dir())];
+        let paths = [("--data", self.data_dir()), ("--witness", self.witness_dir())];
+        let (founders, spares) = self.rig.addresses.nodes.split_at(options.nodes_per_zone * options.zones().len());
 
         let mut command = Command::new("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]).arg(&options.binary).args(["serve", "--node", &self.id]);
         for (flag, path) in paths {
             command.arg(flag).arg(path);
+        }
+        if founders.contains(&self.addresses) {
+            command.arg("--cluster").arg(&self.rig.cluster_path);
+        } else {
+            let others = founders.iter().chain(spares).filter(|other| **other != self.addresses);
+            command.args(others.map(|other| format!("--join={}", other.peer)));
         }
         command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);
         command.args(["--threads", &options.threads_per_node().to_string()]);

@@ -4,10 +4,12 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use edkv_cluster::Placement;
 use edkv_wire::ShardInfo;
 use edkv_wire::resp::Reply;
 use edkv_wire::status::NodeStatus;
 use rustix::param::{clock_ticks_per_second, page_size};
+use serde::de::DeserializeOwned;
 
 use super::{Node, State};
 use crate::connection::http_get;
@@ -52,10 +54,12 @@ impl Node {
 
     /// Its answer to `ED.STATUS`.
     pub fn status(&self) -> Result<NodeStatus> {
-        match self.ask("ED.STATUS")? {
-            Reply::Bulk(json) => Ok(serde_json::from_slice(&json)?),
-            other => bail!("{} answered ED.STATUS with {other:?}", self.id),
-        }
+        self.ask_for_json("ED.STATUS")
+    }
+
+    /// Its answer to `ED.PLACEMENT`.
+    pub fn placement(&self) -> Result<Placement> {
+        self.ask_for_json("ED.PLACEMENT")
     }
 
     /// The shards that it says it serves.
@@ -65,7 +69,7 @@ impl Node {
 
     /// Its answer to `ED.SHARDS`.
     pub fn shards(&self) -> Result<Vec<ShardInfo>> {
-        let reply = self.ask("ED.SHARDS")?;
+        let reply = self.ask(&["ED.SHARDS"])?;
         let rows = reply.as_array().and_then(|rows| rows.iter().map(ShardInfo::parse).collect());
         rows.with_context(|| format!("{} answered ED.SHARDS with {reply:?}", self.id))
     }
@@ -93,9 +97,16 @@ impl Node {
         lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
     }
 
-    fn ask(&self, command: &str) -> Result<Reply> {
+    fn ask_for_json<T: DeserializeOwned>(&self, command: &str) -> Result<T> {
+        match self.ask(&[command])? {
+            Reply::Bulk(json) => Ok(serde_json::from_slice(&json)?),
+            other => bail!("{} answered {command} with {other:?}", self.id),
+        }
+    }
+
+    pub(crate) fn ask(&self, command: &[&str]) -> Result<Reply> {
         self.ensure_can_answer()?;
-        Connection::open_as(self.addresses.client, PROBE_TIMEOUT, &self.rig.credentials())?.call(&[command])
+        Connection::open_as(self.addresses.client, PROBE_TIMEOUT, &self.rig.credentials())?.call(command)
     }
 
     /// A paused node's kernel still takes connections, so asking it would only run into the timeout.

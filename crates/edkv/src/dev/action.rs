@@ -13,6 +13,8 @@ pub(super) enum Action {
     Leader { key: String },
     /// Succeed if every node is ready and every shard serves from its home zone
     Ready,
+    /// Start a new node in a zone, and add it to the cluster. `edkv node` drains and removes nodes
+    Add { zone: String },
     /// Kill nodes at once, as `kill -9` does
     Kill(Places),
     /// Send SIGTERM, so that nodes hand over and exit
@@ -69,6 +71,9 @@ impl Action {
                 Ok(cluster.leader(shard).with_context(|| format!("no node serves shard {shard}"))?.id().to_owned())
             }
             Self::Ready => cluster.check_ready().map(|()| "all nodes are ready, and all shards at home".to_owned()),
+            Self::Add { zone } => cluster
+                .add_node(zone)
+                .map(|node| format!("{} has joined; `edkv node progress` shows replicas moving to it", node.id())),
             Self::Kill(places) => places.each(cluster, infallible(Node::kill)),
             Self::Stop(places) => places.each(cluster, Node::stop),
             Self::Start(places) => places.each(cluster, Node::start),
@@ -97,7 +102,8 @@ impl Places {
 }
 
 fn nodes_in<'a>(cluster: &'a Cluster, place: &str) -> Result<Vec<&'a Node>> {
-    let nodes: Vec<_> = cluster.nodes().iter().filter(|node| node.id() == place || node.zone() == place).collect();
+    let nodes: Vec<_> =
+        cluster.members().into_iter().filter(|node| node.id() == place || node.zone() == place).collect();
     ensure!(!nodes.is_empty(), "there is no node or zone {place:?}; `nodes` lists them");
     Ok(nodes)
 }
@@ -115,7 +121,7 @@ fn cut(cluster: &Cluster, place: &str, other: Option<&str>, one_way: bool) -> Re
 fn list(cluster: &Cluster) -> String {
     let row = |[id, client, pid, leads, state]: [String; 5]| format!("{id:<6}{client:<18}{pid:<9}{leads:<7}{state}");
     let heading = row(["node", "clients at", "pid", "leads", "state"].map(String::from));
-    let nodes = cluster.nodes().iter().map(|node| {
+    let nodes = cluster.members().into_iter().map(|node| {
         let pid = node.pid().map_or("-".to_owned(), |pid| pid.to_string());
         let leads = node.serving().map_or("-".to_owned(), |shards| shards.len().to_string());
         row([node.id().to_owned(), node.addresses().client.to_string(), pid, leads, node.state().to_string()])

@@ -20,6 +20,9 @@ use self::console::{Order, say};
 /// How often we look for nodes that have ended of their own accord.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
+/// How many nodes `add` can give each zone.
+const SPARES_PER_ZONE: usize = 4;
+
 /// The flags of `edkv dev`.
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -61,7 +64,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 fn run_cluster(args: Args) -> Result<()> {
     let Args { shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, data, action: _ } = args;
     let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
-    let defaults = Options::new(env::current_exe()?);
+    let defaults = Options { spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
     let options = Options { name, shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, dir, ..defaults };
 
     let cluster = Cluster::start(options)?;
@@ -93,6 +96,7 @@ Break it from here, or from there with `edkv dev` in front:
     leader driver:17    which node leads that key?
     kill a0             also: stop, start, restart, pause, slow, resume, wipe
     cut a               cut off a zone or a node, until `heal`
+    add a               give zone a another node
     nodes, help, quit
 ",
         port = first.port(),
@@ -102,7 +106,7 @@ Break it from here, or from there with `edkv dev` in front:
 /// Carries out orders, and returns the one that says to quit.
 fn obey(cluster: &Cluster, orders: &Receiver<Order>) -> Result<Order> {
     loop {
-        let alive: Vec<&Node> = cluster.nodes().iter().filter(|node| node.pid().is_some()).collect();
+        let alive: Vec<&Node> = cluster.members().into_iter().filter(|node| node.pid().is_some()).collect();
         let order = orders.recv_timeout(WATCH_INTERVAL);
         for node in alive.into_iter().filter(|node| matches!(node.state(), State::Exited(_))) {
             say(format!("{} is {}; see {}", node.id(), node.state(), node.log_path().display()));

@@ -1,0 +1,81 @@
+//! Changing a lab cluster while it runs: its spare nodes, and an operator's orders.
+
+use std::sync::atomic::Ordering;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use edkv_cluster::{Order, Placement};
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::Reply;
+
+use crate::{Cluster, Node, State, wait_for};
+
+impl Cluster {
+    /// Its founders and the spares that have been started, less those that have heard of their removal and ended.
+    pub fn members(&self) -> Vec<&Node> {
+        let is_member = |(position, node): &(usize, &Node)| match node.state() {
+            State::Unstarted => *position < self.nodes().len(),
+            State::Exited(_) => !node.log().contains(&format!("node {} has been removed", node.id())),
+            _ => true,
+        };
+        self.nodes.iter().enumerate().filter(is_member).map(|(_, node)| node).collect()
+    }
+
+    /// Starts the next spare of `zone`, which then waits for an [`Order::Add`] of its [`Node::entry`].
+    pub fn start_spare(&self, zone: &str) -> Result<&Node> {
+        let spare = self.spares().iter().find(|node| node.zone() == zone && node.state() == State::Unstarted);
+        let spare = spare.with_context(|| format!("zone {zone:?} has no spare node left"))?;
+        self.enlist(spare).map(|()| spare)
+    }
+
+    /// Starts the next spare of `zone`, and adds it to the cluster.
+    pub fn add_node(&self, zone: &str) -> Result<&Node> {
+        let node = self.start_spare(zone)?;
+        self.order(&Order::Add(node.entry())).map(|()| node)
+    }
+
+    /// Gives an order until it is durable. [`Cluster::wait_ready`] waits until it has been carried out.
+    pub fn order(&self, order: &Order) -> Result<()> {
+        let order = serde_json::to_string(order)?;
+        let verdict = |node: &&Node| match node.ask(&["ED.PLACE", &order]) {
+            Ok(Reply::Int(version)) => Some(Ok(version.unsigned_abs())),
+            Ok(Reply::Error(ErrorReply::Err(why))) => Some(Err(anyhow!(why))),
+            _ => None,
+        };
+        let give = || self.members().iter().find_map(verdict).context("no node has confirmed it");
+        self.ordered.fetch_max(wait_for(&format!("the order {order}"), give)??, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// The placement as the first node to answer has it, of those that have heard of every order.
+    pub fn current_placement(&self) -> Result<Placement> {
+        let ordered = self.ordered.load(Ordering::Relaxed);
+        let mut trouble = anyhow!("it has no node");
+        for node in self.members() {
+            match node.placement() {
+                Ok(placement) if placement.version >= ordered => return Ok(placement),
+                Ok(_) => trouble = anyhow!("{} has not heard of the last order", node.id()),
+                Err(error) => trouble = error,
+            }
+        }
+        Err(trouble)
+    }
+
+    /// The placement, unless a move is under way or about to begin.
+    pub(crate) fn settled_placement(&self) -> Result<Placement> {
+        let placement = self.current_placement()?;
+        if let Some((group, placed)) = placement.groups().find(|(_, placed)| placed.is_moving()) {
+            bail!("shard {group} is moving: {placed:?}");
+        }
+        ensure!(placement.advance(|_, _| false).is_none(), "the planner has more to do");
+        Ok(placement)
+    }
+
+    pub(crate) fn spares(&self) -> &[Node] {
+        &self.nodes[self.nodes().len()..]
+    }
+
+    pub(crate) fn enlist(&self, spare: &Node) -> Result<()> {
+        self.open_peer_address(spare, self.nodes.len().min(self.options().shards as usize * self.options().replicas))?;
+        spare.start()
+    }
+}

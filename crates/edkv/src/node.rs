@@ -1,0 +1,150 @@
+//! `edkv node` and `edkv home`: changing a cluster while it serves.
+//!
+//! Each gives one order, and then only watches. The cluster does the work, so interrupting the command stops nothing.
+
+mod office;
+mod progress;
+
+use std::ops::RangeInclusive;
+use std::process::ExitCode;
+
+use edkv_client::{Client, Error};
+use edkv_cluster::{MAX_SHARDS, NodeEntry, Order};
+use edkv_wire::ErrorReply;
+
+use self::office::Office;
+use crate::remote::Remote;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Add a node, and move a share of its zone's replicas to it. Start it with `edkv serve --join`
+    Add {
+        /// A name that no node of this cluster has ever had
+        id: String,
+        /// Its zone
+        #[arg(long)]
+        zone: String,
+        #[command(flatten)]
+        addresses: Addresses,
+        #[command(flatten)]
+        watch: Watch,
+    },
+    /// Move a node's replicas to others, the leading ones first
+    Drain(Named),
+    /// Undo a drain, or a removal that has not finished
+    Undrain(Named),
+    /// Drain a node, dead or alive, and then remove it for good
+    Remove(Named),
+    /// Add a node in another's zone, and remove that other
+    Replace {
+        /// The node to remove
+        old: String,
+        /// The node to add
+        new: String,
+        #[command(flatten)]
+        addresses: Addresses,
+        #[command(flatten)]
+        watch: Watch,
+    },
+    /// Set how many moves one node may take part in at once. 0 pauses rebalancing
+    Pace {
+        moves: u32,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Watch the moves under way until all are done
+    Progress(Watch),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Addresses {
+    /// Where clients will reach the new node
+    #[arg(long, value_name = "HOST:PORT")]
+    client: String,
+    /// Where other nodes will
+    #[arg(long, value_name = "HOST:PORT")]
+    peer: String,
+    /// Where it will serve /health, /ready and /metrics
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Named {
+    /// The node
+    id: String,
+    #[command(flatten)]
+    watch: Watch,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Watch {
+    /// Return at once, while the cluster goes on with the moves
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct HomeArgs {
+    /// The zone that the shards should be led from
+    zone: String,
+    /// The shards, such as 0-7,12
+    #[arg(long, required = true, value_delimiter = ',', value_parser = shard_range)]
+    shards: Vec<RangeInclusive<u32>>,
+    #[command(flatten)]
+    watch: Watch,
+}
+
+pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Add { id, zone, addresses, watch } => watch.give(Order::Add(addresses.of(id, zone))),
+        Command::Drain(Named { id, watch }) => watch.give(Order::Drain(id)),
+        Command::Undrain(Named { id, watch }) => watch.give(Order::Undrain(id)),
+        Command::Remove(Named { id, watch }) => watch.give(Order::Remove(id)),
+        Command::Replace { old, new, addresses, watch } => watch.carry_out(|client| {
+            // If this order was given before, the old node may be gone already.
+            let Some(known) = client.nodes().into_iter().find(|node| node.id == old || node.id == new) else {
+                return Err(Error::Rejected(ErrorReply::Err(format!("there is no node {old:?}").into())));
+            };
+            Ok(Some(Order::Replace { old, new: addresses.of(new, known.zone) }))
+        }),
+        Command::Pace { moves, remote } => Watch { no_wait: true, remote }.give(Order::Pace(moves)),
+        Command::Progress(watch) => watch.carry_out(|_| Ok(None)),
+    }
+}
+
+pub(crate) fn home(HomeArgs { zone, shards, watch }: HomeArgs) -> anyhow::Result<ExitCode> {
+    watch.give(Order::Home { shards: shards.into_iter().flatten().collect(), zone })
+}
+
+impl Watch {
+    fn give(&self, order: Order) -> anyhow::Result<ExitCode> {
+        self.carry_out(|_| Ok(Some(order)))
+    }
+
+    fn carry_out(&self, order: impl FnOnce(&Client) -> Result<Option<Order>, Error>) -> anyhow::Result<ExitCode> {
+        self.remote.run(async |client| {
+            let order = order(&client)?;
+            let mut office = Office::new(client, self.remote.timeout);
+            if let Some(order) = &order {
+                office.give(order).await?;
+            }
+            progress::follow(&mut office, order.as_ref(), !self.no_wait).await
+        })
+    }
+}
+
+impl Addresses {
+    fn of(self, id: String, zone: String) -> NodeEntry {
+        NodeEntry { id, zone, client: self.client, peer: self.peer, http: self.http }
+    }
+}
+
+fn shard_range(text: &str) -> anyhow::Result<RangeInclusive<u32>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let range = first.parse()?..=last.parse()?;
+    anyhow::ensure!(!range.is_empty() && *range.end() < MAX_SHARDS, "that is no range of shards");
+    Ok(range)
+}

@@ -1,0 +1,109 @@
+//! How far the cluster has got with what it was told.
+
+use std::time::Duration;
+
+use edkv_client::{Error, ShardInfo};
+use edkv_cluster::{Duty, Node, Order, Placement};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+
+use super::office::Office;
+use crate::remote::{Exit, Report, line};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// The most moves that are named in one line.
+const MAX_NAMED: usize = 3;
+
+#[derive(Serialize)]
+struct Progress {
+    version: u64,
+    done: bool,
+    pace: u32,
+    /// Those under way included.
+    moves_left: usize,
+    /// Such as `shard 3 from a0 to a1`.
+    under_way: Vec<String>,
+    /// The shards that are led from a draining node, or from outside the home that they were just given.
+    handovers_left: usize,
+    /// What will still be amiss when all is done.
+    notes: Vec<String>,
+}
+
+/// Reports on the moves: once they are done if `wait`, and otherwise as they stand.
+pub(super) async fn follow(office: &mut Office, order: Option<&Order>, wait: bool) -> Result<Report, Error> {
+    let style = ProgressStyle::with_template("{bar:24} {elapsed} {wide_msg}").expect("the template is well formed");
+    let (bar, mut most) = (ProgressBar::new(0).with_style(style), 0);
+    loop {
+        let (placement, shards) = office.look().await?;
+        let progress = Progress::of(&placement, &shards, order);
+        let summary = progress.summary();
+        if progress.done || !wait {
+            bar.finish_and_clear();
+            let json = serde_json::to_value(&progress).expect("it is plain data");
+            return Ok(Report { exit: Exit::Done, text: line(summary), advice: progress.notes.join("\n"), json });
+        }
+        if bar.is_hidden() && bar.message() != summary {
+            eprintln!("{summary}");
+        }
+        most = most.max(progress.moves_left);
+        bar.set_length(most as u64);
+        bar.set_position((most - progress.moves_left) as u64);
+        bar.set_message(summary);
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Progress {
+    fn of(placement: &Placement, shards: &[ShardInfo], order: Option<&Order>) -> Self {
+        let outcome = placement.outcome();
+        let moves_of = |(group, placed): (u32, &edkv_cluster::ShardPlacement)| {
+            let to_come = outcome.group(group).replicas.iter().filter(|node| !placed.replicas.contains(node));
+            placed.joining.len() + to_come.count()
+        };
+        let is_misled = |shard: &&ShardInfo| {
+            let leader = shard.leader.as_ref().and_then(|id| placement.node_named(id));
+            let is_rehomed = matches!(order, Some(Order::Home { shards, .. }) if shards.contains(&shard.shard));
+            let must_go_home = is_rehomed || leader.is_some_and(|leader| leader.duty != Duty::Active);
+            must_go_home && leader != Some(placement.home_node(shard.shard))
+        };
+        let handovers_left = shards.iter().filter(is_misled).count();
+        let moving = placement.groups().filter(|(_, placed)| placed.is_moving());
+        Self {
+            version: placement.version,
+            done: outcome.version == placement.version && handovers_left == 0,
+            pace: placement.pace,
+            moves_left: placement.groups().map(moves_of).sum(),
+            under_way: moving.map(|(group, _)| describe_move(placement, group)).collect(),
+            handovers_left,
+            notes: outcome.nodes.iter().filter_map(|node| describe_stranded(&outcome, node)).collect(),
+        }
+    }
+
+    fn summary(&self) -> String {
+        let named = self.under_way[..self.under_way.len().min(MAX_NAMED)].join(", ");
+        let more = if self.under_way.len() > MAX_NAMED { ", ..." } else { "" };
+        match self {
+            Self { done: true, .. } => "Done: every replica is in its place.".to_owned(),
+            Self { moves_left: 0, handovers_left, .. } => format!("Handovers left: {handovers_left}."),
+            Self { moves_left, .. } if !named.is_empty() => format!("Moves left: {moves_left}. Now {named}{more}"),
+            Self { moves_left, pace: 0, .. } => format!("Moves left: {moves_left}. Paused until `edkv node pace 2`."),
+            Self { moves_left, .. } => format!("Moves left: {moves_left}."),
+        }
+    }
+}
+
+fn describe_move(placement: &Placement, group: u32) -> String {
+    let ids = |numbers: &[u32]| {
+        let nodes = numbers.iter().filter_map(|&number| placement.node(number));
+        nodes.map(|node| node.id.as_str()).collect::<Vec<_>>().join("+")
+    };
+    let what = if group == placement.registry_number() { "the registry".to_owned() } else { format!("shard {group}") };
+    format!("{what} from {} to {}", ids(&placement.group(group).leaving), ids(&placement.group(group).joining))
+}
+
+fn describe_stranded(outcome: &Placement, Node { number, id, zone, duty, .. }: &Node) -> Option<String> {
+    let kept = (*duty != Duty::Active).then(|| outcome.shards_on(*number).count()).filter(|&kept| kept > 0)?;
+    Some(format!(
+        "{id} keeps {kept} replicas, as a follower: they have nowhere to go until zone {zone} has another node."
+    ))
+}
