@@ -1,8 +1,8 @@
-//! The founding placement is safe and even, whatever the cluster's shape.
+//! The placement is safe and even, whatever the cluster's shape and whatever orders follow.
 
 use std::collections::HashSet;
 
-use edkv_cluster::{ClusterFile, NodeEntry, Placement};
+use edkv_cluster::{ClusterFile, Duty, Node, NodeEntry, Order, Placement};
 
 /// A cluster with `zone_sizes[0]` nodes in zone `a`, and so on.
 fn cluster(shards: u32, replicas: usize, zone_sizes: &[usize], leader_zones: &[&str]) -> ClusterFile {
@@ -91,4 +91,107 @@ fn one_of_a_thousand_nodes_has_a_handful_of_peers() {
     for node in &placement.nodes {
         assert!((2..=8).contains(&placement.peers_of(node.number).len()), "{}", node.id);
     }
+}
+
+/// Orders, planning and arrivals in a random order. A node hears of only some of the versions, from various others.
+#[test]
+fn any_run_of_orders_keeps_zones_apart_and_ends_even() {
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let shapes = shapes();
+        let mut placement = Placement::founding(&shapes[rng.usize(..shapes.len() - 1)]);
+        let mut heard = placement.clone();
+        for step in 0..60 {
+            let arrivals = rng.u64(..);
+            let next = match rng.u8(..4) {
+                0 => placement.obey(&some_order(&placement, step, &mut rng)).unwrap_or_default(),
+                _ => placement.advance(|group, _| arrivals >> (group % 64) & 1 == 1),
+            };
+            placement = next.unwrap_or(placement);
+            for (group, placed) in placement.groups() {
+                let zones: HashSet<_> = placement.replicas(group).map(|node| &node.zone).collect();
+                assert_eq!(zones.len(), heard.registry.replicas.len(), "seed {seed}: {placed:?}");
+                assert_eq!(placement.holders(group).count(), placed.holders().count(), "seed {seed}");
+            }
+            if let Some(update) = placement.since(rng.u64(..=heard.version)).filter(|_| rng.bool()) {
+                heard = heard.updated(update).unwrap_or(heard);
+                assert_eq!(heard, placement, "seed {seed}");
+            }
+        }
+        assert_is_even(&placement.outcome(), seed);
+    }
+}
+
+fn some_order(placement: &Placement, step: u32, rng: &mut fastrand::Rng) -> Order {
+    let Node { id, zone, .. } = rng.choice(&placement.nodes).unwrap().clone();
+    match rng.u8(..6) {
+        0 => Order::Add(newcomer(&zone, step)),
+        1 => Order::Replace { old: id, new: newcomer(&zone, step) },
+        2 => Order::Drain(id),
+        3 => Order::Undrain(id),
+        4 => Order::Remove(id),
+        _ => Order::Home { shards: (0..rng.u32(..3)).collect(), zone },
+    }
+}
+
+fn newcomer(zone: &str, n: u32) -> NodeEntry {
+    let address = |port| format!("new{n}:{port}");
+    NodeEntry { id: format!("new{n}"), zone: zone.to_owned(), client: address(1), peer: address(2), http: None }
+}
+
+fn assert_is_even(placement: &Placement, seed: u64) {
+    for node in &placement.nodes {
+        let active = placement.nodes.iter().filter(|other| other.zone == node.zone && other.duty == Duty::Active);
+        if node.duty != Duty::Active && active.clone().next().is_some() {
+            assert_eq!((node.duty, placement.groups_on(node.number).count()), (Duty::Draining, 0), "seed {seed}");
+        }
+        for leads in [true, false] {
+            let is_alike = |&shard: &u32| (placement.group(shard).home_zone == node.zone) == leads;
+            let shares = active.clone().map(|other| placement.shards_on(other.number).filter(is_alike).count());
+            assert!(shares.clone().next().is_none() || spread(shares) <= 1, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_founding_placement_needs_no_move() {
+    for file in shapes() {
+        assert_eq!(Placement::founding(&file).advance(|_, _| true), None);
+    }
+}
+
+#[test]
+fn a_drain_moves_leaders_first_within_their_zone_and_at_the_pace() {
+    let founding = Placement::founding(&cluster(24, 3, &[3, 3, 3, 3], &[]));
+    let mut placement = founding.obey(&Order::Drain("a0".to_owned())).unwrap().unwrap();
+    let mut were_leaders = Vec::new();
+    while let Some(next) = placement.advance(|_, _| true) {
+        placement = next;
+        let moving: Vec<_> = placement.groups().filter(|(_, placed)| placed.is_moving()).collect();
+        assert!(moving.len() <= placement.pace as usize);
+        for (_, placed) in moving {
+            assert_eq!((&placed.leaving[..], &*placement.node(placed.joining[0]).unwrap().zone), (&[0][..], "a"));
+            were_leaders.push(placed.home_zone == "a");
+        }
+    }
+    assert_eq!(were_leaders.len(), founding.groups_on(0).count());
+    assert_eq!(were_leaders[..2], [true, true]);
+}
+
+#[test]
+fn a_new_node_among_a_thousand_gets_its_share_and_nothing_else_moves() {
+    let founding = Placement::founding(&cluster(4096, 3, &[334, 333, 333], &[]));
+    let outcome = founding.obey(&Order::Add(newcomer("b", 0))).unwrap().unwrap().outcome();
+    let moved = outcome.groups().filter(|(group, placed)| placed.replicas != founding.group(*group).replicas);
+    assert_eq!([moved.count(), outcome.shards_on(1000).count()], [12, 12]);
+}
+
+#[test]
+fn a_removed_nodes_number_and_id_are_never_used_again() {
+    let founding = Placement::founding(&cluster(4, 3, &[1, 1, 1], &[]));
+    let obey = |placement: &Placement, order| placement.obey(&order).map(|next| next.unwrap().outcome());
+    let added = obey(&founding, Order::Add(newcomer("a", 0))).unwrap();
+    let removed = obey(&added, Order::Remove("new0".to_owned())).unwrap();
+    assert!(obey(&removed, Order::Add(newcomer("a", 0))).is_err());
+    assert_eq!(obey(&removed, Order::Add(newcomer("a", 1))).unwrap().node_named("new1").unwrap().number, 4);
 }

@@ -60,7 +60,11 @@ scenarios![
     empty_disk,
     old_disk,
     damaged_log,
-    full_disk
+    full_disk,
+    drain,
+    interrupted_moves,
+    replace,
+    home
 ];
 
 #[test]

@@ -1,8 +1,10 @@
 //! Stories of misfortune, played on a cluster of real processes on this machine.
 //!
 //! A scenario is a script that hurts the cluster through a [`Stage`], and says what it expects beyond the promises.
-//! The scripts are grouped by what they strike: [`processes`], the [`network`], and [`disks`].
+//! The scripts are grouped by what they strike: [`processes`], the [`network`], [`disks`], and [`changes`] to the
+//! cluster.
 
+mod changes;
 mod disks;
 mod expect;
 mod network;
@@ -31,7 +33,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 14] = [
+pub static ALL: [Scenario; 18] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("divergent-tail", "Leaders are cut off, killed, and return with a tail", processes::divergent_tail),
@@ -48,6 +50,13 @@ pub static ALL: [Scenario; 14] = [
     Scenario::new("old-disk", "A node returns with an old copy of its disk", disks::old),
     Scenario::new("damaged-log", "A node returns with a damaged log", disks::damaged),
     Scenario::new("full-disk", "A node's disk fills up", disks::full),
+    Scenario::new("drain", "A node is added, another drained and refilled, and one removed", changes::drain)
+        .arranged(changes::for_drain),
+    Scenario::new("interrupted-moves", "Nodes crash in the middle of moves", changes::interrupted)
+        .arranged(changes::with_spares),
+    Scenario::new("replace", "A dead node is replaced, and then returns", changes::replace)
+        .arranged(changes::with_spares),
+    Scenario::new("home", "Leaders die as their shards change home", changes::home),
 ];
 
 /// The cluster, load and pace with which a scenario is played.

@@ -4,6 +4,7 @@ mod bad_input;
 mod bad_start;
 mod bench;
 mod catch_up;
+mod changes;
 mod client;
 mod command_line;
 mod dev;

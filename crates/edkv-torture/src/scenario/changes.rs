@@ -1,0 +1,154 @@
+//! Scripts that change the cluster under load: first as an operator would wish, and then with crashes in the middle.
+
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::Order;
+use edkv_lab::{Cluster, Node, wait_for};
+
+use super::{Setup, Stage, expect, processes};
+use crate::record::Stranded;
+use crate::report::Line;
+
+/// Each zone has a node to spare.
+pub(super) fn with_spares(setup: &mut Setup) {
+    setup.cluster.spares_per_zone = 1;
+}
+
+pub(super) fn for_drain(setup: &mut Setup) {
+    with_spares(setup);
+    processes::for_sigterm(setup);
+}
+
+/// Planned work loses nothing, and no shard is led from another zone even for a moment.
+pub(super) fn drain(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::nothing_is_lost);
+    stage.expect(expect::no_sync_fails);
+    let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
+    let elsewhere = || elections(&cluster.nodes()[1..]);
+    let before = elsewhere()?;
+    if stage.lease > stage.beat {
+        // A new replica counts only after a lease, so with a long one the moves had better go side by side.
+        cluster.order(&Order::Pace(u32::MAX))?;
+    }
+
+    let new = cluster.add_node(old.zone())?;
+    settle(stage, format!("{} is added", new.id()))?;
+    cluster.order(&Order::Drain(old.id().to_owned()))?;
+    settle(stage, format!("{} is drained", old.id()))?;
+    old.restart()?;
+    cluster.order(&Order::Undrain(old.id().to_owned()))?;
+    settle(stage, format!("{} has been restarted, and fills again", old.id()))?;
+    cluster.order(&Order::Remove(new.id().to_owned()))?;
+    settle(stage, format!("{} is removed", new.id()))?;
+
+    let won = elsewhere()? - before;
+    stage.expect(move |_| Line::new("Leaders stay in their zone", won == 0, format!("other zones won {won} terms")));
+    Ok(())
+}
+
+/// An addition, and then drains that are each undone by the next. Moves are struck at both ends.
+pub(super) fn interrupted(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::faults_bite);
+    let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
+    let shift = |from: &Node, to: &Node| {
+        cluster.order(&Order::Undrain(to.id().to_owned()))?;
+        cluster.order(&Order::Drain(from.id().to_owned()))
+    };
+    cluster.order(&Order::Pace(1))?;
+
+    let new = cluster.add_node(old.zone())?;
+    crash_amid_moves(stage, new, "is killed as it fills", |_| Ok(()))?;
+    shift(old, new)?;
+    crash_amid_moves(stage, old, "is killed as it is drained", |_| Ok(()))?;
+    crash_amid_moves(stage, new, "loses its disk as it fills", Node::wipe_disk)?;
+    shift(new, old)?;
+    crash_amid_moves(stage, new, "reboots as it is drained", Node::forget_witness)?;
+
+    shift(old, new)?;
+    await_moves(cluster)?;
+    cluster.kill_all();
+    stage.hold("The power fails during a drain".to_owned(), Stranded::Everybody, stage.beat)?;
+    cluster.members().into_iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
+    cluster.order(&Order::Pace(4))?;
+    cluster.order(&Order::Remove(old.id().to_owned()))?;
+    settle(stage, format!("{} is removed", old.id()))
+}
+
+/// A node dies for good. Its replacement crashes too, and then the old machine comes back after all.
+pub(super) fn replace(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::faults_bite);
+    let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
+    stage.cut_off_and_kill(old, stage.lease / 2)?;
+    cluster.heal();
+    let new = cluster.start_spare(old.zone())?;
+    cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
+    crash_amid_moves(stage, new, "is killed as it replaces a dead node", |_| Ok(()))?;
+    stage.note(format!("{} is replaced", old.id()), Stranded::Nobody, || {
+        wait_for("the replacement to finish", || cluster.check_ready())
+    })?;
+
+    old.start()?;
+    let refused = || old.wait_for_exit().map(drop);
+    stage.note(
+        format!("{} returns with its disk and its witness, and is refused", old.id()),
+        Stranded::Nobody,
+        refused,
+    )?;
+    stage.heal()
+}
+
+/// Every shard is given one home, and then another. The leaders die on their way.
+pub(super) fn home(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::faults_bite);
+    let shards: Vec<u32> = (0..stage.cluster.file().shards).collect();
+    for pair in stage.nodes().windows(2).take(2) {
+        stage.cluster.order(&Order::Home { shards: shards.clone(), zone: pair[1].zone().to_owned() })?;
+        for node in pair {
+            stage.cut_off_and_kill(node, stage.lease / 2)?;
+            stage.fail_over_and_recover(node, &format!("is killed, after {} has become the home", pair[1].zone()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Kills `node` at some point of a move, does `harm` to it, and starts it again. The moves go on meanwhile.
+fn crash_amid_moves(stage: &mut Stage, node: &Node, how: &str, harm: fn(&Node) -> Result<()>) -> Result<()> {
+    await_moves(stage.cluster)?;
+    std::thread::sleep(stage.lease.mul_f64(1.5 * fastrand::f64()));
+    stage.cut_off(&[node]);
+    stage.hold(format!("{} is cut off", node.id()), Stranded::Nobody, stage.lease / 2)?;
+    stage.kill(node)?;
+    harm(node)?;
+    stage.hold(format!("{} {how}", node.id()), Stranded::Nobody, stage.beat)?;
+    stage.cluster.heal();
+    node.start()?;
+    // Until then it counts as a failure, and the next would be one too many.
+    wait_for(&format!("{} to be ready", node.id()), || {
+        let (status, why) = node.http_get("/ready")?;
+        ensure!(status == 200, "{why}");
+        Ok(())
+    })
+}
+
+fn await_moves(cluster: &Cluster) -> Result<()> {
+    wait_for("a move to be under way", || {
+        ensure!(cluster.current_placement()?.groups().any(|(_, placed)| placed.is_moving()), "none is");
+        Ok(())
+    })
+}
+
+/// Waits until the last order has been carried out, and then for a beat.
+fn settle(stage: &mut Stage, what: String) -> Result<()> {
+    let cluster = stage.cluster;
+    stage.note(what, Stranded::Nobody, || cluster.wait_ready())?;
+    stage.heal()
+}
+
+/// How many terms these nodes have won since they started.
+fn elections(nodes: &[Node]) -> Result<u64> {
+    let won = |node: &Node| -> Result<u64> {
+        let (_, metrics) = node.http_get("/metrics")?;
+        let count = metrics.lines().find_map(|line| line.strip_prefix("edkv_elections_total "));
+        Ok(count.context("it does not count its elections")?.parse()?)
+    };
+    nodes.iter().map(won).sum()
+}

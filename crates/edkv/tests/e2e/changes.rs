@@ -1,0 +1,179 @@
+//! Nodes come and go, and shards move, while the cluster serves.
+
+use std::collections::BTreeSet;
+use std::process::{Command, Output};
+
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::Order;
+use edkv_lab::{Cluster, Node, Options, wait_for};
+use edkv_wire::key_for_shard;
+
+use crate::support::{EDKV, Records, Router, is_refusal, single, small, start};
+
+fn growing() -> Result<Cluster> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    cluster.order(&Order::Pace(4))?;
+    Ok(cluster)
+}
+
+/// Runs `edkv` against the cluster.
+fn edkv(cluster: &Cluster, line: &str) -> Result<Output> {
+    let addresses: Vec<_> = cluster.members().iter().map(|node| node.entry().client).collect();
+    Ok(Command::new(EDKV).args(line.split(' ')).args(["--timeout", "60s", "--addr", &addresses.join(",")]).output()?)
+}
+
+/// The same for a command that must succeed. Returns all that it printed.
+fn succeed(cluster: &Cluster, line: &str) -> Result<String> {
+    let Output { status, stdout, stderr } = edkv(cluster, line)?;
+    let printed = String::from_utf8([stderr, stdout].concat())?;
+    ensure!(status.success(), "`edkv {line}` ended with {status}: {printed}");
+    Ok(printed)
+}
+
+fn address_flags(node: &Node) -> String {
+    let addresses = node.addresses();
+    format!("--client {} --peer {} --http {}", addresses.client, addresses.peer, addresses.http)
+}
+
+fn held(node: &Node) -> Result<BTreeSet<u32>> {
+    Ok(node.status()?.replicas.iter().map(|replica| replica.shard).collect())
+}
+
+fn wait_until(what: &str, condition: impl Fn() -> Result<bool>) -> Result<()> {
+    wait_for(what, || condition()?.then_some(()).context("it has not happened"))
+}
+
+fn wait_until_empty(node: &Node) -> Result<()> {
+    wait_until("the replicas to be deleted", || Ok(held(node)?.is_empty()))
+}
+
+#[test]
+fn a_node_is_added_drained_filled_again_and_removed_with_no_epoch_cut() -> Result<()> {
+    let cluster = growing()?;
+    let (mut router, records) = (Router::new(&cluster), Records::large(0));
+    router.save(&records)?;
+    let (marks, old, new) = (router.mark_all()?, cluster.node("a0"), cluster.start_spare("a")?);
+
+    let printed = succeed(&cluster, &format!("node add a1 --zone a {}", address_flags(new)))?;
+    assert!(printed.contains("from a0 to a1") && printed.contains("Done"), "{printed}");
+    assert_eq!((held(new)?.len(), new.serving()?.len()), (3, 1));
+
+    succeed(&cluster, "node drain a0")?;
+    assert_eq!((held(new)?.len(), new.serving()?), (6, vec![0, 3]));
+    wait_until_empty(old)?;
+    old.restart()?;
+    assert!(wait_for("a0 to answer", || held(old))?.is_empty());
+
+    succeed(&cluster, "node undrain a0")?;
+    assert_eq!(held(old)?.len(), 3);
+    succeed(&cluster, "node remove a0")?;
+    assert!(old.wait_for_exit()?.success());
+    cluster.wait_ready()?;
+    assert!(cluster.node("b0").shards()?.iter().all(|shard| shard.replicas == ["a1", "b0", "c0"]));
+    router.sync_from(&marks)?;
+    router.check(&records)
+}
+
+#[test]
+fn a_dead_node_is_replaced_and_cannot_come_back_with_any_disk() -> Result<()> {
+    let cluster = growing()?;
+    let (mut router, records, old) = (Router::new(&cluster), Records::small(0..100), cluster.node("a0"));
+    router.save(&records)?;
+    old.kill();
+    succeed(&cluster, &format!("node replace a0 a1 {}", address_flags(cluster.start_spare("a")?)))?;
+
+    for wipe in [false, true] {
+        if wipe {
+            old.wipe_disk()?;
+        }
+        old.start()?;
+        old.wait_for_exit()?;
+        assert!(old.log_tail().contains("node a0 has been removed"), "{}", old.log_tail());
+    }
+    // The new node is as good as the old: with it, the shards survive the loss of another.
+    cluster.wait_ready()?;
+    cluster.node("b0").kill();
+    router.check(&records)
+}
+
+#[test]
+fn moves_to_a_node_that_never_starts_are_undone_by_removing_it() -> Result<()> {
+    let cluster = growing()?;
+    let marks = Router::new(&cluster).mark_all()?;
+    succeed(&cluster, &format!("node add a1 --zone a {} --no-wait", address_flags(cluster.node("a1"))))?;
+    wait_until("a move", || Ok(succeed(&cluster, "node progress --no-wait")?.contains("to a1")))?;
+    succeed(&cluster, "node remove a1")?;
+    cluster.wait_ready()?;
+    assert_eq!(held(cluster.node("a0"))?.len(), 6);
+    Router::new(&cluster).sync_from(&marks)
+}
+
+#[test]
+fn leaders_go_to_a_new_home_and_leave_a_drained_node_that_is_alone_in_its_zone() -> Result<()> {
+    let cluster = start(small())?;
+    let marks = Router::new(&cluster).mark_all()?;
+    succeed(&cluster, "home c --shards 0-1,4")?;
+    assert_eq!(cluster.node("c0").serving()?, [0, 1, 2, 4, 5]);
+
+    assert!(succeed(&cluster, "node drain c0")?.contains("c0 keeps 6 replicas"));
+    assert_eq!(cluster.node("c0").serving()?, [0; 0]);
+    for (line, why) in [("node remove c0", "last node"), ("home z --shards 0", "zone \"z\""), ("node drain z9", "z9")] {
+        let refusal = edkv(&cluster, line)?;
+        assert_eq!(refusal.status.code(), Some(2));
+        assert!(String::from_utf8(refusal.stderr)?.contains(why));
+    }
+    Router::new(&cluster).sync_from(&marks)
+}
+
+#[test]
+fn shards_serve_fail_over_and_restart_while_the_registry_is_down() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, leader_zones: vec!["a".to_owned()], ..small() })?;
+    cluster.order(&Order::Pace(3))?;
+    let keepers: Vec<&Node> = cluster.replicas(cluster.placement().registry_number()).collect();
+    let shard = (0..6).find(|&shard| cluster.replicas(shard).all(|node| keepers.iter().all(|it| it.id() != node.id())));
+    let (mut router, shard) = (Router::new(&cluster), shard.expect("the nodes form two trios"));
+    let key = key_for_shard(shard, 6);
+    keepers.iter().for_each(|node| node.kill());
+
+    router.call(&["ED.SET", &key, "kept", "DURABLE"])?;
+    cluster.home_node(shard).kill();
+    assert_eq!(router.call(&["GET", &key])?.as_str(), Some("kept"));
+    cluster.home_node(shard).start()?;
+    wait_until("the shard to go home", || Ok(cluster.home_node(shard).serving()?.contains(&shard)))
+}
+
+/// With one replica, a founder needs nobody's vote, so nothing but what it is told keeps it from founding again.
+#[test]
+fn a_founder_with_an_empty_disk_and_the_old_cluster_file_does_not_found_a_moved_shard_again() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, ..single() })?;
+    let (mut router, records, founder) = (Router::new(&cluster), Records::small(0..100), cluster.node("a0"));
+    router.save(&records)?;
+    cluster.order(&Order::Drain("a0".to_owned()))?;
+    cluster.wait_ready()?;
+    wait_until_empty(founder)?;
+
+    founder.kill();
+    founder.wipe_disk()?;
+    founder.start()?;
+    assert!(wait_for("a0 to answer", || held(founder))?.is_empty());
+    assert!(is_refusal(&founder.connect()?.call(&["SET", &key_for_shard(0, 6), "stray"])?));
+    router.check(&records)
+}
+
+#[test]
+fn a_cluster_outlives_all_its_founders_and_then_a_power_cut() -> Result<()> {
+    let cluster = growing()?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    for old in cluster.nodes() {
+        cluster.order(&Order::Replace { old: old.id().to_owned(), new: cluster.start_spare(old.zone())?.entry() })?;
+    }
+    cluster.nodes().iter().try_for_each(|old| old.wait_for_exit().map(drop))?;
+    cluster.wait_ready()?;
+
+    cluster.kill_all();
+    cluster.members().into_iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
+    cluster.order(&Order::Home { shards: vec![0], zone: "b".to_owned() })?;
+    cluster.wait_ready()?;
+    router.check(&records)
+}
