@@ -106,7 +106,8 @@ impl Node {
 
     pub(crate) fn ask(&self, command: &[&str]) -> Result<Reply> {
         self.ensure_can_answer()?;
-        Connection::open_as(self.addresses.client, PROBE_TIMEOUT, &self.rig.credentials())?.call(command)
+        let admin = self.rig.secrets.as_ref().map(|secrets| secrets.admin.clone()).unwrap_or_default();
+        Connection::open_as(self.addresses.client, PROBE_TIMEOUT, &admin)?.call(command)
     }
 
     /// A paused node's kernel still takes connections, so asking it would only run into the timeout.

@@ -82,7 +82,7 @@ impl Office {
     }
 
     async fn ask<T>(&self, question: impl AsyncFnOnce(&mut Connection) -> io::Result<T>) -> io::Result<T> {
-        let _ = &self.client;
-        timeout(NODE_PATIENCE, async { question(&mut Connection::open(&self.addresses[0]).await?).await }).await?
+        timeout(NODE_PATIENCE, async { question(&mut self.client.connection_to(&self.addresses[0]).await?).await })
+            .await?
     }
 }

@@ -161,8 +161,11 @@ fn a_founder_with_an_empty_disk_and_the_old_cluster_file_does_not_found_a_moved_
 }
 
 #[test]
-fn a_cluster_outlives_all_its_founders_and_then_a_power_cut() -> Result<()> {
-    let cluster = growing()?;
+fn a_cluster_with_passwords_and_tls_outlives_all_its_founders_and_then_a_power_cut() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, secure: true, ..small() })?;
+    let by_data_user = cluster.node("a0").connect()?.call(&["ED.PLACE", r#"{"pace":4}"#])?;
+    assert!(format!("{by_data_user:?}").contains("NOPERM"), "{by_data_user:?}");
+    cluster.order(&Order::Pace(4))?;
     let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
     router.save(&records)?;
     for old in cluster.nodes() {
