@@ -35,7 +35,7 @@ impl Follower {
         // What is committed here is in the log of every leader from now on, so it needs no comparing.
         if append.previous.index > local.log.commit() && !local.log.holds(append.previous) {
             let outcome = Outcome::Missing(local.log.meeting_point(append.previous));
-            let answer = Answer { stamp: append.stamp, starting: local.is_starting(now) || local.retiring, outcome };
+            let answer = Answer { stamp: append.stamp, phase: local.phase(now), outcome };
             return local.send(leader, Body::Answer(answer));
         }
 
@@ -73,7 +73,7 @@ impl Follower {
     pub(crate) fn poll_answer(&mut self, local: &Local, now: Time) -> Option<Message> {
         let leader = self.leader.filter(|_| std::mem::take(&mut self.owes_answer))?;
         let outcome = Outcome::Matched { held: self.held, flushed: self.held.min(local.disk.flushed()) };
-        let answer = Answer { stamp: self.stamp, starting: local.is_starting(now) || local.retiring, outcome };
+        let answer = Answer { stamp: self.stamp, phase: local.phase(now), outcome };
         Some(local.message(leader, Body::Answer(answer)))
     }
 

@@ -88,7 +88,7 @@ pub use entry::{Data, Ending, Entry, Payload};
 pub use ids::{History, Incarnation, Index, NodeId, Position, Term, Time};
 pub use leader::{Barrier, Change, ChangeError, Passage, Refusal, Tail};
 pub use ledger::{Cut, Epoch, Fate, Ledger, Receipt, SyncError};
-pub use message::{Answer, Append, Body, Canvass, Header, Message, Offer, Outcome, Release, Stamp};
+pub use message::{Answer, Append, Body, Canvass, Header, Message, Offer, Outcome, Phase, Release, Stamp};
 pub use replica::{Replica, RoleName};
 pub use roster::{Admission, Member, Roster, Standing, Status};
 pub use storage::{Boot, Gap, HardState, Stored, Write, WriteId};

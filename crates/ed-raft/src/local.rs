@@ -6,8 +6,8 @@ use std::time::Duration;
 use crate::disk::Disk;
 use crate::log::Log;
 use crate::{
-    Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Message, NodeId, Payload, Release,
-    Roster, Standing, Status, Stored, Term, Time, WriteId,
+    Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Message, NodeId, Payload, Phase,
+    Release, Roster, Standing, Status, Stored, Term, Time, WriteId,
 };
 
 /// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
@@ -100,6 +100,14 @@ impl Local {
 
     pub(crate) fn is_starting(&self, now: Time) -> bool {
         now < self.starting_until
+    }
+
+    pub(crate) fn phase(&self, now: Time) -> Phase {
+        match (self.retiring, self.is_starting(now)) {
+            (true, _) => Phase::Retiring,
+            (false, true) => Phase::Starting,
+            (false, false) => Phase::Running,
+        }
     }
 
     /// Whether a promise forbids voting and campaigning.

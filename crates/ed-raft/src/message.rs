@@ -90,10 +90,21 @@ pub struct Append {
 pub struct Answer {
     /// The stamp of the latest of them.
     pub stamp: Stamp,
-    /// Whether the follower has just started or is about to stop, so that no handover should rely on it.
-    pub starting: bool,
+    /// Whether a handover could rely on the follower.
+    pub phase: Phase,
     /// How they fitted.
     pub outcome: Outcome,
+}
+
+/// Where a replica's process is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Phase {
+    /// It has been running for less than a lease, and cannot vote yet.
+    Starting,
+    /// Neither of the others.
+    Running,
+    /// Its host is about to stop it.
+    Retiring,
 }
 
 /// How an append fitted a follower's log.

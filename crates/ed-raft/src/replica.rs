@@ -174,6 +174,11 @@ impl Replica {
         self.role.abdicate(&mut self.local, now);
     }
 
+    /// Whether it leads, and so many of its followers are [retiring](Self::retire) that no majority will be left.
+    pub fn is_deserted(&self) -> bool {
+        self.as_leader().is_ok_and(|leader| leader.is_deserted(&self.local))
+    }
+
     /// Prepares to be stopped: it starts no election of its own, and asks that nothing be handed over to it.
     pub fn retire(&mut self) {
         self.local.retiring = true;

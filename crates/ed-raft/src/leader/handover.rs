@@ -6,7 +6,7 @@
 
 use super::Leader;
 use crate::local::Local;
-use crate::{Body, ChangeError, Message, NodeId, Release, Time};
+use crate::{Body, ChangeError, Message, NodeId, Phase, Release, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Handover {
@@ -39,6 +39,12 @@ impl Leader {
         self.round_wanted = true;
         local.learn(Some(Release(local.log.last())));
         Ok(())
+    }
+
+    pub(crate) fn is_deserted(&self, local: &Local) -> bool {
+        let is_staying = |id| self.followers.get(&id).is_none_or(|progress| progress.phase != Phase::Retiring);
+        let staying = local.log.roster().voters().filter(|member| member.id != local.id && is_staying(member.id));
+        2 * (staying.count() + 1) <= local.log.roster().voters().count()
     }
 
     pub(crate) fn is_handing_over(&self) -> bool {

@@ -6,7 +6,7 @@
 use super::Leader;
 use super::progress::Progress;
 use crate::local::Local;
-use crate::{Admission, Incarnation, Member, NodeId, Payload, Refusal, Roster, Time};
+use crate::{Admission, Incarnation, Member, NodeId, Payload, Phase, Refusal, Roster, Time};
 
 /// A change of members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -77,7 +77,7 @@ impl Leader {
         let is_close = progress.flushed >= local.log.base().index
             && local.log.bytes(progress.flushed, commit) <= local.config.batch_bytes;
         let is_proved = progress.standing.is_some_and(|standing| member.is_proved_by(standing));
-        is_proved && is_close && progress.is_alive(local, now) && !progress.starting
+        is_proved && is_close && progress.is_alive(local, now) && progress.phase == Phase::Running
     }
 
     pub(super) fn has_fit_majority(&self, local: &Local, now: Time, roster: &Roster) -> bool {

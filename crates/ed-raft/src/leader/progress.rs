@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use crate::local::Local;
 use crate::log::Log;
-use crate::{Index, Position, Stamp, Standing, Time};
+use crate::{Index, Phase, Position, Stamp, Standing, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Progress {
@@ -15,8 +15,7 @@ pub(super) struct Progress {
     pub(super) standing: Option<Standing>,
     /// The latest stamp that it has answered.
     pub(super) answered: Option<Stamp>,
-    /// See [`Answer::starting`](crate::Answer::starting).
-    pub(super) starting: bool,
+    pub(super) phase: Phase,
     /// Its disk holds the leader's log up to here.
     pub(super) flushed: Index,
     /// The log up to here has been sent, though it may not have arrived.
@@ -47,7 +46,7 @@ impl Progress {
         Self {
             standing: None,
             answered: None,
-            starting: true,
+            phase: Phase::Starting,
             flushed: Index(0),
             sent,
             in_flight: VecDeque::new(),

@@ -56,7 +56,7 @@ impl Leader {
         if Some(answer.stamp) >= progress.answered {
             progress.standing = Some(from.standing);
             progress.answered = Some(answer.stamp);
-            progress.starting = answer.starting;
+            progress.phase = answer.phase;
         }
         match answer.outcome {
             Outcome::Matched { held, flushed } => progress.on_matched(&local.log, held, flushed),

@@ -72,6 +72,10 @@ impl Shard {
     }
 
     pub(super) fn steer(&mut self, now: Now) {
+        // When the whole cluster is stopping, the followers must hear the release before they go.
+        if self.steering.stage == Stage::Retiring && self.replica.is_deserted() {
+            self.steering.stage = Stage::Closed;
+        }
         let Steering { home, next_handover, stage, .. } = self.steering;
         let is_in_the_way = self.leading.is_some() && self.heirs().is_some();
         self.steering.in_the_way_since = is_in_the_way.then(|| self.steering.in_the_way_since.unwrap_or(now.time));
