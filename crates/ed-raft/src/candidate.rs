@@ -37,7 +37,8 @@ impl Candidate {
 
     pub(crate) fn canvass(&mut self, local: &mut Local, now: Time) {
         self.canvass_at = now + local.config.heartbeat;
-        let canvass = Canvass { pre: self.pre, last: local.log.last(), release: local.hard.release };
+        let is_founding = local.log.ledger().history().is_none();
+        let canvass = Canvass { pre: self.pre, last: local.log.last(), release: local.hard.release, is_founding };
         let undecided = |id: &NodeId| *id != local.id && !self.votes.contains_key(id);
         let voters: Vec<NodeId> = local.log.roster().voters().map(|member| member.id).filter(undecided).collect();
         for voter in voters {
@@ -75,7 +76,9 @@ impl Candidate {
 pub(crate) fn consider(local: &mut Local, candidate: Header, canvass: Canvass) -> bool {
     let name = (candidate.from, candidate.standing.incarnation);
     let is_free = canvass.pre || local.hard.vote.is_none_or(|vote| vote == name);
-    if !is_free || canvass.last < local.log.last() {
+    // One that waits to be added knows that the group exists, though it holds nothing with which to veto a second.
+    let is_refounding = canvass.is_founding && local.log.roster().members().is_empty();
+    if !is_free || is_refounding || canvass.last < local.log.last() {
         return false;
     }
     if !canvass.pre {

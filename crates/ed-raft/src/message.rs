@@ -119,6 +119,8 @@ pub struct Canvass {
     pub last: Position,
     /// The latest release that the candidate knows of.
     pub release: Option<Release>,
+    /// Whether it knows of no commit, so that by winning it might found the group.
+    pub is_founding: bool,
 }
 
 /// The protocol's part of a snapshot on its way to a follower. The host carries it, together with its own data.

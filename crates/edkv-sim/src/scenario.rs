@@ -19,6 +19,8 @@ pub(crate) struct Scenario {
     pub(crate) machines: u32,
     /// No change of members leaves fewer voters than this.
     pub(crate) fewest_voters: u32,
+    /// Whether the hosts change the members themselves, to follow a placement. Otherwise they are told each step.
+    pub(crate) moves: bool,
     pub(crate) shards: usize,
     pub(crate) config: Config,
     /// How long the faults go on.
@@ -50,7 +52,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub(crate) fn draw(rng: &mut Rng, most_shards: usize) -> Self {
+    pub(crate) fn draw(rng: &mut Rng, most_shards: usize, can_move: bool) -> Self {
         let founders = rng.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5]);
         let config = draw_config(rng);
         let lease = config.lease;
@@ -60,6 +62,7 @@ impl Scenario {
             founders,
             machines: founders + if changes_members { rng.u32(1..=2) } else { 0 },
             fewest_voters: if changes_members && rng.percent(30) { rng.u32(1..=founders) } else { founders },
+            moves: can_move && changes_members && rng.bool(),
             shards: rng.u32(1..=most_shards as u32) as usize,
             length: lease * rng.u32(15..60),
             wild_clocks: rng.percent(20),

@@ -38,6 +38,8 @@ counts! {
     Handovers "handovers begun",
     Changes "changes of members begun",
     Rejoins "removed members added again",
+    Moves "moves finished",
+    Deletions "replicas deleted after one",
     Partitions "partitions and stalled links",
     Pauses "pauses",
     Crashes "crashes",

@@ -24,7 +24,11 @@ fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
     for (target, seeds) in TARGETS {
         let tally = pass(target, 0, seeds);
         for &(count, words) in Count::ALL {
-            assert!(tally.get(count) > 0, "{target:?} reached no {words}");
+            let is_the_nodes_own = matches!(count, Count::Moves | Count::Deletions);
+            assert!(
+                tally.get(count) > 0 || (is_the_nodes_own && target == Target::Raft),
+                "{target:?} reached no {words}"
+            );
         }
     }
 }

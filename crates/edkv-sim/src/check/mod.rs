@@ -30,6 +30,8 @@ pub enum Rule {
     OneEpoch,
     /// A durable entry is never replaced.
     Durable,
+    /// A replica is never deleted while it is a voter.
+    Deletion,
     /// Once the faults end, every member recovers and the group serves.
     Progress,
     /// The code under test never panics.

@@ -10,6 +10,7 @@ use std::fmt::Display;
 
 pub(crate) use bare::Bare;
 use ed_raft::{Change, NodeId, Replica, Time};
+use edkv_node::shard::Target;
 use fastrand::Rng;
 pub(crate) use node::Node;
 
@@ -25,8 +26,17 @@ pub(crate) trait Host: Sized {
     type Packet: Clone + Display;
     /// The most shards that it can hold.
     const MOST_SHARDS: usize;
+    /// Whether it changes a shard's members by itself, when it is given a target.
+    const CAN_MOVE: bool = false;
 
-    fn start(id: NodeId, scenario: &Scenario, disk: &mut Self::Disk, io: &mut Io<Self::Packet>) -> Self;
+    /// `founds` says for each shard whether the machine takes itself for one of its first members.
+    fn start(
+        id: NodeId,
+        scenario: &Scenario,
+        founds: &[bool],
+        disk: &mut Self::Disk,
+        io: &mut Io<Self::Packet>,
+    ) -> Self;
     /// Ends the process, perhaps in the middle of a write.
     fn die(self, disk: &mut Self::Disk, rng: &mut Rng);
 
@@ -38,6 +48,16 @@ pub(crate) trait Host: Sized {
     fn retire(&mut self, io: &mut Io<Self::Packet>);
     /// Returns whether it began.
     fn change(&mut self, shard: usize, change: Change, io: &mut Io<Self::Packet>) -> bool;
+    /// Says where a shard should be.
+    fn aim(&mut self, _shard: usize, _: Target, _: &mut Io<Self::Packet>) {}
+    /// The revision of a target that it has taken the shard to.
+    fn arrival(&self, _shard: usize) -> Option<u64> {
+        None
+    }
+    /// Whether it has deleted its replica. [`Host::replica`] then shows that as it last was.
+    fn has_deleted(&self, _shard: usize) -> bool {
+        false
+    }
 
     /// Acts on the time, and collects all that its inputs have led to.
     fn work(&mut self, io: &mut Io<Self::Packet>);

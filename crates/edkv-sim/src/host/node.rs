@@ -9,7 +9,7 @@ use std::task::Wake;
 
 use ed_raft::{Boot, Change, Cut, History, Index, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_log::{Batch, Chores, Log, Options};
-use edkv_node::shard::{Awaited, Checkpoint, Letter, Mark, Now, Output, Question, Shard, Start, Verdict, Wait};
+use edkv_node::shard::{Awaited, Checkpoint, Letter, Mark, Now, Output, Question, Shard, Start, Target, Verdict, Wait};
 use fastrand::Rng;
 
 use super::commands::{self, Connection};
@@ -26,6 +26,7 @@ const PATIENCE: u32 = 10;
 
 pub(crate) struct Node {
     shards: Vec<(Shard, Connection)>,
+    boot: Boot,
     log: Log,
     output: Output,
     batch: Batch,
@@ -59,23 +60,26 @@ impl Host for Node {
     type Disk = NodeDisk;
     type Packet = Packet;
     const MOST_SHARDS: usize = 3;
+    const CAN_MOVE: bool = true;
 
-    fn start(id: NodeId, scenario: &Scenario, disk: &mut NodeDisk, io: &mut Io<Packet>) -> Self {
+    fn start(id: NodeId, scenario: &Scenario, founds: &[bool], disk: &mut NodeDisk, io: &mut Io<Packet>) -> Self {
         let segment_bytes = io.rng.pick(&[1 << 10, 8 << 10]);
         let (log, recovered) = disk.open(id, Options { segment_bytes, min_log_bytes: 2 * segment_bytes }, &mut io.rng);
+        let boot = Boot { run: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let recover = |shard| {
             let start = Start {
                 shard,
                 node: id,
-                founders: scenario.founders().filter(|_| id.0 < scenario.founders).collect(),
+                founders: scenario.founders().filter(|_| founds[shard as usize]).collect(),
                 config: scenario.config.clone(),
-                boot: Boot { run: recovered.incarnation, loss: recovered.loss, seed: io.rng.u64(..) },
+                boot: Boot { seed: io.rng.u64(..), ..boot },
             };
             let shard = Shard::recover(start, Some(&recovered), || now(io)).expect("a shard recovers from its log");
             (shard, Connection::default())
         };
         Self {
             shards: (0..scenario.shards as u32).map(recover).collect(),
+            boot,
             log,
             output: Output::default(),
             batch: Batch::new(),
@@ -138,6 +142,27 @@ impl Host for Node {
 
     fn change(&mut self, shard: usize, change: Change, io: &mut Io<Packet>) -> bool {
         self.shards[shard].0.change(now(io), change).is_ok()
+    }
+
+    fn aim(&mut self, number: usize, target: Target, io: &mut Io<Packet>) {
+        let (shard, connection) = &mut self.shards[number];
+        let (node, config) = (shard.replica().id(), shard.replica().config().clone());
+        if shard.is_gone() && target.members.iter().chain(&target.leaving).any(|&id| id == node) {
+            let boot = Boot { seed: io.rng.u64(..), ..self.boot };
+            let start = Start { shard: shard.number(), node, founders: Vec::new(), config, boot };
+            *shard = Shard::recover(start, None, || now(io)).expect("there is nothing to misread");
+            *connection = Connection::default();
+        }
+        shard.set_home(target.members[0]);
+        shard.aim(target);
+    }
+
+    fn arrival(&self, shard: usize) -> Option<u64> {
+        self.shards[shard].0.arrival()
+    }
+
+    fn has_deleted(&self, shard: usize) -> bool {
+        self.shards[shard].0.is_gone()
     }
 
     fn work(&mut self, io: &mut Io<Packet>) {

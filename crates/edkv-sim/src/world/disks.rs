@@ -52,6 +52,7 @@ impl<H: Host> World<H> {
     fn lose_data(&mut self, fault: Fault, id: NodeId, must_show: bool) {
         trace!(self, "  n{id} loses data: {fault:?}");
         self.crash(id);
+        self.forget_moves(id);
         let (machine, io) = (&mut self.machines[id.0 as usize], &mut self.io);
         let (count, loss) = match (fault, &machine.backup) {
             (Fault::DamagedDisk, _) => {
@@ -80,6 +81,7 @@ impl<H: Host> World<H> {
         }
         self.crash(id);
         self.reset_clock(id);
+        self.forget_moves(id);
         let returning = self.replaced.take().map(|(_, disk)| disk);
         let (count, loss) = match returning {
             Some(_) => (Count::Returns, Loss::Stray),
@@ -90,7 +92,7 @@ impl<H: Host> World<H> {
         let machine = self.machine(id);
         (machine.loss, machine.is_veteran) = (Some(loss), false);
         let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
-        self.replaced = (loss == Loss::Plain).then_some((id, leaving));
+        self.replaced = (loss == Loss::Plain && !self.scenario.moves).then_some((id, leaving));
     }
 
     /// The worst moment for a disaster is while a leader has not noticed its successor: all who know may forget.

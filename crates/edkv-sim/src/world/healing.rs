@@ -78,7 +78,7 @@ impl<H: Host> World<H> {
     }
 
     fn has_recovered(&mut self, shard: usize) -> bool {
-        if !self.is_whole(shard) {
+        if !self.is_whole(shard) || !self.is_in_place(shard) {
             return false;
         }
         self.compare_members(shard);

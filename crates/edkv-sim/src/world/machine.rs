@@ -46,6 +46,8 @@ pub(super) enum Input<P> {
     Request(usize, Request),
     HandOver(usize, NodeId),
     Change(usize, Change),
+    /// A revision of a shard's placement.
+    Aim(usize, usize),
     Retire,
     Wake,
     Flush,
@@ -80,16 +82,21 @@ impl<H: Host> World<H> {
         }
         trace!(self, "n{id} starts");
         self.read_clock(id);
+        let is_founder = id.0 < self.scenario.founders;
+        let founds: Vec<bool> = self.placements.iter().map(|it| is_founder && it.allow_founding(id)).collect();
         let machine = &mut self.machines[id.0 as usize];
         machine.life += 1;
         machine.process = Some(Process {
-            host: H::start(id, &self.scenario, &mut machine.disk, &mut self.io),
+            host: H::start(id, &self.scenario, &founds, &mut machine.disk, &mut self.io),
             paused_until: Time::ZERO,
             wakes_at: Time::NEVER,
             is_flushing: false,
             was_proved: false,
             seen: vec![Default::default(); self.scenario.shards],
         });
+        if self.scenario.moves {
+            (0..self.scenario.shards).for_each(|shard| self.aim(id, shard, 0));
+        }
         self.wake_by(id, self.agenda.now);
         self.ambush(id, Moment::Started);
     }
@@ -165,6 +172,7 @@ impl<H: Host> World<H> {
                 host.request(ticket, request, io);
             }
             Input::HandOver(shard, successor) => host.hand_over(shard, successor, io),
+            Input::Aim(shard, revision) => self.aim(id, shard, revision),
             Input::Retire => host.retire(io),
             Input::Change(shard, change) if host.change(shard, change, io) => {
                 trace!(self, "n{id} begins to change shard {shard}: {change:?}");

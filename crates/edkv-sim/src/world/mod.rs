@@ -10,6 +10,7 @@ mod disks;
 mod faults;
 mod healing;
 mod machine;
+mod moves;
 mod network;
 mod watch;
 mod words;
@@ -25,6 +26,7 @@ use self::clients::Shard;
 use self::clock::{Clock, TRUE_RATE};
 pub(crate) use self::faults::Fault;
 use self::machine::{Input, Machine};
+use self::moves::Placements;
 use self::network::Link;
 pub(crate) use self::watch::Moment;
 pub(crate) use self::words::Words;
@@ -54,6 +56,7 @@ pub(crate) struct World<H: Host> {
     machines: Vec<Machine<H>>,
     links: Vec<Link>,
     shards: Vec<Shard>,
+    placements: Vec<Placements>,
     /// A process that will pause for so long, just before it next sends something.
     pause_before_sending: Option<(NodeId, Duration)>,
     /// The disk and witness of a machine that was replaced, and may come back.
@@ -83,6 +86,7 @@ enum Event<P> {
     Stop(NodeId),
     Client,
     ChangeMembers(usize),
+    ReviewMoves,
     Disaster(usize),
     /// A fault, and perhaps its victim.
     Fault(Option<NodeId>),
@@ -93,7 +97,7 @@ enum Event<P> {
 impl<H: Host> World<H> {
     pub(crate) fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let scenario = Scenario::draw(&mut rng, H::MOST_SHARDS);
+        let scenario = Scenario::draw(&mut rng, H::MOST_SHARDS, H::CAN_MOVE);
         let (packets, replies) = (Vec::new(), Vec::new());
         Self {
             agenda: Agenda::new(),
@@ -104,6 +108,9 @@ impl<H: Host> World<H> {
                 .collect(),
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
             shards: (0..scenario.shards).map(|_| Shard::default()).collect(),
+            placements: (0..scenario.shards)
+                .map(|_| Placements::founding(scenario.founders(), scenario.machines))
+                .collect(),
             pause_before_sending: None,
             replaced: None,
             had_disaster: false,
@@ -138,6 +145,9 @@ impl<H: Host> World<H> {
             self.agenda.plan(Time::ZERO, Event::Start(id));
         }
         self.agenda.plan(Time::ZERO, Event::Client);
+        if self.scenario.moves {
+            self.agenda.plan(Time::ZERO, Event::ReviewMoves);
+        }
         // A founding needs every member, so most runs leave it alone: there would be little else in them.
         let calm = if self.io.rng.percent(20) { Duration::ZERO } else { self.scenario.config.lease * 3 };
         self.agenda.plan(Time::ZERO + calm, Event::Misfortune);
@@ -167,6 +177,8 @@ impl<H: Host> World<H> {
             Event::Client => self.on_client(),
             Event::Fault(_) | Event::Misfortune | Event::ChangeMembers(_) | Event::Disaster(_) if self.is_healed => {}
             Event::Disaster(shard) => self.disaster(shard),
+            Event::ReviewMoves => self.review_moves(),
+            Event::ChangeMembers(shard) if self.scenario.moves => self.begin_move(shard),
             Event::ChangeMembers(shard) => self.change_members(shard),
             Event::Fault(victim) => self.strike(victim),
             Event::Misfortune => {

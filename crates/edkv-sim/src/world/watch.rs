@@ -44,11 +44,13 @@ pub(super) struct Seen {
     commit: Position,
     is_changing_roster: bool,
     is_handing_over: bool,
+    is_deleted: bool,
 }
 
 impl Seen {
-    fn of(replica: &Replica) -> Self {
+    fn of(replica: &Replica, is_deleted: bool) -> Self {
         Self {
+            is_deleted,
             term: replica.term(),
             role: Some(replica.role()),
             status: Some(replica.standing().status),
@@ -99,7 +101,7 @@ impl<H: Host> World<H> {
     fn watch_replica(&mut self, id: NodeId, shard: usize) -> Option<Moment> {
         let process = self.machines[id.0 as usize].process.as_mut()?;
         let (replica, invariants) = (process.host.replica(shard), &mut self.shards[shard].invariants);
-        let seen = Seen::of(replica);
+        let seen = Seen::of(replica, process.host.has_deleted(shard));
         let before = std::mem::replace(&mut process.seen[shard], seen);
         if seen == before {
             return None;
@@ -118,6 +120,9 @@ impl<H: Host> World<H> {
         }
         if before.status.is_some_and(|status| Some(status) != seen.status) && replica.is_proved() {
             self.io.tally.count(Count::Admissions);
+        }
+        if seen.is_deleted && !before.is_deleted {
+            self.on_deleted(id, shard);
         }
         moment
     }

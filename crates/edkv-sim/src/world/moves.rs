@@ -1,0 +1,116 @@
+//! Moves, for hosts that make them by themselves. This stands in for the registry and the gossip.
+//!
+//! It is harsher than they are. Any member may be swapped for any other machine at any moment, so moves pile up and
+//! turn back; and a machine hears of them late, skips some, and forgets them with its disk.
+
+use ed_raft::NodeId;
+use edkv_node::shard::Target;
+
+use super::machine::Input;
+use super::{Event, World, trace};
+use crate::Count;
+use crate::check::Rule;
+use crate::dice::Dice;
+use crate::host::Host;
+
+/// The versions of one shard's placement.
+pub(super) struct Placements {
+    /// Each is at the position of its revision.
+    targets: Vec<Target>,
+    /// For each machine, the revision that is on its disk.
+    heard: Vec<usize>,
+}
+
+impl Placements {
+    pub(super) fn founding(founders: impl Iterator<Item = NodeId>, machines: u32) -> Self {
+        let first = Target { members: founders.collect(), ..Target::default() };
+        Self { targets: vec![first], heard: vec![0; machines as usize] }
+    }
+
+    /// Whether a machine has yet to hear that a move has finished.
+    pub(super) fn allow_founding(&self, id: NodeId) -> bool {
+        self.targets[1..=self.heard[id.0 as usize]].iter().all(|target| !target.leaving.is_empty())
+    }
+
+    fn latest(&self) -> &Target {
+        self.targets.last().expect("there is the founding one")
+    }
+
+    fn publish(&mut self, members: Vec<NodeId>, leaving: Vec<NodeId>) {
+        self.targets.push(Target { members, leaving, revision: self.targets.len() as u64 });
+    }
+}
+
+impl<H: Host> World<H> {
+    /// Swaps one of the shard's members for another machine.
+    pub(super) fn begin_move(&mut self, shard: usize) {
+        let Target { mut members, mut leaving, .. } = self.placements[shard].latest().clone();
+        let others: Vec<NodeId> = self.scenario.machines().filter(|id| !members.contains(id)).collect();
+        let (place, to) = (self.io.rng.u32(..members.len() as u32) as usize, self.io.rng.pick(&others));
+        leaving.retain(|&id| id != to);
+        leaving.push(std::mem::replace(&mut members[place], to));
+        trace!(self, "shard {shard} is to move to {members:?} from {leaving:?}");
+        self.placements[shard].publish(members, leaving);
+    }
+
+    /// Ends the moves that a leader has finished, and brings some machines some news.
+    pub(super) fn review_moves(&mut self) {
+        for shard in 0..self.scenario.shards {
+            let Target { members, revision, .. } = self.placements[shard].latest().clone();
+            let mut hosts = self.machines.iter().filter_map(|machine| machine.process.as_ref()).map(|it| &it.host);
+            if hosts.any(|host| host.arrival(shard) == Some(revision)) {
+                trace!(self, "shard {shard} has moved to {members:?}");
+                self.io.tally.count(Count::Moves);
+                self.placements[shard].publish(members, Vec::new());
+            }
+            for id in self.scenario.machines() {
+                let Placements { targets, heard } = &self.placements[shard];
+                let (known, latest) = (heard[id.0 as usize], targets.len() - 1);
+                if !self.unlucky(60) {
+                    let news = if self.unlucky(30) { latest.min(known + 1) } else { latest };
+                    self.feed(id, Input::Aim(shard, news));
+                }
+            }
+        }
+        self.agenda.plan(self.agenda.now + self.scenario.config.lease / 4, Event::ReviewMoves);
+    }
+
+    /// A machine saves a revision, unless it has a later one, and acts on what it has saved.
+    pub(super) fn aim(&mut self, id: NodeId, shard: usize, revision: usize) {
+        let Placements { targets, heard } = &mut self.placements[shard];
+        let heard = &mut heard[id.0 as usize];
+        *heard = revision.max(*heard);
+        if let Some(process) = &mut self.machines[id.0 as usize].process {
+            process.host.aim(shard, targets[*heard].clone(), &mut self.io);
+        }
+    }
+
+    /// A machine that loses data may be left with any older placement, and most likely with the cluster file's.
+    pub(super) fn forget_moves(&mut self, id: NodeId) {
+        for Placements { heard, .. } in self.placements.iter_mut().filter(|_| self.scenario.moves) {
+            let heard = &mut heard[id.0 as usize];
+            *heard = if self.io.rng.bool() { 0 } else { self.io.rng.u32(..=*heard as u32) as usize };
+        }
+    }
+
+    /// No replica is deleted while the shard counts on it.
+    pub(super) fn on_deleted(&mut self, id: NodeId, shard: usize) {
+        let Some(replica) = self.replica(id, shard) else { return };
+        let (standing, had_data) = (replica.standing(), replica.ledger().history().is_some());
+        let member = self.shards[shard].invariants.durable().roster().member(id);
+        let is_needed = member.is_some_and(|member| member.voter && member.is_proved_by(standing));
+        self.violations.require(!is_needed, Rule::Deletion, || format!("n{id} deletes shard {shard}, and is a voter"));
+        if had_data {
+            trace!(self, "n{id} deletes shard {shard}");
+            self.io.tally.count(Count::Deletions);
+        }
+    }
+
+    /// Whether the shard's last move is over, and its roster is just what the placement says.
+    pub(super) fn is_in_place(&self, shard: usize) -> bool {
+        let (target, roster) = (self.placements[shard].latest(), self.shards[shard].invariants.durable().roster());
+        let has_members = target.members.iter().all(|&id| roster.is_voter(id));
+        !self.scenario.moves
+            || (target.leaving.is_empty() && has_members && roster.members().len() == target.members.len())
+    }
+}
