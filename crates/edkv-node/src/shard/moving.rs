@@ -5,9 +5,9 @@
 //! target alone, so the next leader goes on from wherever this one got to, and a target that changes back undoes them.
 //!
 //! A target is only a wish, and may be out of date. So it is never enough to delete a replica. That takes the word of
-//! the shard's leader that a roster without the replica has *committed*.
+//! the shard's leader that a roster without the replica has *committed*, and that every voter has flushed it.
 
-use ed_raft::{Change, History, Index, Member, NodeId, Time};
+use ed_raft::{Change, History, Index, Member, NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
@@ -36,6 +36,8 @@ pub(super) struct Moving {
     target: Option<Target>,
     /// When a replica that is not wanted may next ask to go.
     next_request: Time,
+    /// A term that this replica led, and an index by which the last change of members had committed.
+    changed_by: Option<(Term, Index)>,
     /// Once set, the replica stores and sends nothing more.
     pub(super) is_dismissed: bool,
 }
@@ -83,7 +85,9 @@ impl Shard {
         }
         if self.leading.is_some() {
             // The protocol refuses a step for as long as it would be unsafe, or would stop the shard.
-            self.steps().into_iter().any(|step| self.replica.change(now.time, step).is_ok());
+            if self.steps().into_iter().any(|step| self.replica.change(now.time, step).is_ok()) {
+                self.moving.changed_by = None;
+            }
         } else if self.is_unwanted() && self.replica.last().index == Index(0) {
             // It has nothing to lose. It may be a founder that started on an empty disk, and must found nothing.
             self.dismiss();
@@ -111,10 +115,20 @@ impl Shard {
         if let Ok(receipt) = self.replica.serving(now.time)
             && self.is_roster_committed()
             && self.replica.roster().member(asker).is_none()
+            && self.have_all_voters_heard(receipt.epoch, receipt.index)
         {
             let dismissal = Dismissal { history: receipt.history, commit: receipt.index };
             self.output.letters.push((asker, Letter::Dismissed(dismissal)));
         }
+    }
+
+    /// A deleted replica may be started again, empty. A voter whose roster still had it would count that as a vote
+    /// with no veto, and then a single old disk could make an election unanimous that should have failed.
+    fn have_all_voters_heard(&mut self, term: Term, commit: Index) -> bool {
+        self.moving.changed_by.take_if(|(led, _)| *led != term);
+        let (_, changed_by) = *self.moving.changed_by.get_or_insert((term, commit));
+        let mut lags = self.replica.roster().voters().filter_map(|voter| self.replica.lag(voter.id));
+        lags.all(|lag| lag <= commit.since(changed_by))
     }
 
     pub(super) fn take_leave(&mut self, Dismissal { history, commit }: Dismissal) {
