@@ -83,3 +83,13 @@ A smaller credit for each shard would also have shortened the round, but one hot
 
 Found by `edkv torture sigterm` at full load (159 puts lost); the short form is too light to show it. Timing each round
 showed where the time went. Held by that scenario, and by `replication/catching_up_waits_while_the_link_is_congested`.
+
+## ed-raft: two replicas that waited to be added helped to found their shard again
+
+A shard had left two of its three founders, and was about to move back to both. They had started new, empty replicas. The third founder
+lost its disk, and with it the news that anything had moved. It campaigned on the founding roster, the other two had no log with which to
+object, and the election was unanimous. The shard then had two histories. We had believed that a founding was safe because it needs every
+founder to be blank *and* unaware; but being aware only kept a node from campaigning, not from voting. Now a replica with no roster gives no
+vote to a candidate that knows of no commit.
+
+Found by the simulator, within 8,000 seeds of its learning to move shards. Held by `histories/those_who_wait_to_be_added_help_to_found_nothing`.

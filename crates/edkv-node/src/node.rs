@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 
 use ed_raft::{NodeId, Term};
-use edkv_cluster::{ClusterFile, Placement, Update};
+use edkv_cluster::{ClusterFile, Duty, Placement, Update};
 use edkv_wire::status::NodeStatus;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -172,9 +172,11 @@ impl Node {
     pub(crate) fn reign(&self, shard: u32) -> (Term, Option<NodeId>) {
         let local = self.with_shard(shard, |shard| {
             let (replica, epoch) = (shard.replica(), shard.replica().ledger().last().term);
-            (epoch, replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term()))
+            let leader = replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term());
+            // A replica that the shard has moved away from hears no leader, however well all is.
+            (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader))
         });
-        match (local, self.leaders.of(shard)) {
+        match (local.flatten(), self.leaders.of(shard)) {
             (Some((epoch, leader)), Some(heard)) if heard.epoch <= epoch || heard.leader == self.id() => {
                 (epoch, leader)
             }
@@ -194,11 +196,14 @@ impl Node {
     pub(crate) fn status(&self) -> NodeStatus {
         let placement = self.placement();
         let name_of = |id: NodeId| placement.node(id.0).map(|node| node.id.clone());
+        let registry = self.with_shard(self.registry(), |registry| registry.status(clock::now(), name_of));
         NodeStatus {
             cluster: self.cluster.name.clone(),
             node: self.me.id.clone(),
             zone: self.me.zone.clone(),
             ready: self.is_ready(),
+            draining: placement.node(self.me.number).is_some_and(|me| me.duty != Duty::Active),
+            registry_problem: registry.and_then(|registry| registry.problem),
             memory_bytes: self.memory.load(Ordering::Relaxed),
             max_memory_bytes: self.cluster.max_memory.unwrap_or(0),
             log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),

@@ -17,6 +17,10 @@ pub struct NodeStatus {
     pub zone: String,
     /// Whether each of its replicas is proved and caught up, so that it is safe to restart another node.
     pub ready: bool,
+    /// Whether it has been told to give up its replicas.
+    pub draining: bool,
+    /// What is wrong with its replica of the registry, the group that keeps the placement, if it has one.
+    pub registry_problem: Option<String>,
     /// The memory that its data takes.
     pub memory_bytes: u64,
     /// The limit on that, or 0 if there is none.

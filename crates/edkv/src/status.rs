@@ -134,6 +134,9 @@ fn problems(nodes: &[Node], shards: &[Shard]) -> Vec<String> {
         if let Some(error) = &node.error {
             problems.push(format!("Node {id} does not answer at {address} ({error}). Start it, or check the network."));
         }
+        if let Some(problem) = node.status.as_ref().and_then(|status| status.registry_problem.as_ref()) {
+            problems.push(format!("On {id}, the registry (only `edkv node` needs it): {problem}"));
+        }
         let mut shards_by_problem = BTreeMap::<_, Vec<_>>::new();
         for replica in node.replicas() {
             replica
@@ -166,7 +169,8 @@ fn node_table(nodes: &[Node]) -> String {
         match &node.status {
             None => row.push("down".into()),
             Some(status) => row.extend([
-                if status.ready { "ready" } else { "not ready" }.into(),
+                if status.ready { "ready" } else { "not ready" }.to_owned()
+                    + if status.draining { ", draining" } else { "" },
                 format!("{} of {}", node.serving().count(), status.replicas.len()),
                 node.replicas().map(|replica| replica.keys).sum::<u64>().to_string(),
                 indicatif::HumanBytes(status.memory_bytes).to_string(),

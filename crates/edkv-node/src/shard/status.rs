@@ -53,6 +53,8 @@ impl Shard {
             Err(Refusal::NoLease) => "its leader hears from no majority; check the other replicas and the network",
             Err(Refusal::Settling) => "its new leader is waiting for a majority to flush; this should pass at once",
             Err(Refusal::HandingOver) => "its leader is handing over; this should pass at once",
+            // A member that is removed is not told. It just hears no more.
+            Err(Refusal::NotLeader(None)) if self.is_unwanted() => return None,
             Err(Refusal::NotLeader(None)) if replica.is_proved() => {
                 "it has no leader; an election needs a majority of proved replicas, or every replica: \
                  start or reconnect the missing nodes"
