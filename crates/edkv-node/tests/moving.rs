@@ -18,10 +18,15 @@ struct Group {
 
 impl Group {
     fn new() -> Self {
+        Self::with_seed(0)
+    }
+
+    /// The seed decides the history.
+    fn with_seed(seed: u64) -> Self {
         let now = Now { time: Time::ZERO, unix_ms: 0 };
         let start = |node: u32| {
             let founders = ids(if node < 3 { &[0, 1, 2] } else { &[] });
-            let boot = Boot { run: 1, loss: None, seed: node.into() };
+            let boot = Boot { run: 1, loss: None, seed: seed + u64::from(node) };
             let start = Start { shard: 0, node: NodeId(node), founders, config: Config::default(), boot };
             let mut shard = Shard::recover(start, None, || now).unwrap();
             shard.set_home(NodeId(0));
@@ -114,4 +119,18 @@ fn a_late_dismissal_does_not_delete_a_replica_that_votes_again() {
     group.shards[2].receive(group.now, NodeId(0), late);
     group.wait();
     assert_eq!((group.voters(), group.shards[2].is_gone()), (vec![0, 1, 2], false));
+}
+
+/// Node 0 has founded the shard again, on an empty disk, and now hears where it really is.
+#[test]
+fn a_second_history_stops_serving_and_is_kept() {
+    let (mut real, mut second) = (Group::new(), Group::with_seed(100));
+    real.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    real.aim(&[1, 2, 3], &[0]);
+    second.wait();
+    std::mem::swap(&mut real.shards[0], &mut second.shards[0]);
+    real.shards[0].aim(Target { members: ids(&[1, 2, 3]), ..Target::default() });
+    assert!(real.shards[0].serving(real.now).is_ok());
+    (0..4).for_each(|node| real.turn(node));
+    assert!(real.shards[0].serving(real.now).is_err() && !real.shards[0].is_gone());
 }

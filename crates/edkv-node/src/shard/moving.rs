@@ -80,18 +80,20 @@ impl Shard {
 
     /// As a leader, takes the next step towards the target. As a replica that is not wanted, asks to go.
     pub(super) fn move_on(&mut self, now: Now) {
-        if self.moving.is_dismissed {
-            return;
+        // The protocol refuses a step for as long as it would be unsafe, or would stop the shard.
+        if self.leading.is_some() && self.steps().into_iter().any(|step| self.replica.change(now.time, step).is_ok()) {
+            self.moving.changed_by = None;
         }
-        if self.leading.is_some() {
-            // The protocol refuses a step for as long as it would be unsafe, or would stop the shard.
-            if self.steps().into_iter().any(|step| self.replica.change(now.time, step).is_ok()) {
-                self.moving.changed_by = None;
-            }
-        } else if self.is_unwanted() && self.replica.last().index == Index(0) {
+        if self.is_unwanted() && !self.moving.is_dismissed {
+            self.ask_to_go(now);
+        }
+    }
+
+    fn ask_to_go(&mut self, now: Now) {
+        if self.replica.last().index == Index(0) {
             // It has nothing to lose. It may be a founder that started on an empty disk, and must found nothing.
             self.dismiss();
-        } else if self.is_unwanted() && now.time >= self.moving.next_request {
+        } else if now.time >= self.moving.next_request {
             self.moving.next_request = now.time + self.replica.config().lease;
             let members = self.moving.target.iter().flat_map(|target| &target.members);
             self.output.letters.extend(members.map(|&member| (member, Letter::Leaving)));
