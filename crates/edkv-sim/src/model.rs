@@ -10,6 +10,8 @@ pub(crate) const KEYS: u8 = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Step {
     Get(u8),
+    /// 1 if the key is of any type.
+    Type(u8),
     Set(u8, i64),
     Add(u8, i64),
     Delete(u8),
@@ -19,12 +21,15 @@ pub(crate) enum Step {
     Watch(u8),
     /// Comes first. The other steps happen only if the key is watched and has not changed since.
     IfUnchanged(u8),
+    /// Counts the keys and scans them. Its results are the count, and a bit for each key found. It comes alone.
+    Survey,
 }
 
 impl Step {
     pub(crate) fn key(self) -> u8 {
         match self {
-            Self::Get(key) | Self::Delete(key) | Self::Watch(key) | Self::IfUnchanged(key) => key,
+            Self::Get(key) | Self::Type(key) | Self::Delete(key) | Self::Watch(key) | Self::IfUnchanged(key) => key,
+            Self::Survey => 0,
             Self::Set(key, _) | Self::Add(key, _) | Self::Expire(key, _) => key,
         }
     }
@@ -68,12 +73,29 @@ pub(crate) struct Outcome {
     pub(crate) wrote: bool,
     /// The last entry that the results depend on.
     pub(crate) rests_on: Index,
+    /// Of a survey: a bit for each key that has expired, but whose delete may not have been logged yet.
+    lingering: i64,
+}
+
+impl Outcome {
+    /// Whether a shard may give these results.
+    pub(crate) fn allows(&self, results: &[Option<i64>]) -> bool {
+        match (results, &self.results[..]) {
+            (&[Some(count), Some(found)], &[_, Some(live)]) if self.lingering != 0 => {
+                found & !self.lingering == live && count == i64::from(found.count_ones())
+            }
+            (results, expected) => results == expected,
+        }
+    }
 }
 
 impl Keys {
     /// Runs `steps` as the entry at `index`.
     pub(crate) fn run(&mut self, steps: &[Step], index: Index, now_ms: u64) -> Outcome {
-        let mut outcome = Outcome { results: Vec::with_capacity(steps.len()), wrote: false, rests_on: Index(0) };
+        if steps == [Step::Survey] {
+            return self.survey(now_ms);
+        }
+        let mut outcome = Outcome { results: Vec::new(), wrote: false, rests_on: Index(0), lingering: 0 };
         for &step in steps {
             let key = &mut self.0[usize::from(step.key())];
             let (result, wrote) = key.run(step, now_ms);
@@ -90,6 +112,16 @@ impl Keys {
         outcome
     }
 
+    fn survey(&self, now_ms: u64) -> Outcome {
+        let those = |expired: bool| -> i64 {
+            let is_one = |key: &Key| key.value.is_some() && key.has_expired(now_ms) == expired;
+            (0..).zip(&self.0).map(|(place, key)| i64::from(is_one(key)) << place).sum()
+        };
+        let (live, rests_on) = (those(false), self.0.iter().map(|key| key.written).max().unwrap_or(Index(0)));
+        let results = vec![Some(live.count_ones().into()), Some(live)];
+        Outcome { results, wrote: false, rests_on, lingering: those(true) }
+    }
+
     pub(crate) fn values(&self) -> Vec<Option<i64>> {
         self.0.iter().map(|key| key.value).collect()
     }
@@ -101,14 +133,20 @@ impl Keys {
 }
 
 impl Key {
+    fn has_expired(&self, now_ms: u64) -> bool {
+        self.expires_ms.is_some_and(|deadline| deadline < now_ms)
+    }
+
     /// What Redis would reply, and whether the key changed.
     fn run(&mut self, step: Step, now_ms: u64) -> (Option<i64>, bool) {
-        if self.expires_ms.take_if(|deadline| *deadline < now_ms).is_some() {
-            (self.value, self.is_watched) = (None, false);
+        if self.has_expired(now_ms) {
+            (self.value, self.expires_ms, self.is_watched) = (None, None, false);
         }
         let existed = self.value.is_some();
         match step {
             Step::Get(_) => (self.value, false),
+            Step::Type(_) => (existed.then_some(1), false),
+            Step::Survey => unreachable!("it is about no one key"),
             Step::Watch(_) => {
                 self.is_watched = true;
                 (self.value, false)

@@ -13,7 +13,7 @@ mod torture;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -53,6 +53,11 @@ enum Command {
     Node(node::Command),
     /// Give shards another home zone, while the cluster serves
     Home(node::HomeArgs),
+    /// Print a script that completes these commands in a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
     /// Carry part of the network of a large `edkv dev`, which starts this itself
     #[command(hide = true)]
     Relay,
@@ -72,6 +77,10 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Node(command) => node::run(command),
         Command::Home(args) => node::home(args),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Cli::command(), "edkv", &mut std::io::stdout());
+            Ok(ExitCode::SUCCESS)
+        }
         Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {

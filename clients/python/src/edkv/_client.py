@@ -9,7 +9,7 @@ from typing import Any, Self
 from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
 
 from ._errors import Lost, Rejected
-from ._pool import Args
+from ._pool import Args, Pool
 from ._router import Router
 from ._scope import Scope
 from ._types import Answer, Data, Receipt, encode
@@ -25,6 +25,8 @@ class Client:
     Times are in seconds. A call may wait `timeout` for a leader, for room in the window or for a verdict. A node may
     stay silent for `reply_timeout` before a write becomes unknown; after `suspect_after`, others are asked who leads.
     `dial` turns the address that a node advertises into the one to dial.
+
+    With `tls_ca`, a PEM file of authorities, it speaks TLS. A node's certificate must be for the host that is dialled.
     """
 
     def __init__(
@@ -34,8 +36,11 @@ class Client:
         reply_timeout: float = 3.0,
         suspect_after: float = 0.05,
         dial: Callable[[str], str] = str,
+        password: str | None = None,
+        tls_ca: str | None = None,
     ) -> None:
-        self._router = Router(seeds or ("127.0.0.1:7000",), timeout, reply_timeout, suspect_after, dial)
+        pool = Pool(reply_timeout, suspect_after, password, tls_ca)
+        self._router = Router(seeds or ("127.0.0.1:7000",), pool, timeout, suspect_after, dial)
         # Short enough that a healthy node never seems silent.
         self._verdict_timeout = ("TIMEOUT", math.ceil(1000 * min(timeout, reply_timeout / 2)))
 

@@ -26,7 +26,8 @@ class Unanswered(Exception):
 
 
 class Pool:
-    def __init__(self, reply_timeout: float, suspect_after: float) -> None:
+    def __init__(self, reply_timeout: float, suspect_after: float, password: str | None, tls_ca: str | None) -> None:
+        self._password, self._tls_ca = password, tls_ca
         self._reply_timeout, self._suspect_after = reply_timeout, suspect_after
         self._lock = threading.Lock()
         self._idle: dict[str, list[redis.Connection]] = {}
@@ -77,14 +78,18 @@ class Pool:
 
     def _dial(self, address: str, give_up: Callable[[float], bool]) -> redis.Connection:
         host, _, port = address.rpartition(":")
-        connection = redis.Connection(
+        tls: dict[str, Any] = {"ssl_ca_certs": self._tls_ca, "ssl_check_hostname": True} if self._tls_ca else {}
+        connection = (redis.SSLConnection if tls else redis.Connection)(
             host=host.strip("[]"),
             port=int(port),
             protocol=2,
             driver_info=None,
             socket_timeout=self._reply_timeout,
             socket_connect_timeout=min(self._reply_timeout, 10 * self._suspect_after),
+            **tls,
         )
+        if self._password is not None:
+            self._exchange(connection, ("AUTH", self._password), give_up)
         # No call is sent before this reply, so a node that accepts but is paused leaves no write in doubt.
         self._exchange(connection, ("ED.HOLD", 0), give_up)
         return connection

@@ -34,12 +34,12 @@ class Router:
     def __init__(
         self,
         seeds: Sequence[str],
+        pool: Pool,
         timeout: float,
-        reply_timeout: float,
         suspect_after: float,
         dial: Callable[[str], str],
     ) -> None:
-        self.pool = Pool(reply_timeout, suspect_after)
+        self.pool = pool
         self._timeout, self._suspect_after, self._dial = timeout, suspect_after, dial
         self._addresses: dict[bytes, str] = {}
         self._nodes_asked_at = float("-inf")

@@ -87,7 +87,7 @@ impl Checker<'_> {
         for &Ran { answer, steps, results, receipt } in epoch {
             let expected = keys.run(steps, receipt.index, answer.now_ms);
             let said = || format!("request {}, {steps:?}, got {results:?} with {}", answer.call, Words(&receipt));
-            self.violations.require(results == expected.results, Rule::History, || {
+            self.violations.require(expected.allows(results), Rule::History, || {
                 format!("{}, but the history says {:?}", said(), expected.results)
             });
             self.violations.require(receipt.index >= expected.rests_on, Rule::Fate, || {
@@ -114,7 +114,8 @@ impl Checker<'_> {
 
     /// Once a later epoch has answered, a put that it lacks is lost, and must not be read again.
     fn check_order(&mut self, call: usize, steps: &[Step], receipt: Receipt, latest: Term) {
-        let reappeared = receipt.epoch < latest && matches!(steps, [Step::Get(_)]) && !self.survived(receipt);
+        let reappeared =
+            receipt.epoch < latest && matches!(steps, [Step::Get(_) | Step::Survey]) && !self.survived(receipt);
         self.violations.require(!reappeared, Rule::History, || {
             format!("request {call} read a lost put, with {}, after epoch {latest} had answered", Words(&receipt))
         });

@@ -2,7 +2,7 @@
 
 use ed_raft::Refusal;
 use edkv_node::shard::{Now, Shard};
-use edkv_store::{Context, Snapshot, Store, Transaction, Watch, lookup};
+use edkv_store::{Context, Scan, Snapshot, Store, Transaction, Watch, lookup};
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
@@ -23,6 +23,9 @@ impl Connection {
         now: Now,
         steps: &[Step],
     ) -> Result<(Vec<Option<i64>>, Receipt), Refusal> {
+        if steps == [Step::Survey] {
+            return survey(shard, now);
+        }
         let watch = &mut self.0[usize::from(steps[0].key())];
         let is_unchanged = watch.as_ref().is_some_and(|watch| shard.store().is_unchanged(watch, now.unix_ms));
         let steps = if matches!(steps[0], Step::IfUnchanged(_)) && !is_unchanged { &steps[..1] } else { steps };
@@ -41,6 +44,18 @@ impl Connection {
             watch.replace(new).into_iter().for_each(|old| shard.unwatch_key(old));
         }
         Ok((results, receipt))
+    }
+}
+
+/// `DBSIZE`, and then `SCAN` in the smallest steps.
+fn survey(shard: &Shard, now: Now) -> Result<(Vec<Option<i64>>, Receipt), Refusal> {
+    let (count, scan) = (shard.count(now)?, Scan { pattern: None, type_name: None, count: 1 });
+    let (mut cursor, mut found) = (0, 0);
+    loop {
+        match shard.scan(now, cursor, &scan, |key| found += 1 << (key[1] - b'0'))? {
+            (0, receipt) => return Ok((vec![Some(count as i64), Some(found)], receipt)),
+            (next, _) => cursor = next,
+        }
     }
 }
 
@@ -69,6 +84,8 @@ fn perform(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<
     match (step, step.key() >= FIRST_HASH) {
         (Step::Get(key) | Step::Watch(key), false) => call(&format!("GET k{key}")),
         (Step::Get(key) | Step::Watch(key), true) => call(&format!("HGET k{key} f")),
+        (Step::Type(key), _) => call(&format!("TYPE k{key}")),
+        (Step::Survey, _) => unreachable!("it is no part of a transaction"),
         (Step::Set(key, value), false) => call(&format!("SET k{key} {value}")),
         (Step::Set(key, value), true) => {
             call(&format!("HSET k{key} f {value}"));
@@ -100,6 +117,7 @@ fn number_in(reply: &[u8]) -> Option<i64> {
     // A transaction that needs the window while it is full writes no more replies.
     match Reply::parse(reply).expect("the reply is RESP")?.0 {
         Reply::Int(number) => Some(number),
+        Reply::Simple(word) if word == "string" || word == "hash" => Some(1),
         Reply::Nil | Reply::Simple(_) => None,
         reply => Some(reply.as_str().and_then(|text| text.parse().ok()).unwrap_or_else(|| panic!("got {reply:?}"))),
     }

@@ -50,7 +50,7 @@ impl<H: Host> World<H> {
     fn is_turned_away(&self, id: NodeId, shard: usize, request: &Request) -> bool {
         let latest = self.shards[shard].invariants.durable().last().term;
         let is_deposed = self.replica(id, shard).is_some_and(|replica| replica.term() < latest);
-        let writes = matches!(request, Request::Run(steps) if !matches!(steps[..], [Step::Get(_)]));
+        let writes = matches!(request, Request::Run(steps) if !matches!(steps[..], [Step::Get(_) | Step::Survey]));
         self.scenario.puts_find_the_leader && writes && (is_deposed || self.is_cut_off(id))
     }
 
@@ -64,6 +64,7 @@ impl<H: Host> World<H> {
             (45..49, _) => Request::Run(vec![Step::Watch(key)]),
             (49..53, _) => Request::Run(vec![Step::IfUnchanged(key), self.draw_step()]),
             (53..56, _) => Request::Run((1..4).map(|key| Step::Set(key, self.io.rng.i64(1..1_000_000))).collect()),
+            (56..59, _) => Request::Run(vec![Step::Survey]),
             _ => Request::Run(vec![self.draw_step()]),
         }
     }
@@ -80,7 +81,8 @@ impl<H: Host> World<H> {
         let rng = &mut self.io.rng;
         let (key, number) = (rng.u8(..KEYS), rng.i64(1..1_000_000));
         match rng.u32(..100) {
-            0..35 => Step::Get(key),
+            0..32 => Step::Get(key),
+            32..35 => Step::Type(key),
             // Key 0 is only ever added to, so one wrong write or loss shows in it for ever.
             35..55 => Step::Add(0, number),
             _ if key == 0 => Step::Get(key),

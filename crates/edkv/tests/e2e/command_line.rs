@@ -88,3 +88,13 @@ fn status_follows_a_cluster_from_healthy_to_gone() -> Result<()> {
     assert!(edkv(&cluster, "get trip", 6)?.stderr.contains("--addr"));
     Ok(())
 }
+
+#[test]
+fn bash_completes_a_flag() -> Result<()> {
+    let script = format!(
+        "source <({EDKV} completions bash); COMP_WORDS=(edkv serve --wit); COMP_CWORD=2; \
+         _edkv edkv --wit serve; echo $COMPREPLY"
+    );
+    assert_eq!(Command::new("bash").args(["-c", &script]).output()?.stdout, b"--witness\n");
+    Ok(())
+}

@@ -4,14 +4,13 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
+use edkv_lab::Options;
 
-use crate::support::{Process, address, ready_to_lose};
-
-const PACKAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python");
+use crate::support::{CLIENTS, Process, address, ready_to_lose, small, start};
 
 fn python(args: &[&str]) -> Command {
-    let mut command = Command::new(format!("{PACKAGE}/python"));
-    command.current_dir(PACKAGE).args(args);
+    let mut command = Command::new(format!("{CLIENTS}/python/python"));
+    command.current_dir(format!("{CLIENTS}/python")).args(args);
     command
 }
 
@@ -43,5 +42,15 @@ fn it_comes_through_a_handover_and_reports_the_loss_in_a_crash() -> Result<()> {
         writeln!(answers)?;
     }
     ensure!(script.wait_for_exit()?.success(), "the script failed: see its traceback above");
+    Ok(())
+}
+
+#[test]
+fn it_logs_in_over_tls() -> Result<()> {
+    let cluster = start(Options { secure: true, ..small() })?;
+    let secrets = cluster.secrets().context("it is secure")?;
+    let mut script = python(&["tests/with_secrets.py", &address(&cluster, "b0")]);
+    let output = script.arg(&secrets.password_file).arg(secrets.authority.certificate()).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(())
 }

@@ -14,6 +14,8 @@ use edkv_wire::{ErrorReply, key_for_shard, shard_of, slot};
 
 /// The program under test.
 pub(crate) const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
+/// The directory of the clients that are not in Rust.
+pub(crate) const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
 
 /// A small cluster. Its lease is long, so that a busy machine causes no failover that the test did not ask for.
 pub(crate) fn small() -> Options {
@@ -179,9 +181,14 @@ pub(crate) fn complaint(command: &mut Command) -> Result<String> {
 /// A cluster in which `a0` leads every shard. Once it is cut off, it goes on acknowledging puts for seconds, and a
 /// crash then loses exactly those.
 pub(crate) fn ready_to_lose() -> Result<Cluster> {
+    start(losing())
+}
+
+/// The options of such a cluster.
+pub(crate) fn losing() -> Options {
     let timing = Timing { lease: Duration::from_secs(4), ..small().timing };
     let window = Window { age: Duration::from_secs(600), ..Window::default() };
-    start(Options { leader_zones: vec!["a".to_owned()], timing, window, ..small() })
+    Options { leader_zones: vec!["a".to_owned()], timing, window, ..small() }
 }
 
 /// The client address of a node.

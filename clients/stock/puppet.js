@@ -1,0 +1,30 @@
+// Lets a test drive ioredis or node-redis. crates/edkv/tests/e2e/libraries.rs describes the orders and the answers.
+
+import { createInterface } from "node:readline";
+
+const [library, host, port, ...secrets] = process.argv.slice(2);
+const { connect, call, durably } = await import(`./recipes/${library}.js`);
+const redis = await connect(host, Number(port), ...secrets);
+
+async function readAloud(key) {
+  const value = await redis.get(key);
+  console.log("read", value);
+  return value;
+}
+
+async function count(key) {
+  if (library === "ioredis") return (await redis.multi().hincrby(key, "n", 1).expire(key, 600).exec())[0][1];
+  return (await redis.multi().hIncrBy(key, "n", 1).expire(key, 600).exec())[0];
+}
+
+async function obey(order, key, ...rest) {
+  if (order === "set") return redis.set(key, ...rest);
+  if (order === "count") return count(key);
+  if (order === "bill") return `charged ${await durably(redis, key, () => readAloud(key))}`;
+  return call(redis, order, key, ...rest);
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  console.log(String(await obey(...line.split(" ")).catch((error) => `error ${error}`)));
+}
+process.exit();

@@ -1,0 +1,33 @@
+"""Lets a test drive redis-py. crates/edkv/tests/e2e/libraries.rs describes the orders and the answers."""
+
+import sys
+
+from recipes.redis_py import connect, durably
+
+host, port, *secrets = sys.argv[1:]
+redis = connect(host, int(port), *secrets)
+
+
+def read_aloud(key):
+    value = redis.get(key)
+    print("read", value, flush=True)
+    return value
+
+
+def obey(order, key, *rest):
+    match order:
+        case "set":
+            return redis.set(key, *rest) and "OK"
+        case "count":
+            return redis.pipeline(transaction=True).hincrby(key, "n", 1).expire(key, 600).execute()[0]
+        case "bill":
+            return "charged " + durably(redis, key, lambda: read_aloud(key))
+        case _:
+            return redis.execute_command(order, key, *rest)
+
+
+for line in sys.stdin:
+    try:
+        print(obey(*line.split()), flush=True)
+    except Exception as error:
+        print("error", error, flush=True)

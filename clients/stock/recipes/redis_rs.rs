@@ -1,0 +1,43 @@
+//! Get, sync, charge, with redis-rs (features `cluster-async` and `tokio-rustls-comp`).
+
+use std::time::{Duration, Instant};
+
+use redis::cluster::ClusterClient;
+use redis::cluster_async::ClusterConnection;
+use redis::{RedisResult, TlsCertificates, TlsMode, cmd};
+
+pub(crate) async fn connect(
+    address: &str,
+    password: Option<String>,
+    ca: Option<Vec<u8>>,
+) -> RedisResult<ClusterConnection> {
+    let mut client = ClusterClient::builder([format!("redis://{address}")]).response_timeout(Duration::from_secs(3));
+    if let Some(password) = password {
+        client = client.password(password);
+    }
+    if ca.is_some() {
+        client = client.tls(TlsMode::Secure).certs(TlsCertificates { client_tls: None, root_cert: ca });
+    }
+    client.build()?.get_async_connection().await
+}
+
+/// What `read` returns, once no failover can erase it. It may read any keys that share a slot with `key`.
+pub(crate) async fn durably<T>(
+    redis: &mut ClusterConnection,
+    key: &str,
+    mut read: impl AsyncFnMut(&mut ClusterConnection) -> RedisResult<T>,
+) -> RedisResult<T> {
+    let mut attempt = async || {
+        let mark: String = cmd("ED.MARK").arg(key).query_async(redis).await?;
+        let value = read(redis).await?;
+        cmd("ED.SYNC").arg(key).arg(mark).exec_async(redis).await.map(|()| value)
+    };
+    let deadline = Instant::now() + Duration::from_secs(30);
+    loop {
+        match attempt().await {
+            // LOST, or no verdict: forget the value, and start again.
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(Duration::from_millis(50)).await,
+            outcome => return outcome,
+        }
+    }
+}

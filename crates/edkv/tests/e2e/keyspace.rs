@@ -1,0 +1,147 @@
+//! `SCAN`, `KEYS`, `DBSIZE`, `FLUSHALL` and `ED.SCAN`.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use edkv_lab::{Cluster, Connection, Options, wait_for};
+use edkv_wire::resp::Reply;
+
+use crate::support::{Records, Router, is_refusal, ok, ready_to_lose, small, start};
+
+fn names(reply: &Reply) -> Result<Vec<String>> {
+    let names = reply.as_array().and_then(|keys| keys.iter().map(|key| Some(key.as_str()?.to_owned())).collect());
+    names.with_context(|| format!("{reply:?} is no list of keys"))
+}
+
+/// The next cursor, and the keys.
+fn page(reply: &Reply) -> Result<(String, Vec<String>)> {
+    let Some([cursor, keys]) = reply.as_array() else { bail!("{reply:?} is no page of a scan") };
+    Ok((cursor.as_str().context("there is no cursor")?.to_owned(), names(keys)?))
+}
+
+/// Gives `step` each cursor in turn.
+fn scan(mut step: impl FnMut(&str) -> Result<Reply>) -> Result<Vec<String>> {
+    let (mut cursor, mut all) = page(&step("0")?)?;
+    while cursor != "0" {
+        let (next, keys) = page(&step(&cursor)?)?;
+        all.extend(keys);
+        cursor = next;
+    }
+    Ok(all)
+}
+
+/// What all the nodes list between them, in order, with any repeats.
+fn gather(cluster: &Cluster, list: impl Fn(&mut Connection) -> Result<Vec<String>>) -> Result<Vec<String>> {
+    let lists: Result<Vec<_>> = cluster.nodes().iter().map(|node| list(&mut node.connect()?)).collect();
+    let mut all = lists?.concat();
+    all.sort();
+    Ok(all)
+}
+
+fn size(connection: &mut Connection) -> Result<usize> {
+    let reply = connection.call(&["DBSIZE"])?;
+    reply.as_int().with_context(|| format!("DBSIZE got {reply:?}"))
+}
+
+fn keys_of(records: &Records) -> BTreeSet<String> {
+    records.pairs().map(|(key, _)| key).collect()
+}
+
+#[test]
+fn between_them_the_nodes_list_every_key_once() -> Result<()> {
+    let (cluster, records) = (start(small())?, Records::small(0..3000));
+    let mut router = Router::new(&cluster);
+    router.save(&records)?;
+    router.call(&["HSET", "trip", "fare", "12"])?;
+    let expected = Vec::from_iter(keys_of(&records));
+    let scan_with =
+        |options: &[&str]| gather(&cluster, |node| scan(|cursor| node.call(&[&["SCAN", cursor], options].concat())));
+
+    assert_eq!(gather(&cluster, |node| names(&node.call(&["KEYS", "record:*"])?))?, expected);
+    assert_eq!(scan_with(&["MATCH", "record:*"])?, expected);
+    assert_eq!(scan_with(&["TYPE", "string", "COUNT", "100000"])?, expected);
+    assert_eq!(scan_with(&["TYPE", "hash"])?, ["trip"]);
+    let sizes: Result<usize> = cluster.nodes().iter().map(|node| size(&mut node.connect()?)).sum();
+    assert_eq!(sizes?, 3001);
+
+    let mut a0 = cluster.node("a0").connect()?;
+    let left = 3001 - size(&mut a0)?;
+    assert_eq!(a0.call(&["FLUSHALL"])?, ok());
+    assert_eq!((size(&mut a0)?, scan_with(&[])?.len()), (0, left));
+    Ok(())
+}
+
+#[test]
+fn a_node_that_cannot_serve_a_shard_gives_an_error_and_not_a_smaller_answer() -> Result<()> {
+    let cluster = start(small())?;
+    Router::new(&cluster).save(&Records::small(0..100))?;
+    let mut a0 = cluster.node("a0").connect()?;
+    let before = size(&mut a0)?;
+
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    wait_for("the lease to run out", || match a0.call(&["DBSIZE"])? {
+        reply if is_refusal(&reply) => Ok(()),
+        reply => {
+            assert_eq!(reply.as_int(), Some(before));
+            bail!("it still serves")
+        }
+    })?;
+    wait_for("a0 to serve nothing", || Ok(ensure!(cluster.node("a0").serving()?.is_empty())))?;
+    for command in [&["DBSIZE"][..], &["SCAN", "0"], &["KEYS", "*"], &["FLUSHALL"]] {
+        let reply = a0.call(command)?;
+        assert!(is_refusal(&reply) && !format!("{reply:?}").contains("Moved"), "{command:?} got {reply:?}");
+    }
+    cluster.heal();
+    Router::new(&cluster).check(&Records::small(0..100))
+}
+
+#[test]
+fn when_leaders_change_a_node_s_scan_fails_and_a_shard_s_scan_goes_on() -> Result<()> {
+    let (cluster, records) = (start(Options { shards: 2, ..small() })?, Records::small(0..500));
+    let mut router = Router::new(&cluster);
+    router.save(&records)?;
+    let mut b0 = cluster.node("b0").connect()?;
+    let (cursor, _) = page(&b0.call(&["SCAN", "0"])?)?;
+
+    let mut found = BTreeSet::new();
+    for (key, _) in router.mark_all()? {
+        found.extend(scan(|cursor| {
+            if cursor != "0" {
+                cluster.node("b0").stop()?;
+            }
+            router.call(&["ED.SCAN", &key, cursor])
+        })?);
+        cluster.node("b0").start()?;
+        cluster.wait_ready()?;
+    }
+    assert_eq!(found, keys_of(&records));
+
+    cluster.node("b0").stop()?;
+    cluster.wait_for_leader(1)?;
+    for heir in ["a0", "c0"].map(|id| cluster.node(id)) {
+        // Only a node that leads exactly what b0 did could go on from its cursor.
+        if heir.serving()? != [1] {
+            let reply = heir.connect()?.call(&["SCAN", &cursor])?;
+            assert!(format!("{reply:?}").contains("start it again"), "{reply:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_flush_is_undone_and_a_lost_key_is_never_listed() -> Result<()> {
+    let (cluster, records) = (ready_to_lose()?, Records::small(0..100));
+    Router::new(&cluster).save(&records)?;
+    let mut a0 = cluster.node("a0").connect()?;
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    assert_eq!([a0.call(&["FLUSHALL"])?, a0.call(&["SET", "doomed", "1"])?], [ok(), ok()]);
+    assert_eq!(names(&a0.call(&["KEYS", "*"])?)?, ["doomed"]);
+
+    // a0 lives on, so it has to undo both by itself.
+    wait_for("a0 to be deposed", || Ok(ensure!(cluster.node("a0").serving()?.is_empty())))?;
+    (0..cluster.file().shards).try_for_each(|shard| cluster.wait_for_leader(shard).map(drop))?;
+    cluster.heal();
+    cluster.wait_ready()?;
+    assert_eq!(BTreeSet::from_iter(names(&a0.call(&["KEYS", "*"])?)?), keys_of(&records));
+    Ok(())
+}

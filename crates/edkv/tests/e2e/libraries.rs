@@ -1,0 +1,171 @@
+//! Unmodified Redis libraries, each set up as in its recipe under `clients/stock`.
+//!
+//! A library is worked by a *puppet*, which reads orders, one on each line, and answers each with a line:
+//!
+//! | Order | What it does |
+//! |---|---|
+//! | `set key value` | the library's own `set` |
+//! | `count key` | adds 1 to a hash's field, in a `MULTI` |
+//! | `bill key` | the recipe: says `read VALUE` after each get, and then `charged VALUE` |
+//! | anything else | sends it as a command |
+
+#[path = "../../../../clients/stock/recipes/redis_rs.rs"]
+mod recipe;
+
+use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
+use std::process::Command;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Cluster, Options, wait_for};
+use redis::cluster_async::ClusterConnection;
+use redis::{AsyncCommands, RedisResult};
+
+use crate::support::{CLIENTS, Process, address, losing, start};
+
+#[test]
+fn redis_py_comes_through_a_handover_and_a_crash() -> Result<()> {
+    try_out(|cluster| Puppet::script(cluster, "python/python", &["stock/puppet.py"]))
+}
+
+#[test]
+fn ioredis_comes_through_a_handover_and_a_crash() -> Result<()> {
+    try_out(|cluster| Puppet::script(cluster, "stock/node", &["stock/puppet.js", "ioredis"]))
+}
+
+#[test]
+fn node_redis_comes_through_a_handover_and_a_crash() -> Result<()> {
+    try_out(|cluster| Puppet::script(cluster, "stock/node", &["stock/puppet.js", "node-redis"]))
+}
+
+#[test]
+fn redis_rs_comes_through_a_handover_and_a_crash() -> Result<()> {
+    try_out(Puppet::redis_rs)
+}
+
+/// Once in the open, and once with a password and TLS.
+fn try_out(connect: impl Fn(&Cluster) -> Result<Puppet>) -> Result<()> {
+    [false, true].into_iter().try_for_each(|secure| {
+        let cluster = start(Options { secure, ..losing() })?;
+        let mut puppet = connect(&cluster)?;
+        let outcome = hand_over(&cluster, &mut puppet).and_then(|()| crash(&cluster, &mut puppet));
+        outcome.with_context(|| format!("with secure = {secure}"))
+    })
+}
+
+/// The leader of every shard restarts while the library writes. The application sees no error, and loses nothing.
+fn hand_over(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
+    assert_eq!([puppet.ask("count trips")?, puppet.ask("count trips")?], ["1", "2"]);
+    let mark = puppet.ask("ED.MARK driver:0")?;
+    let mut puts = 0;
+    thread::scope(|scope| {
+        let restart = scope.spawn(|| cluster.node("a0").restart().and_then(|()| cluster.wait_ready()));
+        while !restart.is_finished() {
+            puppet.expect(&format!("set driver:{} {puts}", puts % 20), "OK")?;
+            puts += 1;
+        }
+        restart.join().expect("it returns its errors")
+    })?;
+    for put in puts - 20..puts {
+        puppet.expect(&format!("GET driver:{}", put % 20), &put.to_string())?;
+    }
+    let synced = puppet.ask(&format!("ED.SYNC driver:0 {mark}"))?;
+    ensure!(!synced.starts_with("error"), "a handover cuts nothing, but the sync got {synced}");
+    puppet.expect("count trips", "3")
+}
+
+/// The leader dies after billing has read a fare that only it held. That fare is never charged.
+fn crash(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
+    puppet.expect("set trip:1 12.50", "OK")?;
+    puppet.expect("bill trip:1", "read 12.50")?;
+    assert_eq!(puppet.hear()?, "charged 12.50");
+    let mark = puppet.ask("ED.MARK trip:1")?;
+
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    puppet.expect("set trip:1 99.00", "OK")?;
+    puppet.expect("bill trip:1", "read 99.00")?;
+    cluster.node("a0").kill();
+    let mut said = puppet.hear()?;
+    while said.starts_with("read") {
+        said = puppet.hear()?;
+    }
+    ensure!(said == "charged 12.50", "billing ended with {said:?}");
+
+    let verdict = puppet.ask(&format!("ED.SYNC trip:1 {mark}"))?;
+    ensure!(verdict.starts_with("error") && verdict.contains("LOST"), "a sync over the cut got {verdict}");
+    wait_for("the count to go on", || puppet.expect("count trips", "4"))
+}
+
+struct Puppet {
+    orders: PipeWriter,
+    answers: Lines<BufReader<PipeReader>>,
+    _process: Option<Process>,
+}
+
+impl Puppet {
+    /// Gives `start` the puppet's ends of the pipes.
+    fn new(start: impl FnOnce(PipeReader, PipeWriter) -> Result<Option<Process>>) -> Result<Self> {
+        let ((stdin, orders), (answers, stdout)) = (pipe()?, pipe()?);
+        Ok(Self { orders, answers: BufReader::new(answers).lines(), _process: start(stdin, stdout)? })
+    }
+
+    fn script(cluster: &Cluster, interpreter: &str, args: &[&str]) -> Result<Self> {
+        let (mut command, seed) = (Command::new(format!("{CLIENTS}/{interpreter}")), address(cluster, "b0"));
+        command.current_dir(CLIENTS).args(args).args(seed.split(':'));
+        if let Some(secrets) = cluster.secrets() {
+            command.arg(fs::read_to_string(&secrets.password_file)?).arg(secrets.authority.certificate());
+        }
+        Self::new(move |stdin, stdout| Ok(Some(Process(command.stdin(stdin).stdout(stdout).spawn()?))))
+    }
+
+    fn redis_rs(cluster: &Cluster) -> Result<Self> {
+        let password = cluster.secrets().map(|secrets| fs::read_to_string(&secrets.password_file)).transpose()?;
+        let ca = cluster.secrets().map(|secrets| fs::read(secrets.authority.certificate())).transpose()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut redis = runtime.block_on(recipe::connect(&address(cluster, "b0"), password, ca))?;
+        Self::new(|orders, mut answers| {
+            thread::spawn(move || {
+                BufReader::new(orders).lines().try_for_each(|order| {
+                    let answer = runtime.block_on(obey(&mut redis, &order?, &mut answers));
+                    writeln!(answers, "{}", answer.unwrap_or_else(|error| format!("error {error}")))
+                })
+            });
+            Ok(None)
+        })
+    }
+
+    fn ask(&mut self, order: &str) -> Result<String> {
+        writeln!(self.orders, "{order}")?;
+        self.hear()
+    }
+
+    fn expect(&mut self, order: &str, expected: &str) -> Result<()> {
+        let answer = self.ask(order)?;
+        ensure!(answer == expected, "`{order}` got {answer:?}, and not {expected:?}");
+        Ok(())
+    }
+
+    fn hear(&mut self) -> Result<String> {
+        Ok(self.answers.next().context("the puppet has ended: see its output above")??)
+    }
+}
+
+async fn obey(redis: &mut ClusterConnection, order: &str, answers: &mut PipeWriter) -> RedisResult<String> {
+    match order.split(' ').collect::<Vec<_>>()[..] {
+        ["set", key, value] => redis.set(key, value).await,
+        ["count", key] => {
+            let (count,) =
+                redis::pipe().atomic().hincr(key, "n", 1).expire(key, 600).ignore().query_async(redis).await?;
+            Ok(count)
+        }
+        ["bill", key] => {
+            let read_aloud = async |redis: &mut ClusterConnection| {
+                let fare: String = redis.get(key).await?;
+                writeln!(answers, "read {fare}")?;
+                Ok(fare)
+            };
+            Ok(format!("charged {}", recipe::durably(redis, key, read_aloud).await?))
+        }
+        ref words => redis::cmd(words[0]).arg(&words[1..]).query_async(redis).await,
+    }
+}

@@ -1,0 +1,95 @@
+//! What Redis itself ships: `redis-cli`, `redis-benchmark`, and its own tests.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use edkv_lab::{Cluster, Options};
+
+use crate::support::{CLIENTS, Router, bulk, single, small, start};
+
+const COMMANDS_MD: &str = include_str!("../../../../docs/commands.md");
+const UNITS: [&str; 5] = ["type/string", "type/incr", "type/hash", "expire", "multi"];
+/// These look inside a Redis, or at its own replication.
+const TAGS: &str =
+    "-needs:debug -needs:repl -needs:save -needs:config-maxmemory -needs:config-resetstat -needs:reset -slow";
+/// How many Redis itself passes, with the same options.
+const REDIS_PASSES: usize = 254;
+
+fn run(command: &mut Command) -> Result<String> {
+    let output = command.output()?;
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    ensure!(output.status.success(), "{command:?} failed: {text}");
+    Ok(text)
+}
+
+/// One of Redis's programs, pointed at `a0`.
+fn tool(name: &str, cluster: &Cluster) -> Command {
+    let (mut command, address) = (Command::new(name), cluster.node("a0").addresses().client);
+    command.args(["-h", &address.ip().to_string(), "-p", &address.port().to_string()]);
+    command
+}
+
+#[test]
+fn redis_cli_follows_keys_to_their_leaders_with_a_password_over_tls() -> Result<()> {
+    let cluster = start(Options { secure: true, ..small() })?;
+    let secrets = cluster.secrets().expect("it is secure");
+    let cli = |args: &[&str]| {
+        let mut command = tool("redis-cli", &cluster);
+        command.env("REDISCLI_AUTH", std::fs::read_to_string(&secrets.password_file)?);
+        run(command.args(["-c", "--tls", "--cacert"]).arg(secrets.authority.certificate()).args(args))
+    };
+    for (key, mark) in Router::new(&cluster).mark_all()? {
+        assert_eq!(cli(&["set", &key, &mark])?, "OK\n");
+        assert_eq!(cli(&["ed.fate", &key, cli(&["ed.sync", &key, &mark])?.trim()])?, "DURABLE\n");
+        assert_eq!(Router::new(&cluster).call(&["GET", &key])?, bulk(&mark));
+    }
+    assert!(cli(&["lpush", "list", "1"])?.starts_with("ERR unknown command 'lpush'"));
+    Ok(())
+}
+
+#[test]
+fn redis_benchmark_spreads_its_load_over_the_leaders() -> Result<()> {
+    for leader_zones in [vec![], vec!["a".to_owned(), "b".to_owned()]] {
+        let cluster = start(Options { leader_zones, ..small() })?;
+        let args = ["--cluster", "-t", "set,get,incr,hset,mset", "-n", "3000", "-c", "6", "-r", "100", "--csv"];
+        let report = run(tool("redis-benchmark", &cluster).args(args))?;
+        assert_eq!(report.lines().filter(|line| line.starts_with('"')).count(), 1 + 5, "{report}");
+        assert!(!report.contains("WARN") && !report.contains("rror"), "{report}");
+        for node in cluster.nodes().iter().filter(|node| node.serving().is_ok_and(|shards| !shards.is_empty())) {
+            assert!(node.connect()?.call(&["DBSIZE"])?.as_int::<u64>() > Some(0), "{} got no keys", node.id());
+        }
+    }
+    Ok(())
+}
+
+/// The manual must name exactly the tests that fail, and its count must be right.
+#[test]
+fn redis_s_own_tests_pass_except_for_those_that_the_manual_explains() -> Result<()> {
+    let (mut passed, mut failed) = (0, BTreeSet::new());
+    for unit in UNITS {
+        let report = run_unit(unit)?;
+        passed += report.lines().filter(|line| line.starts_with("[ok]: ")).count();
+        let name = |line: &str| Some(line.strip_prefix("[err]: ")?.rsplit_once(" in tests/")?.0.to_owned());
+        failed.extend(report.lines().filter_map(name));
+    }
+    let table = COMMANDS_MD.split_once("## Redis's own tests").unwrap_or_default().1;
+    let rows = table.lines().filter_map(|row| row.strip_prefix("| \"")?.split_once("\" | "));
+    let explained: BTreeSet<String> = rows.flat_map(|(names, _)| names.split("\", \"")).map(str::to_owned).collect();
+    let surprises: Vec<_> = failed.symmetric_difference(&explained).collect();
+    assert!(surprises.is_empty(), "docs/commands.md is wrong about {surprises:#?}");
+    assert!(table.contains(&format!("{passed} of {REDIS_PASSES}")), "{passed} passed");
+    Ok(())
+}
+
+fn run_unit(unit: &str) -> Result<String> {
+    let cluster = start(single())?;
+    let address = cluster.node("a0").addresses().client;
+    let mut runner = Command::new(format!("{CLIENTS}/stock/redis-tests"));
+    runner.args(["--host", &address.ip().to_string(), "--port", &address.port().to_string()]);
+    runner.args(["--cluster-mode", "--ignore-encoding", "--ignore-digest", "--durable", "--clients", "1"]);
+    let output = runner.args(["--tags", TAGS, "--single", &format!("unit/{unit}")]).env("TERM", "dumb").output()?;
+    let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    ensure!(report.contains("The End"), "the tests of {unit} did not finish: {report}");
+    Ok(report)
+}
