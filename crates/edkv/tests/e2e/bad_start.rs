@@ -5,11 +5,11 @@ use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use edkv_cluster::ClusterFile;
 use edkv_lab::{Cluster, wait_for};
 
-use crate::support::{EDKV, Process, Records, Router, complaint, single, small, start};
+use crate::support::{EDKV, Process, Records, Router, complaint, single, small, start, wait_until};
 
 /// Flags that keep a second process off the first one's ports.
 const ANY_PORTS: [&str; 6] =
@@ -56,7 +56,7 @@ fn a_port_in_use_is_named() -> Result<()> {
     }
     drop(squatters);
     let is_free = |address| TcpStream::connect(address).is_err();
-    wait_for("the ports to be free", || ports.iter().all(is_free).then_some(()).context("one is still held"))?;
+    wait_until("the ports to be free", || Ok(ports.iter().all(is_free)))?;
     node.start()?;
     cluster.wait_ready()
 }

@@ -2,14 +2,14 @@
 
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
-use edkv_lab::{Authority, Cluster, Issued, Options, wait_for};
+use anyhow::{Context, Result};
+use edkv_lab::{Authority, Cluster, Issued, Options};
 use edkv_secure::{Acceptor, Authorities, Connector, Identity};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::strangers::serve;
-use crate::support::{Records, Router, complaint, single, small, start};
+use crate::support::{Records, Router, complaint, single, small, start, wait_until};
 
 fn identity(issued: &Issued) -> Result<Identity> {
     Ok(Identity::load(&issued.certificate, &issued.key)?)
@@ -85,7 +85,7 @@ async fn a_node_deals_only_with_the_holder_of_a_good_certificate_for_the_name_th
     stranger.write_all(intercept(&listener).await?.1.replace(" a0 b0\n", " b0 *\n0\n").as_bytes()).await?;
     assert!(line(&mut stranger).await?.starts_with("refused"));
     for why in ["expired", "is not for b0.lab.edkv", "has a certificate"] {
-        wait_for(why, || Ok(ensure!(a0.log().contains(why), "{}", a0.log_tail())))?;
+        wait_until(why, || Ok(a0.log().contains(why)))?;
     }
     Router::new(&cluster).check(&records)
 }

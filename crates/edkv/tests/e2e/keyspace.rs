@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use edkv_lab::{Cluster, Connection, Options, wait_for};
 use edkv_wire::resp::Reply;
 
-use crate::support::{Records, Router, is_refusal, ok, ready_to_lose, small, start};
+use crate::support::{Records, Router, is_refusal, ok, ready_to_lose, small, start, wait_until};
 
 fn names(reply: &Reply) -> Result<Vec<String>> {
     let names = reply.as_array().and_then(|keys| keys.iter().map(|key| Some(key.as_str()?.to_owned())).collect());
@@ -86,7 +86,7 @@ fn a_node_that_cannot_serve_a_shard_gives_an_error_and_not_a_smaller_answer() ->
             bail!("it still serves")
         }
     })?;
-    wait_for("a0 to serve nothing", || Ok(ensure!(cluster.node("a0").serving()?.is_empty())))?;
+    wait_until("a0 to serve nothing", || Ok(cluster.node("a0").serving()?.is_empty()))?;
     for command in [&["DBSIZE"][..], &["SCAN", "0"], &["KEYS", "*"], &["FLUSHALL"]] {
         let reply = a0.call(command)?;
         assert!(is_refusal(&reply) && !format!("{reply:?}").contains("Moved"), "{command:?} got {reply:?}");
@@ -138,7 +138,7 @@ fn a_lost_flush_is_undone_and_a_lost_key_is_never_listed() -> Result<()> {
     assert_eq!(names(&a0.call(&["KEYS", "*"])?)?, ["doomed"]);
 
     // a0 lives on, so it has to undo both by itself.
-    wait_for("a0 to be deposed", || Ok(ensure!(cluster.node("a0").serving()?.is_empty())))?;
+    wait_until("a0 to be deposed", || Ok(cluster.node("a0").serving()?.is_empty()))?;
     (0..cluster.file().shards).try_for_each(|shard| cluster.wait_for_leader(shard).map(drop))?;
     cluster.heal();
     cluster.wait_ready()?;

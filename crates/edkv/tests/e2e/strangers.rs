@@ -5,19 +5,19 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use edkv_lab::{Authority, Cluster, Connection, Options, PATIENCE, wait_for};
 use edkv_secure::{Authorities, Connector, Credentials, Password};
 use edkv_wire::resp::Reply;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::support::{EDKV, Process, address, bulk, complaint, ok, single, small, start};
+use crate::support::{EDKV, Process, address, bulk, complaint, ok, single, small, start, wait_until};
 
 /// A node with the passwords `sesame` for data and `root-key` for administration, and no TLS.
 fn with_passwords() -> Result<Cluster> {
     let env = [("EDKV_PASSWORD", "sesame"), ("EDKV_ADMIN_PASSWORD", "root-key"), ("EDKV_LOG", "trace")];
     let cluster = Cluster::start(Options { env: env.map(|(k, v)| (k.into(), v.into())).into(), ..single() })?;
-    wait_for("it to be ready", || Ok(ensure!(cluster.node("a0").http_get("/ready")?.0 == 200)))?;
+    wait_until("it to be ready", || Ok(cluster.node("a0").http_get("/ready")?.0 == 200))?;
     Ok(cluster)
 }
 
@@ -153,7 +153,7 @@ fn a_client_talks_only_to_a_node_whose_certificate_is_good() -> Result<()> {
         node.kill();
         let mut serve = serve(&cluster);
         node.start_stand_in(serve.arg("--tls-cert").arg(bad.certificate).arg("--tls-key").arg(bad.key))?;
-        wait_for(why, || Ok(ensure!(failure(cluster.credentials()).contains(why))))?;
+        wait_until(why, || Ok(failure(cluster.credentials()).contains(why)))?;
     }
     Ok(())
 }

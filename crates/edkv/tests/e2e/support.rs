@@ -35,6 +35,11 @@ pub(crate) fn start(options: Options) -> Result<Cluster> {
     Ok(cluster)
 }
 
+/// Waits for `condition` to be true.
+pub(crate) fn wait_until(what: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    wait_for(what, || condition()?.then_some(()).context("it is not so yet"))
+}
+
 pub(crate) fn ok() -> Reply {
     Reply::Simple("OK".to_owned())
 }
