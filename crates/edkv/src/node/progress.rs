@@ -84,6 +84,7 @@ impl Progress {
         let more = if self.under_way.len() > MAX_NAMED { ", ..." } else { "" };
         match self {
             Self { done: true, .. } => "Done: every replica is in its place.".to_owned(),
+            Self { moves_left: 0, handovers_left: 0, .. } => "Finishing.".to_owned(),
             Self { moves_left: 0, handovers_left, .. } => format!("Handovers left: {handovers_left}."),
             Self { moves_left, .. } if !named.is_empty() => format!("Moves left: {moves_left}. Now {named}{more}"),
             Self { moves_left, pace: 0, .. } => format!("Moves left: {moves_left}. Paused until `edkv node pace 2`."),
