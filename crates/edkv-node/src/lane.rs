@@ -95,7 +95,7 @@ impl Lane {
         });
         self.links.flush();
         self.node.log.submit(&mut self.batch, &mut self.marks);
-        self.shards.values().map(|tended| tended.due).min().unwrap_or(Time::NEVER)
+        self.shards.values().map(|tended| tended.due).fold(self.links.review(now.time), Time::min)
     }
 }
 

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Time};
 use edkv_secure::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
@@ -32,7 +32,7 @@ pub(crate) struct Links {
     node: Arc<Node>,
     lane: usize,
     links: BTreeMap<NodeId, Rc<Link>>,
-    reviewed: Instant,
+    next_review: Time,
 }
 
 #[derive(Default)]
@@ -46,9 +46,7 @@ struct Link {
 
 impl Links {
     pub(crate) fn new(node: Arc<Node>, lane: usize) -> Self {
-        let mut links = Self { node, lane, links: BTreeMap::new(), reviewed: Instant::now() };
-        links.review();
-        links
+        Self { node, lane, links: BTreeMap::new(), next_review: Time::ZERO }
     }
 
     /// Queues a frame until the next [`Self::flush`].
@@ -63,21 +61,23 @@ impl Links {
         self.links.get(&peer).is_some_and(|link| link.queued.borrow().len() >= CONGESTED_BYTES)
     }
 
-    pub(crate) fn flush(&mut self) {
-        if self.reviewed.elapsed() >= REVIEW_EVERY {
-            self.review();
-        }
+    pub(crate) fn flush(&self) {
         self.links.values().filter(|link| !link.queued.borrow().is_empty()).for_each(|link| link.bell.notify_one());
     }
 
     /// Dials every node that shares a group with this one: followers have nothing to say to each other until an
     /// election, and no time then. Hangs up on any other that has been sent nothing since the last review.
-    fn review(&mut self) {
-        self.reviewed = Instant::now();
-        for peer in self.node.placement().peers_of(self.node.me.number) {
-            self.to(NodeId(peer));
+    ///
+    /// Returns when to call again.
+    pub(crate) fn review(&mut self, now: Time) -> Time {
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_EVERY;
+            for peer in self.node.placement().peers_of(self.node.me.number) {
+                self.to(NodeId(peer));
+            }
+            self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
         }
-        self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
+        self.next_review
     }
 
     fn to(&mut self, peer: NodeId) -> &Link {

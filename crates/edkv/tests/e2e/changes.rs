@@ -75,6 +75,18 @@ fn a_node_is_added_drained_filled_again_and_removed_with_no_epoch_cut() -> Resul
 }
 
 #[test]
+fn a_drained_node_hangs_up_on_all_but_its_gossip_neighbours() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, shards: 2, ..small() })?;
+    let descriptors = format!("/proc/{}/fd", cluster.node("a0").pid().context("it is running")?);
+    let count = || anyhow::Ok(std::fs::read_dir(&descriptors)?.count());
+    let before = count()?;
+    cluster.order(&Order::Drain("a0".to_owned()))?;
+    cluster.wait_ready()?;
+    // It had a connection to each of two peers, and one from each.
+    wait_until("the links to close", || Ok(count()? + 4 <= before))
+}
+
+#[test]
 fn a_dead_node_is_replaced_and_cannot_come_back_with_any_disk() -> Result<()> {
     let cluster = growing()?;
     let (mut router, records, old) = (Router::new(&cluster), Records::small(0..100), cluster.node("a0"));
