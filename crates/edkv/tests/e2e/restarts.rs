@@ -122,3 +122,21 @@ fn a_slow_follower_holds_up_no_sync_and_later_catches_up() -> Result<()> {
     router.save(&Records::small(1000..1100))?;
     router.check(&records)
 }
+
+#[test]
+fn stopping_every_node_at_once_cuts_no_epoch() -> Result<()> {
+    // With every leader on one node, the other two have nothing to hand over, and would be the first to go.
+    let cluster = start(Options { shards: 32, leader_zones: vec!["a".to_owned()], ..small() })?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..200));
+    let marks = router.mark_all()?;
+    router.save(&records)?;
+    thread::scope(|scope| {
+        let stopping: Vec<_> = cluster.nodes().iter().map(|node| scope.spawn(|| node.stop())).collect();
+        stopping.into_iter().try_for_each(|thread| thread.join().unwrap().map(drop))
+    })?;
+
+    // The old leader stays down, so only what it told its followers can show that its epochs ended whole.
+    cluster.nodes()[1..].iter().try_for_each(Node::start)?;
+    router.sync_from(&marks)?;
+    router.check(&records)
+}
