@@ -87,6 +87,12 @@ impl Replica {
         }
     }
 
+    /// Whether it leads and has nothing to store or to send, so that it need not be polled before its deadline.
+    pub fn is_idle(&self) -> bool {
+        let Local { disk, hard, log, .. } = &self.local;
+        self.as_leader().is_ok_and(|leader| !leader.has_unsent(&self.local)) && !disk.is_behind(hard, log)
+    }
+
     /// Hands each newly committed write to `apply`, in order, and frees the entries that nobody needs any more.
     pub fn apply_committed(&mut self, apply: impl FnMut(Index, &Data)) {
         let floor = match &self.role {

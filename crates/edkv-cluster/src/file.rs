@@ -96,7 +96,7 @@ pub struct Timing {
 
 impl Default for Timing {
     fn default() -> Self {
-        Self { lease: Duration::from_millis(200), heartbeat: Duration::from_millis(25) }
+        Self { lease: Duration::from_millis(200), heartbeat: Duration::from_millis(40) }
     }
 }
 

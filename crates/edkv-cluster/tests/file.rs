@@ -42,7 +42,7 @@ fn parse(text: &str) -> ClusterFile {
 fn what_is_left_out_takes_its_default() {
     let file = parse(&with("[window]\nentries = 7"));
     assert_eq!(file.window, Window { age: Duration::from_millis(250), entries: 7, bytes: 16 << 20 });
-    assert_eq!(file.timing, Timing { lease: Duration::from_millis(200), heartbeat: Duration::from_millis(25) });
+    assert_eq!(file.timing, Timing { lease: Duration::from_millis(200), heartbeat: Duration::from_millis(40) });
     assert_eq!(file.max_memory, None);
 }
 

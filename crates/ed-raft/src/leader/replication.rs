@@ -67,6 +67,11 @@ impl Leader {
         self.confirm(local, Stamp { round: self.round, sent: now });
     }
 
+    /// Whether the next round would send anything but heartbeats that are due.
+    pub(crate) fn has_unsent(&self, local: &Local) -> bool {
+        self.round_wanted || self.followers.values().any(|progress| progress.sent < local.log.last().index)
+    }
+
     /// Commits what a quorum has flushed. This replica too counts only for what it has flushed.
     pub(crate) fn advance_commit(&mut self, local: &mut Local) {
         let flushed = self.agreed(local, local.disk.flushed(), |progress| Some(progress.flushed));

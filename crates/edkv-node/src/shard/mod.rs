@@ -180,7 +180,11 @@ impl Shard {
     fn digest(&mut self, now: Now, is_routine: bool) {
         self.catch_up();
         self.wake_watchers(now);
-        self.stir(if is_routine && self.is_steady(now) { Urgency::Writes } else { Urgency::News });
+        if !is_routine || !self.is_steady(now) {
+            self.stir(Urgency::News);
+        } else if !self.replica.is_idle() || !self.output.woken.is_empty() {
+            self.stir(Urgency::Writes);
+        }
     }
 
     /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.
