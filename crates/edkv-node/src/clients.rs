@@ -69,7 +69,7 @@ impl Connection<'_> {
             if self.poll_write(cx)?.is_ready() && !was_backed_up && self.session.is_finished(self.at_end) {
                 return Poll::Ready(Ok(Turn::Close));
             }
-            if has_had_enough || (was_backed_up && !self.session.is_backed_up()) {
+            if has_had_enough || self.session.wants_turn() || (was_backed_up && !self.session.is_backed_up()) {
                 return Poll::Ready(Ok(Turn::Yield));
             }
             if self.at_end || !self.session.wants_input() {

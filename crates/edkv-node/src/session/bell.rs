@@ -35,11 +35,6 @@ impl Bell {
         Arc::new(Pull(self.0.clone(), Ticket::Held)).into()
     }
 
-    /// Has the held command run again as soon as the thread's other connections have had their turn.
-    pub(super) fn ring_for_held(&self) {
-        self.for_held().wake();
-    }
-
     pub(super) fn for_wait(&self, number: u64) -> Waker {
         Arc::new(Pull(self.0.clone(), Ticket::Wait(number))).into()
     }

@@ -55,6 +55,8 @@ pub(crate) struct Session<'a> {
     batch: Batch,
     hold: Duration,
     is_held: bool,
+    /// The held command waits for nothing but the other connections of its thread.
+    wants_turn: bool,
     transaction: Transaction,
     listing: Option<Box<Listing>>,
     name: Vec<u8>,
@@ -101,6 +103,7 @@ impl<'a> Session<'a> {
             batch: Batch::default(),
             hold: DEFAULT_HOLD,
             is_held: false,
+            wants_turn: false,
             transaction: Transaction::default(),
             listing: None,
             name: Vec::new(),
@@ -126,6 +129,7 @@ impl<'a> Session<'a> {
     /// Answers the waits that are over, and runs the requests in `input`. Returns how much of it is finished with.
     pub(crate) fn run(&mut self, input: &[u8]) -> usize {
         if self.is_held || self.replies.has_waits() {
+            self.is_held &= !std::mem::take(&mut self.wants_turn);
             self.answer_bell();
         }
         if input.is_empty() || !self.wants_input() {
@@ -154,6 +158,11 @@ impl<'a> Session<'a> {
 
     pub(crate) fn wants_input(&self) -> bool {
         !self.is_held && !self.is_closing && !self.is_backed_up()
+    }
+
+    /// Whether [`Self::run`] stopped only to let others run.
+    pub(crate) fn wants_turn(&self) -> bool {
+        self.wants_turn
     }
 
     /// Whether so many replies are waiting, to be sent or for a verdict, that no more requests are run.

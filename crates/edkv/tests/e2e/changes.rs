@@ -8,7 +8,7 @@ use edkv_cluster::Order;
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
-use crate::support::{EDKV, Records, Router, is_refusal, single, small, start};
+use crate::support::{EDKV, Records, Router, is_refusal, single, small, start, wait_until};
 
 fn growing() -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
@@ -37,10 +37,6 @@ fn address_flags(node: &Node) -> String {
 
 fn held(node: &Node) -> Result<BTreeSet<u32>> {
     Ok(node.status()?.replicas.iter().map(|replica| replica.shard).collect())
-}
-
-fn wait_until(what: &str, condition: impl Fn() -> Result<bool>) -> Result<()> {
-    wait_for(what, || condition()?.then_some(()).context("it has not happened"))
 }
 
 fn wait_until_empty(node: &Node) -> Result<()> {
