@@ -16,6 +16,8 @@ const MARK_BITS: u32 = 20;
 const POSITION_BITS: u32 = 20;
 /// Bounds the time of one step. `COUNT` is only a hint.
 const MAX_COUNT: usize = 1000;
+/// Bounds it too: matching a key can take the product of the two lengths.
+const MAX_PATTERN_BYTES: usize = 1024;
 
 /// The options of a scan.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +41,7 @@ impl<'a> Scan<'a> {
         for option in options.chunks(2) {
             let &[name, value] = option else { return Err(Error::SYNTAX) };
             match keyword(name).as_str() {
+                "match" if value.len() > MAX_PATTERN_BYTES => return Err(Error::LONG_PATTERN),
                 "match" => scan.pattern = Some(value),
                 "type" => scan.type_name = Some(value),
                 "count" => match commands::integer(value)? {

@@ -116,7 +116,7 @@ impl Session<'_> {
     }
 
     fn list_more(&mut self, shard: u32, pattern: &[u8], listing: &mut Listing) -> Result<(), Stop> {
-        let scan = Scan { pattern: Some(pattern), type_name: None, count: KEYS_AT_ONCE };
+        let scan = Scan { count: KEYS_AT_ONCE, ..options(&[b"match", pattern])? };
         let step = |shard: &mut Shard, now| shard.scan(now, listing.cursor, &scan, |key| listing.found.add(key));
         let (cursor, receipt) = self.on_mastered(shard, false, step)?;
         if *listing.epoch.get_or_insert(receipt.epoch) != receipt.epoch {
@@ -181,5 +181,9 @@ fn moved_away(shard: u32) -> Stop {
 
 fn cursor_and_options<'a>(args: Args<'a>) -> Result<(u64, Scan<'a>), Stop> {
     let cursor = number(args[0]).map_err(|_| bad_input("invalid cursor"))?;
-    Ok((cursor, Scan::parse(&args[1..]).map_err(|reply| ErrorReply::parse(reply.as_bytes()))?))
+    Ok((cursor, options(&args[1..])?))
+}
+
+fn options<'a>(words: &[&'a [u8]]) -> Result<Scan<'a>, ErrorReply> {
+    Scan::parse(words).map_err(|reply| ErrorReply::parse(reply.as_bytes()))
 }

@@ -45,6 +45,7 @@ type Result<T = ()> = std::result::Result<T, Error>;
 
 impl Error {
     pub(crate) const SYNTAX: Self = Self::reply("ERR syntax error");
+    pub(crate) const LONG_PATTERN: Self = Self::reply("ERR the pattern is too long");
     const WRONG_TYPE: Self = Self::reply("WRONGTYPE Operation against a key holding the wrong kind of value");
 
     const fn reply(text: &'static str) -> Self {

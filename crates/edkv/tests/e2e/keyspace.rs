@@ -65,6 +65,7 @@ fn between_them_the_nodes_list_every_key_once() -> Result<()> {
     assert_eq!(sizes?, 3001);
 
     let mut a0 = cluster.node("a0").connect()?;
+    assert!(matches!(a0.call(&["KEYS", &"*".repeat(2000)])?, Reply::Error(_)));
     let left = 3001 - size(&mut a0)?;
     assert_eq!(a0.call(&["FLUSHALL"])?, ok());
     assert_eq!((size(&mut a0)?, scan_with(&[])?.len()), (0, left));

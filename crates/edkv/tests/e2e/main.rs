@@ -19,4 +19,5 @@ mod restarts;
 mod routing;
 mod strangers;
 mod support;
+mod transactions;
 mod window;

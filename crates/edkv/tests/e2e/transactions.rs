@@ -1,0 +1,62 @@
+//! `MULTI` and `WATCH`, where they go beyond what Redis's own tests can see.
+
+use anyhow::{Context, Result};
+use edkv_lab::Connection;
+use edkv_wire::resp::Reply;
+use edkv_wire::{shard_of, slot};
+
+use crate::support::{Router, bulk, is_lost, ok, ready_to_lose, receipt, single, start};
+
+/// Sends `MULTI`, `commands` and `EXEC` in one go, and returns the reply to `EXEC`.
+fn exec(connection: &mut Connection, commands: &[&str]) -> Result<Reply> {
+    connection.send_raw(format!("MULTI\r\n{}\r\nEXEC\r\n", commands.join("\r\n")).as_bytes())?;
+    (0..=commands.len()).try_for_each(|_| connection.receive().map(drop))?;
+    connection.receive()
+}
+
+#[test]
+fn a_watch_notices_a_write_under_another_leader_and_a_transaction_is_lost_whole() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let (mut router, a0) = (Router::new(&cluster), cluster.node("a0"));
+    router.call(&["ED.SET", "{trip}fare", "12", "DURABLE"])?;
+
+    a0.stop()?;
+    router.call(&["GET", "{trip}fare"])?;
+    let shard = shard_of(slot(b"trip"), cluster.file().shards);
+    let heir = cluster.wait_for_leader(shard)?;
+    let mut watcher = heir.connect()?;
+    assert_eq!(watcher.call(&["WATCH", "{trip}fare"])?, ok());
+    a0.start()?;
+    cluster.wait_ready()?;
+    router.call(&["SET", "{trip}fare", "13"])?;
+    a0.stop()?;
+    // It is aborted if the shard has come back to this node, and redirected if not.
+    cluster.wait_for_leader(shard)?;
+    assert!(exec(&mut watcher, &["SET {trip}fare 14"])?.as_array().is_none());
+    a0.start()?;
+    cluster.wait_ready()?;
+
+    let mut writer = a0.connect()?;
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    let reply = exec(&mut writer, &["ED.MARK {trip}", "INCR {trip}fare", "PING", "ED.SET {trip}state paid"])?;
+    let Some([mark, Reply::Int(14), _, put]) = reply.as_array() else { panic!("EXEC got {reply:?}") };
+    assert_eq!(receipt(mark)?, receipt(put)?, "they are one entry");
+    a0.kill();
+    assert!(is_lost(&router.call(&["ED.FATE", "{trip}", &receipt(mark)?])?));
+    assert_eq!(router.call(&["MGET", "{trip}fare", "{trip}state"])?, Reply::Array(vec![bulk("13"), Reply::Nil]));
+    Ok(())
+}
+
+#[test]
+fn a_transaction_that_breaks_a_rule_changes_nothing() -> Result<()> {
+    let cluster = start(single())?;
+    let mut client = cluster.node("a0").connect()?;
+    let too_many = ["COMMAND"; 257];
+    for wrong in [&["SET other 1"][..], &["ED.SYNC k"], &["ED.SET k 1 DURABLE"], &["DBSIZE"], &["FLUSHALL"], &too_many]
+    {
+        let reply = exec(&mut client, &[&["SET k 1"], wrong].concat())?;
+        assert!(format!("{reply:?}").contains("EXECABORT"), "{} got {reply:?}", wrong[0]);
+    }
+    assert_eq!(client.call(&["DBSIZE"])?.as_int::<u8>().context("it is a number")?, 0);
+    Ok(())
+}
