@@ -27,6 +27,8 @@ use crate::{Addresses, wait_for};
 
 /// A write past the limit on file size must fail as on a full disk, and not kill the node with a signal.
 const LAUNCHER: &str = r#"trap "" XFSZ; exec "$@""#;
+/// The variables that a node shares with clients, which is why a person may have set them.
+const SECRET_VARIABLES: [&str; 2] = ["EDKV_PASSWORD", "EDKV_PASSWORD_FILE"];
 
 /// An `edkv serve` process, its disk and its log. It can be started and stopped any number of times.
 pub struct Node {
@@ -249,6 +251,10 @@ impl Node {
         }
         command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);
         command.args(["--threads", &options.threads_per_node().to_string()]);
+        // Any secrets in our own environment are for some other cluster.
+        for variable in SECRET_VARIABLES {
+            command.env_remove(variable);
+        }
         if let Some(secrets) = &self.rig.secrets {
             command.envs(secrets.enrol(&options.name, &self.id)?);
         }

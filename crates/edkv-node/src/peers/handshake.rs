@@ -127,11 +127,10 @@ fn recognize(node: &Node, placement: &Placement, from: &str, details: &str) -> R
         return Err(format!("the cluster files of {from} and {to} differ in their shards, replicas, nodes or lease"));
     };
     // A node that is newer than this one's placement may be the very one to bring the news.
-    let is_known = placement.node(number).is_some_and(|known| known.id == from);
-    match is_known || number >= placement.next_number() {
+    match placement.node_named(from).map_or(number >= placement.next_number(), |known| known.number == number) {
         _ if placement.has_removed(from) => Err(REMOVED.to_owned()),
         true => Ok(Caller { node: NodeId(number), lane }),
-        false => Err(format!("the caller is {from:?}, and this cluster has no such node")),
+        false => Err(format!("the caller is {from:?}, number {number}, and this cluster has no such node")),
     }
 }
 

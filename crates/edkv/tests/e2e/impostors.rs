@@ -42,26 +42,27 @@ async fn intercept(listener: &TcpListener) -> Result<(TcpStream, String)> {
     }
 }
 
-/// Shows `a0` a certificate in the place of `b0`, both answering its call and making one. Returns what `a0` said each
-/// time after the handshake, if it got that far.
-async fn pose_as_b0(cluster: &Cluster, listener: &TcpListener, shown: Option<&Issued>) -> Result<[Option<String>; 2]> {
-    let authorities = Authorities::load(&cluster.secrets().context("it is secure")?.authority.certificate())?;
-    let (shown, (mut call, greeting)) = (shown.map(identity).transpose()?, intercept(listener).await?);
-    let answered = async {
-        call.write_all(b"proceed b0\n").await?;
-        line(&mut Acceptor::new(shown.as_ref().context("it needs one")?, None).accept(call).await?).await
-    };
+/// Answers a call from `a0` with a certificate. Returns the details that `a0` then gave, if it got that far.
+async fn answer_as_b0(listener: &TcpListener, shown: &Issued) -> Result<Option<String>> {
+    let (mut call, acceptor) = (intercept(listener).await?.0, Acceptor::new(&identity(shown)?, None));
+    call.write_all(b"proceed b0\n").await?;
+    let details = async { line(&mut acceptor.accept(call).await?).await };
+    Ok(details.await.ok().filter(|details| !details.is_empty()))
+}
 
+/// Whether `a0` welcomes a call with this first line, certificate and details.
+async fn is_welcome(cluster: &Cluster, greeting: &str, shown: Option<&Issued>, details: &str) -> Result<bool> {
+    let authorities = Authorities::load(&cluster.secrets().context("it is secure")?.authority.certificate())?;
+    let connector = Connector::new(&authorities, shown.map(identity).transpose()?.as_ref());
     let mut tcp = TcpStream::connect(cluster.node("a0").addresses().listen_peer).await?;
-    let called = async {
-        // An inquiry is the least that a node can ask for.
-        tcp.write_all(greeting.replace(" a0 b0\n", " b0 *\nstarttls\n").as_bytes()).await?;
-        assert_eq!(line(&mut tcp).await?, "proceed a0\n");
-        let mut stream = Connector::new(&authorities, shown.as_ref()).connect("a0.lab.edkv", tcp).await?;
-        stream.write_all(b"0\n").await?;
+    tcp.write_all(format!("{greeting}starttls\n").as_bytes()).await?;
+    assert_eq!(line(&mut tcp).await?, "proceed a0\n");
+    let answer = async {
+        let mut stream = connector.connect("a0.lab.edkv", tcp).await?;
+        stream.write_all(details.as_bytes()).await?;
         line(&mut stream).await
     };
-    Ok([answered.await, called.await].map(|said| said.ok().filter(|said| !said.is_empty())))
+    Ok(answer.await.is_ok_and(|answer| answer.starts_with("welcome")))
 }
 
 #[tokio::test]
@@ -73,16 +74,21 @@ async fn a_node_deals_only_with_the_holder_of_a_good_certificate_for_the_name_th
     b0.stop()?;
 
     let listener = TcpListener::bind(b0.addresses().listen_peer).await?;
-    assert_eq!(pose_as_b0(&cluster, &listener, None).await?, [None, None]);
-    for bad in bad_certificates(&cluster, "b0")? {
-        assert_eq!(pose_as_b0(&cluster, &listener, Some(&bad)).await?, [None, None], "{bad:?}");
-    }
     let good = cluster.secrets().context("it is secure")?.authority.issue("b0.lab.edkv")?;
-    let [answered, called] = pose_as_b0(&cluster, &listener, Some(&good)).await?;
-    assert!(answered.is_some() && called.is_some_and(|said| said.starts_with("welcome")));
+    let greeting = intercept(&listener).await?.1.replace(" a0 b0\n", " b0 a0\n");
+    let overheard = answer_as_b0(&listener, &good).await?.context("a0 refused a good certificate")?;
+    let details_of = |number| format!("{} 0 {number}\n", overheard.split(' ').next().unwrap_or_default());
+    let details = details_of(cluster.placement().node_named("b0").context("it is a founder")?.number);
+    assert!(is_welcome(&cluster, &greeting, Some(&good), &details).await?);
 
+    assert!(!is_welcome(&cluster, &greeting, Some(&good), &details_of(99)).await?);
+    assert!(!is_welcome(&cluster, &greeting, None, &details).await?);
+    for bad in bad_certificates(&cluster, "b0")? {
+        assert!(!is_welcome(&cluster, &greeting, Some(&bad), &details).await?, "{bad:?}");
+        assert_eq!(answer_as_b0(&listener, &bad).await?, None, "{bad:?}");
+    }
     let mut stranger = TcpStream::connect(a0.addresses().listen_peer).await?;
-    stranger.write_all(intercept(&listener).await?.1.replace(" a0 b0\n", " b0 *\n0\n").as_bytes()).await?;
+    stranger.write_all(format!("{greeting}{details}").as_bytes()).await?;
     assert!(line(&mut stranger).await?.starts_with("refused"));
     for why in ["expired", "is not for b0.lab.edkv", "has a certificate"] {
         wait_until(why, || Ok(a0.log().contains(why)))?;
