@@ -74,6 +74,17 @@ impl Ledger {
         Self { roster, ..Self::default() }
     }
 
+    /// A history that begins at `first`, after index 1, so with state that no entry of it made.
+    pub(crate) fn refounding(history: History, first: Position, roster: Roster) -> Self {
+        let epochs = vec![Epoch { term: first.term, first: first.index, ending: None }];
+        Self { last: first, history: Some(history), epochs, roster }
+    }
+
+    /// The term in which this history began, if it was by [`Replica::refound`](crate::Replica::refound).
+    pub fn refounded_in(&self) -> Option<Term> {
+        self.epochs.first().filter(|epoch| epoch.first > Index(1)).map(|epoch| epoch.term)
+    }
+
     /// The last committed entry.
     pub fn last(&self) -> Position {
         self.last

@@ -6,8 +6,8 @@ use std::time::Duration;
 use crate::disk::Disk;
 use crate::log::Log;
 use crate::{
-    Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Message, NodeId, Payload, Phase,
-    Release, Roster, Standing, Status, Stored, Term, Time, WriteId,
+    Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Ledger, Message, NodeId, Payload, Phase,
+    Position, Release, Roster, Standing, Status, Stored, Term, Time, WriteId,
 };
 
 /// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
@@ -87,6 +87,22 @@ impl Local {
 
     pub(crate) fn enter_term(&mut self, term: Term) {
         (self.hard.term, self.hard.vote) = (term, None);
+    }
+
+    /// Its promises stand, because the old history's leader may still be counting on them.
+    pub(crate) fn refound(&mut self, now: Time, term: Term) -> History {
+        let first = Position { term: term.max(self.term().next()), index: self.log.last().index.max(Index(1)) + 1 };
+        let history = History(self.random());
+        let ledger = Ledger::refounding(history, first, Roster::founding([self.id]));
+        self.disk.install(ledger.clone(), Index(0));
+        self.log = Log::after(ledger);
+        self.enter_term(first.term);
+        self.hard.release = None;
+        self.hard.standing = Standing { incarnation: Incarnation(self.random()), status: Status::Unproved };
+        (self.ending_loss, self.interregnum) = Default::default();
+        self.outbox.clear();
+        self.campaign_after(now);
+        history
     }
 
     // Promises and timers.

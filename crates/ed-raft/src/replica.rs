@@ -5,8 +5,8 @@ use crate::leader::Leader;
 use crate::local::Local;
 use crate::role::Role;
 use crate::{
-    Barrier, Boot, Change, ChangeError, Config, Data, Index, Ledger, Message, NodeId, Offer, Passage, Position,
-    Receipt, Refusal, Roster, Standing, Stored, Tail, Term, Time, Write, WriteId,
+    Barrier, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, Message, NodeId, Offer, Passage,
+    Position, Receipt, Refusal, Roster, Standing, Stored, Tail, Term, Time, Write, WriteId,
 };
 
 /// One member of one group. The [crate's introduction](crate) says how to host it.
@@ -195,6 +195,18 @@ impl Replica {
     pub fn change(&mut self, now: Time, change: Change) -> Result<(), ChangeError> {
         let (leader, local) = self.as_leader_mut()?;
         leader.change(local, now, change)
+    }
+}
+
+/// The last resort.
+impl Replica {
+    /// Leaves the group, and its log, for a new history of which this replica is the only member. That begins in `term`
+    /// or later, with whatever state the host now takes for committed; the next write installs it like a snapshot.
+    ///
+    /// Its first epoch serves nobody and will end cut, so that no sync of "all that ever was" can succeed.
+    pub fn refound(&mut self, now: Time, term: Term) -> History {
+        self.role = Role::Follower(Follower::default());
+        self.local.refound(now, term)
     }
 }
 

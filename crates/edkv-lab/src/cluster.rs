@@ -191,9 +191,12 @@ impl Cluster {
         for node in placement.nodes.iter().map(|node| self.node(&node.id)) {
             let (status, reason) = node.http_get("/ready")?;
             ensure!(status == 200, "{} is not ready: {}", node.id(), reason.trim());
-            leaders.extend(node.serving()?.into_iter().map(|shard| (shard, node)));
+            let status = node.status()?;
+            let groups = status.replicas.iter().chain(&status.registry);
+            leaders.extend(groups.filter(|replica| replica.serving).map(|replica| (replica.shard, node)));
         }
-        for shard in 0..self.file.shards {
+        // The registry too: until it is at home, a handover is to come.
+        for shard in 0..=self.file.shards {
             let leader = leaders.get(&shard).with_context(|| format!("no node serves shard {shard}"))?;
             ensure!(
                 leader.id() == placement.home_node(shard).id,

@@ -1,11 +1,13 @@
 //! A look at a data directory that takes no lock and changes nothing.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 
 use crate::disk::Disk;
 use crate::name::Name;
 use crate::survey::Survey;
-use crate::{Group, Owner, Result};
+use crate::{Group, Owner, Recovered, Result};
 
 /// What a data directory holds, as a start would find it.
 #[derive(Clone, Debug, Serialize)]
@@ -55,7 +57,18 @@ pub struct GroupReport {
 /// Reads and verifies a whole directory. Under a running node, files come and go as they are read, which can look like
 /// damage or cause an error.
 pub fn inspect(disk: &dyn Disk) -> Result<Report> {
-    let survey = Survey::take(disk, None)?;
+    Survey::take(disk, None).map(|survey| report(&survey))
+}
+
+/// The same, together with all that a start would replay. The witness is not consulted.
+pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
+    let survey = Survey::take(&*disk, None)?;
+    let report = report(&survey);
+    let (incarnation, loss, finding) = (report.incarnation.unwrap_or(u64::MAX), report.loss, report.damage.join("; "));
+    Ok((report, Recovered { incarnation, loss, finding, disk, survey }))
+}
+
+fn report(survey: &Survey) -> Report {
     let segments = survey.segments.iter().map(|segment| SegmentReport {
         name: Name::Segment(segment.number).to_string(),
         bytes: segment.bytes.len() as u64,
@@ -69,7 +82,7 @@ pub fn inspect(disk: &dyn Disk) -> Result<Report> {
         record_bytes: survey.records(group).map(|record| record.len() as u64).sum(),
     });
     let file = survey.owner_file.as_ref();
-    Ok(Report {
+    Report {
         owner: file.map(|file| file.owner.clone()),
         incarnation: file.map(|file| file.incarnation),
         loss: file.and_then(|file| file.loss),
@@ -77,5 +90,5 @@ pub fn inspect(disk: &dyn Disk) -> Result<Report> {
         groups: groups.collect(),
         damage: survey.damage.clone(),
         aside: survey.names.iter().filter(|name| matches!(name, Name::Aside { .. })).map(Name::to_string).collect(),
-    })
+    }
 }

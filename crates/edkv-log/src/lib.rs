@@ -64,7 +64,7 @@ pub use checkpoint::{CheckpointWriter, Checkpoints};
 pub use chores::Chores;
 pub use disk::{Disk, File, Lock, MemDisk, RealDisk};
 pub use error::{Error, Result};
-pub use inspect::{GroupReport, Report, SegmentReport, inspect};
+pub use inspect::{GroupReport, Report, SegmentReport, inspect, read};
 pub use log::{Log, Options};
 pub use open::open;
 pub use owner::Owner;

@@ -18,6 +18,7 @@
 //!
 //! No connection reaches a client thread or a lane until the `door` knows whose it is.
 
+pub mod backup;
 mod buffer;
 mod charter;
 mod clients;
@@ -26,6 +27,7 @@ mod crew;
 mod door;
 mod http;
 mod inbox;
+mod inspect;
 mod lane;
 mod leaders;
 mod metrics;
@@ -41,5 +43,6 @@ mod storage;
 mod threads;
 
 pub use charter::Origin;
+pub use inspect::{Inspection, inspect};
 pub use security::Security;
 pub use serve::{Error, Options, serve};

@@ -196,20 +196,20 @@ impl Node {
     pub(crate) fn status(&self) -> NodeStatus {
         let placement = self.placement();
         let name_of = |id: NodeId| placement.node(id.0).map(|node| node.id.clone());
-        let registry = self.with_shard(self.registry(), |registry| registry.status(clock::now(), name_of));
         NodeStatus {
             cluster: self.cluster.name.clone(),
             node: self.me.id.clone(),
             zone: self.me.zone.clone(),
             ready: self.is_ready(),
             draining: placement.node(self.me.number).is_some_and(|me| me.duty != Duty::Active),
-            registry_problem: registry.and_then(|registry| registry.problem),
             memory_bytes: self.memory.load(Ordering::Relaxed),
             max_memory_bytes: self.cluster.max_memory.unwrap_or(0),
             log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
+            registry: self.with_shard(self.registry(), |registry| registry.status(clock::now(), name_of)),
+            copies: self.cluster.replicas,
             replicas: self.each_shard(|shard| shard.status(clock::now(), name_of)).collect(),
         }
     }

@@ -1,5 +1,6 @@
 //! The steward keeps a node's replicas in line with the placement. It starts those that the node should have, tells
-//! each where its shard should be, and drops those that their shards have dismissed.
+//! each where its shard should be, and drops those that their shards have dismissed. It also sets aside the keys of
+//! any whose history has been superseded.
 
 use std::io;
 use std::path::PathBuf;
@@ -12,9 +13,9 @@ use edkv_cluster::{ClusterFile, Placement};
 use edkv_log::Recovered;
 
 use crate::charter::Charter;
-use crate::clock;
 use crate::node::Node;
 use crate::shard::{RecoveryError, Shard, Start, Target};
+use crate::{backup, clock};
 
 /// How often it looks round while the placement stays the same.
 const ROUND_EVERY: Duration = Duration::from_millis(250);
@@ -71,6 +72,7 @@ impl Steward {
                 self.saved = placement.version;
             }
             if !self.node.stopping.load(Ordering::Relaxed) {
+                self.set_aside_superseded().await?;
                 placement.groups().for_each(|(group, _)| self.tend(group, &placement));
             }
             is_quiet = tokio::time::timeout(ROUND_EVERY, placements.changed()).await.is_err();
@@ -82,10 +84,25 @@ impl Steward {
         changed.any(|(group, placed)| placed.is_held_by(self.node.me.number) || self.node.holds(group))
     }
 
+    /// A superseded replica may hold the only copy of some synced puts. So nothing ever deletes these files.
+    async fn set_aside_superseded(&self) -> io::Result<()> {
+        let superseded = self.node.each_group(|shard| shard.is_superseded().then(|| shard.number())).flatten();
+        for group in superseded.collect::<Vec<_>>() {
+            let remains = self.node.with_shard(group, |shard| shard.remains().filter(|_| !shard.store().is_empty()));
+            if let Some(remains) = remains.flatten() {
+                let (node, data) = (self.node.clone(), self.data.clone());
+                let file = tokio::task::spawn_blocking(move || backup::save(remains, &node.cluster, &data)).await??;
+                tracing::warn!(shard = group, "the shard has a new history; the old keys are in {}", file.display());
+            }
+            self.node.with_shard(group, Shard::give_way);
+        }
+        Ok(())
+    }
+
     fn tend(&self, group: u32, placement: &Placement) {
         if self.node.with_shard(group, |shard| shard.is_gone()) == Some(true) {
             self.node.release(group);
-            tracing::info!(shard = group, "deleted a replica that has moved away");
+            tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
         }
         let is_there = self.node.with_shard(group, |shard| direct(shard, placement)).is_some();
         if !is_there && placement.group(group).is_held_by(self.node.me.number) {

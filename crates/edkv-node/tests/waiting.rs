@@ -36,7 +36,7 @@ fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
     assert!(shard.replica().leading().is_some());
     shard.close();
 
-    let refusal = shard.ask(&mut Wait::new(Question::Sync(None))).unwrap_err();
+    let refusal = shard.ask(now, &mut Wait::new(Question::Sync(None))).unwrap_err();
     let alarm = Arc::new(Alarm::default());
     shard.wake_for(Awaited::EndOf(refusal), Time::NEVER, alarm.clone().into());
     collect(&mut shard, now);

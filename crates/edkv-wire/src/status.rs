@@ -19,8 +19,6 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Whether it has been told to give up its replicas.
     pub draining: bool,
-    /// What is wrong with its replica of the registry, the group that keeps the placement, if it has one.
-    pub registry_problem: Option<String>,
     /// The memory that its data takes.
     pub memory_bytes: u64,
     /// The limit on that, or 0 if there is none.
@@ -35,6 +33,10 @@ pub struct NodeStatus {
     pub syncs: Timings,
     /// The replicas that it holds.
     pub replicas: Vec<ReplicaStatus>,
+    /// Its replica of the registry, which keeps the placement, if it has one.
+    pub registry: Option<ReplicaStatus>,
+    /// How many replicas the cluster keeps of each shard.
+    pub copies: usize,
 }
 
 /// How often something has happened since the node started, and how long it took in all.
@@ -64,7 +66,17 @@ pub struct ReplicaStatus {
     pub serving: bool,
     /// Whether its disk is known to be current, so that it counts towards a majority.
     pub proved: bool,
-    /// The index of the last entry in its log.
+    /// Whether its disk is known to have lost data, which it may not have got back.
+    pub has_forgotten: bool,
+    /// The ids of the nodes that make up its quorums, as far as it knows.
+    pub voters: Vec<String>,
+    /// Its history, as in a receipt, once it knows of a commit.
+    pub history: Option<String>,
+    /// The term in which a recovery or a restore began that history, if one did.
+    pub refounded_in: Option<u64>,
+    /// The term of the last entry in its log.
+    pub last_term: u64,
+    /// The index of that entry.
     pub last_index: u64,
     /// The index of the last entry that it knows to be durable.
     pub commit_index: u64,

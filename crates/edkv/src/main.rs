@@ -2,13 +2,18 @@
 
 mod bench;
 mod dev;
+mod inspect;
 mod keys;
 mod node;
 mod receipts;
 mod remote;
+mod salvage;
 mod secrets;
 mod serve;
 mod status;
+mod survey;
+mod text;
+mod top;
 mod torture;
 
 use std::process::ExitCode;
@@ -48,11 +53,21 @@ enum Command {
     Fate(receipts::FateArgs),
     /// Show the nodes and shards, and what is wrong with any
     Status(status::Args),
+    /// Watch the shards and nodes, live
+    Top(top::Args),
     /// Add, drain, remove or replace nodes, while the cluster serves
     #[command(subcommand)]
     Node(node::Command),
     /// Give shards another home zone, while the cluster serves
     Home(node::HomeArgs),
+    /// Copy every shard's durable state to a directory, while the cluster serves
+    Backup(salvage::backup::Args),
+    /// Put a backup in the place of what a cluster holds
+    Restore(salvage::restore::Args),
+    /// Force shards that have lost their quorum for good to go on. This may lose synced puts
+    Recover(salvage::recover::Args),
+    /// Show what a stopped node's data directory holds
+    Inspect(inspect::Args),
     /// Print a script that completes these commands in a shell
     Completions {
         /// The shell
@@ -75,8 +90,13 @@ fn main() -> ExitCode {
         Command::Sync(args) => receipts::sync(args),
         Command::Fate(args) => receipts::fate(args),
         Command::Status(args) => status::run(args),
+        Command::Top(args) => top::run(args),
         Command::Node(command) => node::run(command),
         Command::Home(args) => node::home(args),
+        Command::Backup(args) => salvage::backup::run(args),
+        Command::Restore(args) => salvage::restore::run(args),
+        Command::Recover(args) => salvage::recover::run(args),
+        Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "edkv", &mut std::io::stdout());
             Ok(ExitCode::SUCCESS)

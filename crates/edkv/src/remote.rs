@@ -16,6 +16,7 @@ use crate::secrets::CredentialFlags;
 pub(crate) const EXIT_CODES: &str = "\
 Exit codes:
   0  done
+  1  failed: the message says how far it got
   2  bad input: nothing changed
   3  no such key
   4  lost: a failover erased something that was asked about
@@ -27,6 +28,7 @@ Exit codes:
 #[derive(Clone, Copy)]
 pub(crate) enum Exit {
     Done = 0,
+    Failed = 1,
     BadInput = 2,
     NoSuchKey = 3,
     Lost = 4,

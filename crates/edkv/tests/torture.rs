@@ -64,7 +64,10 @@ scenarios![
     drain,
     interrupted_moves,
     replace,
-    home
+    home,
+    backup,
+    restore,
+    recover
 ];
 
 #[test]

@@ -12,6 +12,7 @@ mod keyed;
 mod keyspace;
 mod placement;
 mod replies;
+mod salvage;
 mod server;
 mod transaction;
 mod waits;
@@ -29,6 +30,7 @@ use self::bell::Bell;
 use self::catalog::{Action, Command};
 use self::keyspace::Listing;
 use self::replies::Replies;
+use self::salvage::Salvage;
 use self::transaction::Transaction;
 use crate::clock;
 use crate::node::Node;
@@ -59,6 +61,7 @@ pub(crate) struct Session<'a> {
     wants_turn: bool,
     transaction: Transaction,
     listing: Option<Box<Listing>>,
+    salvage: Option<Box<Salvage>>,
     name: Vec<u8>,
     /// Nothing more is run: the client has quit, or its input cannot be followed.
     is_closing: bool,
@@ -106,6 +109,7 @@ impl<'a> Session<'a> {
             wants_turn: false,
             transaction: Transaction::default(),
             listing: None,
+            salvage: None,
             name: Vec::new(),
             is_closing: false,
         }

@@ -9,7 +9,7 @@ use super::bell::Ticket;
 use super::server::number;
 use super::{Args, Session, Stop, bad_input, may_pass};
 use crate::clock;
-use crate::shard::{Awaited, Question, Shard, Verdict, Wait};
+use crate::shard::{Awaited, Now, Question, Shard, Verdict, Wait};
 
 /// How long a verdict is waited for, unless the command says otherwise.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -111,7 +111,7 @@ impl Session<'_> {
         let Some(mut waiter) = self.replies.take_waiter(number) else { return };
         let shard = self.shard_of(waiter.slot);
         let ask = |shard: &mut Shard| {
-            let (awaited, until) = match waiter.ask(shard, self.now.time, self.hold) {
+            let (awaited, until) = match waiter.ask(shard, self.now, self.hold) {
                 Ok(end) => return Some(end),
                 Err(not_yet) => not_yet,
             };
@@ -139,7 +139,9 @@ impl Session<'_> {
                 ErrorReply::Lost(loss)
             }
             (End::Verdict(Verdict::NeverIssued), _) => {
-                ErrorReply::Err("this shard never issued that receipt; is it from another cluster's history?".into())
+                let words = "this shard's history never issued that receipt; is it from another cluster, or from before \
+                             a recovery or a restore?";
+                ErrorReply::Err(words.into())
             }
             // It was applied, so it must get no error that invites sending it again.
             (_, Kind::DurableWrite) => {
@@ -156,14 +158,14 @@ impl Session<'_> {
 
 impl Waiter {
     /// How the wait ends, or else what to be woken for, and when at the latest.
-    fn ask(&mut self, shard: &mut Shard, now: Time, hold: Duration) -> Result<End, (Awaited, Time)> {
-        match shard.ask(&mut self.wait) {
+    fn ask(&mut self, shard: &mut Shard, now: Now, hold: Duration) -> Result<End, (Awaited, Time)> {
+        match shard.ask(now, &mut self.wait) {
             Ok(Some(verdict)) => Ok(End::Verdict(verdict)),
-            Ok(None) if now >= self.deadline => Ok(End::TimedOut),
+            Ok(None) if now.time >= self.deadline => Ok(End::TimedOut),
             Ok(None) => Err((Awaited::Verdict(self.wait), self.deadline)),
             Err(refusal) => {
-                let until = self.deadline.min(*self.held_until.get_or_insert(now + hold));
-                if may_pass(refusal) && now < until {
+                let until = self.deadline.min(*self.held_until.get_or_insert(now.time + hold));
+                if may_pass(refusal) && now.time < until {
                     Err((Awaited::EndOf(refusal), until))
                 } else {
                     Ok(End::Refused(refusal))

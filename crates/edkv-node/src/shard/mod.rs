@@ -8,6 +8,7 @@
 mod moving;
 mod output;
 mod records;
+mod refounding;
 mod serving;
 mod status;
 mod steering;
@@ -16,7 +17,7 @@ mod waiting;
 
 use std::task::Waker;
 
-use ed_raft::{Body, Message, NodeId, Replica, Term, Time, WriteId};
+use ed_raft::{Body, Message, NodeId, Refusal, Replica, Term, Time, WriteId};
 use edkv_store::Store;
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +27,10 @@ use self::output::LogEntry;
 pub use self::output::Output;
 use self::records::Record;
 pub use self::records::{Checkpoint, RecoveryError, Start};
+pub use self::refounding::{Export, Pedigree};
 use self::steering::Steering;
 use self::transfer::{Incoming, Outgoing};
-pub use self::transfer::{Part, TransferId};
+pub use self::transfer::{Part, RestoreError, TransferId};
 pub use self::waiting::{Awaited, Question, Verdict, Wait};
 
 /// Both of the host's clocks, read together.
@@ -65,6 +67,8 @@ pub enum Letter {
     Leaving,
     /// The leader's answer, if it may.
     Dismissed(Dismissal),
+    /// To a replica of another history.
+    Pedigree(Pedigree),
 }
 
 /// Stands for all that a shard had given to the log at some moment. It comes back through [`Shard::flushed`].
@@ -100,6 +104,10 @@ pub struct Shard {
     leading: Option<Term>,
     steering: Steering,
     moving: Moving,
+    /// Whether it has heard of a later history than its own.
+    is_superseded: bool,
+    /// Why it serves nobody, even when the protocol would let it.
+    withholding: Option<Refusal>,
     /// The snapshot being sent to a follower. One at a time is enough.
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
@@ -140,20 +148,24 @@ impl Shard {
     pub fn receive(&mut self, now: Now, from: NodeId, letter: Letter) {
         let is_routine = matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. })) && self.is_steady(now);
         match letter {
-            _ if self.moving.is_dismissed => return,
-            Letter::Raft(message) if message.header.from == from => self.replica.step(now.time, message),
+            _ if self.is_halted() => return,
+            Letter::Raft(message) if message.header.from == from => {
+                self.notice_history(message.header);
+                self.replica.step(now.time, message);
+            }
             Letter::Raft(_) => {}
             Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
             Letter::Stored { transfer, parts } => self.parts_stored(now, transfer, parts),
             Letter::Leaving => self.let_go(now, from),
             Letter::Dismissed(dismissal) => self.take_leave(dismissal),
+            Letter::Pedigree(theirs) => self.compare_pedigrees(now, from, theirs),
         }
         self.digest(now, is_routine);
     }
 
     /// Learns that everything up to `mark` is on disk.
     pub fn flushed(&mut self, now: Now, mark: Mark) {
-        if mark.instance == self.instance && !self.moving.is_dismissed {
+        if mark.instance == self.instance && !self.is_halted() {
             let is_routine = self.is_steady(now);
             self.replica.flushed(now.time, mark.write);
             self.parts_flushed(mark.parts);
@@ -191,7 +203,7 @@ impl Shard {
     /// Returns the time by which to call again. It starts to send a snapshot only if `may_transfer`.
     pub fn collect(&mut self, now: Now, may_transfer: bool, output: &mut Output) -> Time {
         self.move_on(now);
-        let due = if self.moving.is_dismissed { Time::NEVER } else { self.work(now, may_transfer) };
+        let due = if self.is_halted() { Time::NEVER } else { self.work(now, may_transfer) };
         let wake_at = self.wake_watchers(now);
 
         let parts = self.incoming.as_ref().map(Incoming::progress);
@@ -225,6 +237,12 @@ impl Shard {
             Ok(garbage) => self.output.garbage.push(Box::new(garbage)),
             Err(error) => panic!("shard {} cannot apply entry {index}: {error}", self.number),
         });
+        self.review_withholding();
+    }
+
+    /// Whether it only waits to be dropped, and stores and sends nothing more.
+    fn is_halted(&self) -> bool {
+        self.moving.is_dismissed || self.is_superseded
     }
 
     fn gather_writes(&mut self) {

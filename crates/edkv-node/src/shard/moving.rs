@@ -72,6 +72,11 @@ impl Shard {
         self.moving.is_dismissed && self.output.log.is_empty()
     }
 
+    /// How many voters the target has.
+    pub(super) fn members_wanted(&self) -> usize {
+        self.moving.target.as_ref().map_or(0, |target| target.members.len())
+    }
+
     /// The target's members, if all of them vote and this replica is not one: it must hand over to be removed.
     pub(super) fn heirs(&self) -> Option<&[NodeId]> {
         let target = self.moving.target.as_ref()?;
@@ -84,7 +89,7 @@ impl Shard {
         if self.leading.is_some() && self.steps().into_iter().any(|step| self.replica.change(now.time, step).is_ok()) {
             self.moving.changed_by = None;
         }
-        if self.is_unwanted() && !self.moving.is_dismissed {
+        if self.is_unwanted() && !self.is_halted() {
             self.ask_to_go(now);
         }
     }
@@ -146,7 +151,7 @@ impl Shard {
         }
     }
 
-    fn dismiss(&mut self) {
+    pub(super) fn dismiss(&mut self) {
         self.moving.is_dismissed = true;
         self.output.log.push(LogEntry::Forget);
     }

@@ -11,6 +11,7 @@ use edkv_store::{Malformed, Snapshot, Store};
 use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
+use super::refounding::apply_all;
 use super::{Moving, Now, Output, Shard, Steering, Urgency};
 
 /// The variants' order is the format on disk: add new ones at the end, and never change an old one.
@@ -22,6 +23,8 @@ pub(super) enum Record<'a> {
     Begin,
     /// One chunk of its keys.
     Keys(#[serde(with = "serde_bytes", borrow)] Cow<'a, [u8]>),
+    /// A write that begins a new history, with the keys that all the entries before it add up to.
+    Refounded(Write),
 }
 
 impl Record<'_> {
@@ -83,6 +86,10 @@ impl Replay {
                 }
                 self.stored.apply(write)?;
             }
+            Record::Refounded(write) => {
+                apply_all(&mut self.store, self.stored.ledger.last().index, &self.stored.entries);
+                self.stored.apply(write)?;
+            }
         }
         Ok(())
     }
@@ -109,6 +116,8 @@ impl Shard {
             leading: None,
             steering: Steering::default(),
             moving: Moving::default(),
+            is_superseded: false,
+            withholding: None,
             outgoing: None,
             incoming: None,
             watchers: Vec::new(),
@@ -125,7 +134,7 @@ impl Shard {
     /// Marks the log and takes the shard's state as of that mark, at almost no cost. It cannot while a snapshot is
     /// arriving, since the checkpoint would replace the records of its first parts.
     pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
-        if self.incoming.is_some() || self.moving.is_dismissed {
+        if self.incoming.is_some() || self.is_halted() {
             return None;
         }
         self.gather_writes();

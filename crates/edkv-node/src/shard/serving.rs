@@ -20,7 +20,7 @@ impl Shard {
     pub fn serving(&self, now: Now) -> Result<Receipt, Refusal> {
         // The protocol's refusal comes first. A sync meets only those, and waits here for the one that it met to end.
         let receipt = self.replica.serving(now.time)?;
-        if self.steering.is_closed() { Err(Refusal::HandingOver) } else { Ok(self.stamp(receipt)) }
+        self.withholding.map_or(Ok(self.stamp(receipt)), Err)
     }
 
     /// A receipt for all that the shard has acknowledged so far.

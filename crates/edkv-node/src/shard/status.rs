@@ -23,6 +23,11 @@ impl Shard {
             leader: replica.leader().and_then(&name_of),
             serving: self.serving(now).is_ok(),
             proved: replica.is_proved(),
+            has_forgotten: replica.standing().status.has_forgotten(),
+            voters: replica.roster().voters().filter_map(|member| name_of(member.id)).collect(),
+            history: ledger.history().map(|history| format!("{:016x}", history.0)),
+            refounded_in: ledger.refounded_in().map(|term| term.0),
+            last_term: replica.last().term.0,
             last_index: replica.last().index.0,
             commit_index: ledger.last().index.0,
             keys: self.store.len() as u64,
@@ -42,9 +47,15 @@ impl Shard {
     fn problem(&self, now: Now) -> Option<&'static str> {
         let replica = &self.replica;
         Some(match self.serving(now) {
+            _ if self.is_superseded => {
+                "the shard has been recovered or restored without this replica, whose keys are being set aside"
+            }
             _ if replica.suspects_data_loss() => {
-                "half or more of its replicas have lost their disks, so synced data may be gone and it will not serve; \
-                 put one of those disks back if you can"
+                "half or more of its replicas have lost their disks, so synced data may be gone and it will not serve"
+            }
+            Err(Refusal::Settling) if self.is_short_handed() => {
+                "it was recovered or restored, and will serve once it has been copied to enough of its other nodes; \
+                 start any that are down, with empty disks if need be"
             }
             Ok(_) if replica.has_room(now.time) => return None,
             Ok(_) | Err(Refusal::WindowFull) => {

@@ -1,7 +1,7 @@
 //! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping or that the
 //! shard is [moving](super::moving) from.
 
-use ed_raft::{Change, ChangeError, Config, NodeId, Term, Time};
+use ed_raft::{Change, ChangeError, Config, NodeId, Refusal, Term, Time};
 
 use super::{Now, Shard, Urgency};
 
@@ -29,12 +29,6 @@ enum Stage {
     Retiring,
     /// It found none. It serves nobody, and abdicates once all that it acknowledged has committed.
     Closed,
-}
-
-impl Steering {
-    pub(super) fn is_closed(&self) -> bool {
-        self.stage == Stage::Closed
-    }
 }
 
 impl Shard {
@@ -68,7 +62,15 @@ impl Shard {
     fn advance(&mut self, stage: Stage) {
         self.steering.stage = self.steering.stage.max(stage);
         self.replica.retire();
+        self.review_withholding();
         self.stir(Urgency::News);
+    }
+
+    pub(super) fn review_withholding(&mut self) {
+        self.withholding = match self.steering.stage {
+            Stage::Closed => Some(Refusal::HandingOver),
+            Stage::Running | Stage::Retiring => self.is_short_handed().then_some(Refusal::Settling),
+        };
     }
 
     pub(super) fn steer(&mut self, now: Now) {

@@ -3,18 +3,21 @@
 //! The leader reads it from its keys in memory. The follower adds each part to a second store and to its log, and says
 //! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Nothing is
 //! sent twice: a transfer that stalls is given up, and the protocol asks for a new one.
+//!
+//! A backup is restored the same way, as a transfer from the replica's own node, which ends by
+//! [refounding](super::refounding) the shard.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Offer, Time};
+use ed_raft::{History, NodeId, Offer, Term, Time};
 use edkv_store::{Snapshot, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
 use super::records::Record;
-use super::{Letter, Now, Shard};
+use super::{Letter, Now, Shard, Urgency};
 
 /// How many parts may be sent that the follower has not yet flushed.
 const PARTS_IN_FLIGHT: u64 = 4;
@@ -34,6 +37,20 @@ pub enum Part {
     Keys(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The last.
     End(Box<Offer>),
+}
+
+/// Why a step of a restore was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RestoreError {
+    /// Take the same step again in a moment.
+    #[error("the replica is not ready for more")]
+    Busy,
+    /// Begin again.
+    #[error("the restore stalled, or a snapshot took its place")]
+    Interrupted,
+    /// No store can have written that chunk.
+    #[error("that is not a chunk of keys")]
+    Malformed,
 }
 
 pub(super) struct Outgoing {
@@ -139,9 +156,7 @@ impl Shard {
     pub(super) fn receive_part(&mut self, now: Now, from: NodeId, transfer: TransferId, number: u64, part: Part) {
         let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
         if number == 0 && !is_known && self.replica.leader() == Some(from) {
-            let store = Store::new(self.rng.u64(..));
-            let incoming = Incoming { from, transfer, store, received: 0, reported: 0, progressed_at: now.time };
-            self.output.garbage.extend(self.incoming.replace(incoming).map(|old| Box::new(old) as _));
+            self.expect_parts(now, from, transfer);
         }
         let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.progress() == (transfer, number)) else {
             return;
@@ -154,6 +169,12 @@ impl Shard {
         };
         (incoming.received, incoming.progressed_at) = (number + 1, now.time);
         self.output.log.push(LogEntry::Record(record));
+    }
+
+    fn expect_parts(&mut self, now: Now, from: NodeId, transfer: TransferId) {
+        let store = Store::new(self.rng.u64(..));
+        let incoming = Incoming { from, transfer, store, received: 0, reported: 0, progressed_at: now.time };
+        self.output.garbage.extend(self.incoming.replace(incoming).map(|old| Box::new(old) as _));
     }
 
     fn install(&mut self, now: Now, offer: Offer) {
@@ -170,7 +191,50 @@ impl Shard {
         let Some((incoming, (transfer, parts))) = self.incoming.as_mut().zip(flushed) else { return };
         if incoming.transfer == transfer && parts > incoming.reported {
             incoming.reported = parts;
-            self.output.letters.push((incoming.from, Letter::Stored { transfer, parts }));
+            if incoming.from != self.replica.id() {
+                self.output.letters.push((incoming.from, Letter::Stored { transfer, parts }));
+            }
         }
+    }
+}
+
+/// Restoring a backup. The replica goes on as it was until the last step.
+impl Shard {
+    /// The first step.
+    pub fn begin_restore(&mut self, now: Now) -> Result<TransferId, RestoreError> {
+        if self.is_halted() {
+            return Err(RestoreError::Busy);
+        }
+        let (me, transfer) = (self.replica.id(), TransferId(self.rng.u64(..)));
+        self.expect_parts(now, me, transfer);
+        self.receive_part(now, me, transfer, 0, Part::Begin);
+        self.stir(Urgency::News);
+        Ok(transfer)
+    }
+
+    /// Takes the next chunk of keys, if the disk has kept up.
+    pub fn restore_keys(&mut self, now: Now, transfer: TransferId, chunk: &[u8]) -> Result<(), RestoreError> {
+        let incoming = self.restoring(transfer)?;
+        let (me, number) = (incoming.from, incoming.received);
+        if number >= incoming.reported + PARTS_IN_FLIGHT {
+            incoming.progressed_at = now.time;
+            return Err(RestoreError::Busy);
+        }
+        self.receive_part(now, me, transfer, number, Part::Keys(chunk.to_vec()));
+        self.stir(Urgency::News);
+        if self.restoring(transfer)?.received > number { Ok(()) } else { Err(RestoreError::Malformed) }
+    }
+
+    /// Puts those keys in the place of its own, and refounds the shard in a term later than `after`.
+    pub fn finish_restore(&mut self, now: Now, transfer: TransferId, after: Term) -> Result<History, RestoreError> {
+        let restored = std::mem::replace(&mut self.restoring(transfer)?.store, Store::new(0));
+        self.incoming = None;
+        self.output.garbage.push(Box::new(std::mem::replace(&mut self.store, restored)));
+        Ok(self.begin_history(now, after, Record::Write))
+    }
+
+    fn restoring(&mut self, transfer: TransferId) -> Result<&mut Incoming, RestoreError> {
+        let is_halted = self.is_halted();
+        self.incoming.as_mut().filter(|it| it.transfer == transfer && !is_halted).ok_or(RestoreError::Interrupted)
     }
 }

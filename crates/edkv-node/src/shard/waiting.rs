@@ -58,13 +58,15 @@ impl Wait {
 
 impl Shard {
     /// The verdict, or `None` if the client should wait and ask again. After a refusal it may ask here or elsewhere.
-    pub fn ask(&mut self, wait: &mut Wait) -> Result<Option<Verdict>, Refusal> {
+    pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<Verdict>, Refusal> {
         let passage = wait.barrier.map_or(Passage::Void, |barrier| self.replica.passage(barrier));
-        match (wait.question, self.recorded(wait.question), passage) {
+        match (wait.question, self.known(now, wait.question), passage) {
             (_, Some(verdict), _) => return Ok(Some(verdict)),
             (Question::Sync(from), _, Passage::Passed) => return Ok(Some(self.synced(from))),
             // All that was ever issued before the barrier has a fate by now.
-            (Question::Fate(_), _, Passage::Passed) => return Ok(Some(Verdict::NeverIssued)),
+            (Question::Fate(receipt), _, Passage::Passed) => {
+                return Ok(Some(self.recorded(receipt).unwrap_or(Verdict::NeverIssued)));
+            }
             (Question::Durable(_), _, _) => {}
             (_, _, Passage::Waiting) => return Ok(None),
             (_, _, Passage::Void) => wait.barrier = Some(self.replica.barrier()?),
@@ -92,16 +94,25 @@ impl Shard {
         match awaited {
             Awaited::Verdict(Wait { question, barrier }) => {
                 barrier.is_some_and(|barrier| self.replica.passage(barrier) != Passage::Waiting)
-                    || self.recorded(question).is_some()
+                    || self.known(now, question).is_some()
             }
             Awaited::EndOf(Refusal::WindowFull) => self.serving(now).is_err() || self.replica.has_room(now.time),
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
         }
     }
 
+    /// The verdict, if it needs no barrier.
+    fn known(&self, now: Now, question: Question) -> Option<Verdict> {
+        match question {
+            // Without a lease, this may be a replica of a history that has been superseded, verdicts and all.
+            Question::Fate(receipt) if self.replica.serving(now.time).is_ok() => self.recorded(receipt),
+            Question::Durable(receipt) => self.recorded(receipt),
+            Question::Fate(_) | Question::Sync(_) => None,
+        }
+    }
+
     /// The verdict on one receipt, if the table of epochs has it already.
-    fn recorded(&self, question: Question) -> Option<Verdict> {
-        let (Question::Fate(receipt) | Question::Durable(receipt)) = question else { return None };
+    fn recorded(&self, receipt: Receipt) -> Option<Verdict> {
         match self.replica.ledger().fate(unstamp(receipt)) {
             Fate::Durable => Some(Verdict::Durable(receipt)),
             Fate::Lost(cut) => Some(self.lost(cut)),

@@ -215,7 +215,7 @@ impl Host for Node {
 impl Node {
     fn ask(&mut self, mut waiter: Waiter, io: &mut Io<Packet>) {
         let shard = &mut self.shards[waiter.ticket.shard].0;
-        let awaited = match shard.ask(&mut waiter.wait) {
+        let awaited = match shard.ask(now(io), &mut waiter.wait) {
             Ok(Some(verdict)) => return io.replies.push((waiter.ticket, reply(verdict, waiter.is_sync))),
             Ok(None) => Awaited::Verdict(waiter.wait),
             Err(refusal) => Awaited::EndOf(refusal),
@@ -273,6 +273,7 @@ impl fmt::Display for Packet {
         match &self.1 {
             Letter::Raft(message) => Words(message).fmt(f),
             Letter::Part { number, .. } => write!(f, "part {number} of a snapshot"),
+            Letter::Pedigree(pedigree) => write!(f, "{pedigree:?}"),
             Letter::Stored { parts, .. } => write!(f, "has stored {parts} parts of a snapshot"),
             Letter::Leaving => write!(f, "asks to go"),
             Letter::Dismissed(dismissal) => write!(f, "{dismissal:?}"),

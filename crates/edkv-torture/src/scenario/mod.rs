@@ -2,13 +2,14 @@
 //!
 //! A scenario is a script that hurts the cluster through a [`Stage`], and says what it expects beyond the promises.
 //! The scripts are grouped by what they strike: [`processes`], the [`network`], [`disks`], and [`changes`] to the
-//! cluster.
+//! cluster. Those in [`salvage`] back it up, restore it and recover it.
 
 mod changes;
 mod disks;
 mod expect;
 mod network;
 mod processes;
+mod salvage;
 mod stage;
 
 use std::path::PathBuf;
@@ -33,7 +34,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 18] = [
+pub static ALL: [Scenario; 21] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("divergent-tail", "Leaders are cut off, killed, and return with a tail", processes::divergent_tail),
@@ -57,6 +58,9 @@ pub static ALL: [Scenario; 18] = [
     Scenario::new("replace", "A dead node is replaced, and then returns", changes::replace)
         .arranged(changes::with_spares),
     Scenario::new("home", "Leaders die as their shards change home", changes::home),
+    Scenario::new("backup", "Backups are taken while the tool or a node is killed", salvage::backup),
+    Scenario::new("restore", "A restore meets a crash and a power cut", salvage::restore),
+    Scenario::new("recover", "A lost quorum is recovered, and an old replica returns", salvage::recover),
 ];
 
 /// The cluster, load and pace with which a scenario is played.

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use edkv_lab::{Cluster, Node, wait_for};
 
 use super::Setup;
-use crate::load::Load;
+use crate::load::{Load, Workload};
 use crate::record::{Caller, Fault, Nanos, Record, Stranded};
 use crate::report::{Line, Report};
 
@@ -19,6 +19,7 @@ pub(super) struct Stage<'a> {
     pub(super) cluster: &'a Cluster,
     pub(super) beat: Duration,
     pub(super) lease: Duration,
+    workload: Workload,
     load: Load,
     faults: Vec<Fault>,
     expectations: Vec<Expectation>,
@@ -26,16 +27,12 @@ pub(super) struct Stage<'a> {
 
 impl<'a> Stage<'a> {
     pub(super) fn set(cluster: &'a Cluster, setup: &Setup) -> Result<Self> {
-        let routes_of = |zone| {
-            let routes = cluster.client_routes(zone)?;
-            Ok(routes.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
-        };
-        let routes = cluster.file().zones().into_iter().map(routes_of).collect::<Result<_>>()?;
         Ok(Self {
             cluster,
             beat: setup.beat,
             lease: setup.cluster.timing.lease,
-            load: Load::start(cluster.file(), routes, setup.workload),
+            workload: setup.workload,
+            load: start_load(cluster, setup.workload)?,
             faults: Vec::new(),
             expectations: Vec::new(),
         })
@@ -55,6 +52,13 @@ impl<'a> Stage<'a> {
             report.expectations.push(expectation(&report));
         }
         Ok(report)
+    }
+
+    /// Throws away the clients and all that they have recorded, and starts others, with other keys.
+    pub(super) fn start_afresh(&mut self) -> Result<()> {
+        self.load = start_load(self.cluster, self.workload)?;
+        self.faults.clear();
+        Ok(())
     }
 
     pub(super) fn expect(&mut self, expectation: impl FnOnce(&Report) -> Line + 'static) {
@@ -174,6 +178,15 @@ impl<'a> Stage<'a> {
     fn pinned_client(&self, node: &Node) -> Caller {
         Caller::Pinned(self.cluster.placement().node_named(node.id()).expect("the lab placed it").number as u16)
     }
+}
+
+fn start_load(cluster: &Cluster, workload: Workload) -> Result<Load> {
+    let routes_of = |zone| {
+        let routes = cluster.client_routes(zone)?;
+        Ok(routes.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
+    };
+    let routes = cluster.file().zones().into_iter().map(routes_of).collect::<Result<_>>()?;
+    Ok(Load::start(cluster.file(), routes, workload))
 }
 
 pub(super) fn ids<'n>(nodes: &[&'n Node]) -> Vec<&'n str> {

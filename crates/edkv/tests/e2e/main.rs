@@ -17,6 +17,7 @@ mod python;
 mod redis_tools;
 mod restarts;
 mod routing;
+mod salvage;
 mod strangers;
 mod support;
 mod transactions;

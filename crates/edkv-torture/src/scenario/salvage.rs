@@ -1,0 +1,210 @@
+//! Scripts that run `edkv backup`, `restore` and `recover` under load, and crash the tool or the nodes in the middle.
+//!
+//! The checker judges one history. So a script that ends one [starts afresh](Stage::start_afresh) as soon as the next
+//! serves, and the [`Pledges`] that it made beforehand judge the change itself.
+
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Cluster, Node, wait_for};
+use edkv_wire::resp::Reply;
+use edkv_wire::{Receipt, key_for_shard};
+
+use super::Stage;
+use crate::record::Stranded;
+use crate::report::Line;
+
+/// Backups neither disturb the clients' promises nor miss anything that was synced before they began.
+pub(super) fn backup(stage: &mut Stage) -> Result<()> {
+    let cluster = stage.cluster;
+    let early = Pledges::make(cluster, "early")?;
+    let crawling = Tool::start(cluster, &["backup", "abandoned", "--rate=1B"])?;
+    stage.hold("A backup is under way, and is then killed".to_owned(), Stranded::Nobody, stage.beat)?;
+    drop(crawling);
+    ensure!(!cluster.dir().join("abandoned").exists(), "half of a backup passes for a whole one");
+
+    let (tool, victim) = (Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?, &stage.nodes()[1]);
+    wait_for("the backup to begin", || {
+        ensure!(["whole", "whole.partial"].iter().any(|name| cluster.dir().join(name).exists()), "it has not");
+        Ok(())
+    })?;
+    stage.kill(victim)?;
+    stage.fail_over_and_recover(victim, "is killed as the backup reads from it")?;
+    tool.finish()?;
+
+    let other = Cluster::start(cluster.options().clone())?;
+    other.wait_ready()?;
+    let path = cluster.dir().join("whole");
+    Tool::start(&other, &["restore", "--yes", &path.to_string_lossy()])?.finish()?;
+    early.expect_kept(stage, &other, true, "Another cluster restores all that was synced before the backup")
+}
+
+/// A restore is interrupted by a crash and by a power cut, and is then run again.
+pub(super) fn restore(stage: &mut Stage) -> Result<()> {
+    let (cluster, restore) = (stage.cluster, ["restore", "--yes", "whole", "--timeout=60s"]);
+    let early = Pledges::make(cluster, "early")?;
+    Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?.finish()?;
+    let late = Pledges::make(cluster, "late")?;
+
+    let everyone: Vec<&Node> = stage.nodes().iter().collect();
+    for victims in [&everyone[..1], &everyone[..]] {
+        interrupt(stage, &restore, victims)?;
+        cluster.wait_ready()?;
+    }
+    Tool::start(cluster, &restore)?.finish()?;
+    go_on(stage, &early, &late)
+}
+
+/// Most disks are lost, and a node that is further on than the survivor is down. It returns after the recovery.
+pub(super) fn recover(stage: &mut Stage) -> Result<()> {
+    let (cluster, recover) = (stage.cluster, ["recover", "--yes"]);
+    let [survivor, blank @ .., absent] = stage.nodes() else { anyhow::bail!("this takes three nodes or more") };
+    let early = Pledges::make(cluster, "early")?;
+    wait_for("the survivor to hold them", || early.check_held_by(survivor))?;
+    stage.cut_off(&[survivor]);
+    stage.hold_through_failover(format!("{} is cut off", survivor.id()), Stranded::Nobody, &[survivor])?;
+    let late = Pledges::make(cluster, "late")?;
+
+    // The survivor too, or the packets that the cut has held up would reach it.
+    cluster.kill_all();
+    cluster.heal();
+    blank.iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
+    survivor.start()?;
+    let running: Vec<&Node> = blank.iter().chain([survivor]).collect();
+    wait_for("the nodes to listen", || running.iter().try_for_each(|node| node.status().map(drop)))?;
+    interrupt(stage, &recover, &running)?;
+
+    // It rightly refuses, if the first attempt got far enough.
+    wait_for("every shard to be recovered", || {
+        let outcome = Tool::start(cluster, &recover)?.finish();
+        ensure!((0..cluster.file().shards).all(|shard| cluster.leader(shard).is_some()), "{outcome:?}");
+        Ok(())
+    })?;
+    go_on(stage, &early, &late)?;
+
+    let is_set_aside = |file: &std::fs::DirEntry| file.path().extension().is_some_and(|it| it == "backup");
+    let (files, shards) = (absent.data_dir().read_dir()?.flatten().filter(is_set_aside).count(), cluster.file().shards);
+    let claim = "The node that returns sets its old keys aside";
+    stage.expect(move |_| Line::new(claim, files >= shards as usize, format!("{files} files for {shards} shards")));
+    Ok(())
+}
+
+/// Runs a tool until some shard has a new history and a little longer, and then reboots it and `victims`.
+fn interrupt(stage: &Stage, args: &[&str], victims: &[&Node]) -> Result<()> {
+    let latest = || {
+        let replicas = stage.nodes().iter().filter_map(|node| node.status().ok()).flat_map(|status| status.replicas);
+        replicas.filter_map(|replica| replica.refounded_in).max()
+    };
+    let (before, tool) = (latest(), Tool::start(stage.cluster, args)?);
+    wait_for("a new history", || (latest() > before).then_some(()).context("there is none"))?;
+    sleep(stage.lease.mul_f64(4.0 * fastrand::f64().powi(3)));
+    victims.iter().try_for_each(|node| stage.kill(node))?;
+    drop(tool);
+    victims.iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
+    wait_for("the nodes to listen", || victims.iter().try_for_each(|node| node.status().map(drop)))
+}
+
+/// The new history must keep every promise from its first moment, while old replicas return and a leader dies.
+fn go_on(stage: &mut Stage, early: &Pledges, late: &Pledges) -> Result<()> {
+    stage.start_afresh()?;
+    stage.hold("The new history serves".to_owned(), Stranded::Nobody, stage.beat)?;
+    stage.nodes().iter().try_for_each(Node::start)?;
+    let mut confirmed = 0;
+    stage.note("Any node that was down returns".to_owned(), Stranded::Nobody, || {
+        for node in stage.nodes().iter().rev() {
+            confirmed += wait_for("a node to listen", || Ok(early.confirmed_by(node)? + late.confirmed_by(node)?))?;
+        }
+        Ok(())
+    })?;
+    stage.recover()?;
+    stage.expect(move |_| Line::new("No node confirms an old receipt", confirmed == 0, format!("{confirmed} were")));
+
+    let first = &stage.nodes()[0];
+    stage.cut_off_and_kill(first, stage.lease / 2)?;
+    stage.fail_over_and_recover(first, "is killed")?;
+    early.expect_kept(stage, stage.cluster, true, "What the source held is there")?;
+    late.expect_kept(stage, stage.cluster, false, "What it lacked does not reappear")
+}
+
+/// A durable put on each shard: its key, and its receipt.
+struct Pledges(Vec<(String, String)>);
+
+impl Pledges {
+    fn make(cluster: &Cluster, name: &str) -> Result<Self> {
+        let pledge = |shard| {
+            let key = format!("{{{}}}:{name}", key_for_shard(shard, cluster.file().shards));
+            let reply = call(cluster, shard, &["ED.SET", &key, "pledged", "DURABLE"])?;
+            let receipt = reply.as_array().and_then(|pair| pair.last()?.as_str()).context("there is no receipt")?;
+            Ok((key, receipt.to_owned()))
+        };
+        (0..cluster.file().shards).map(pledge).collect::<Result<_>>().map(Self)
+    }
+
+    fn check_held_by(&self, node: &Node) -> Result<()> {
+        for (replica, (key, receipt)) in node.status()?.replicas.iter().zip(&self.0) {
+            ensure!(replica.commit_index >= Receipt::parse(receipt.as_bytes())?.index, "it lacks {key}");
+        }
+        Ok(())
+    }
+
+    /// How many of their syncs and fates succeed at `node`.
+    fn confirmed_by(&self, node: &Node) -> Result<usize> {
+        let (mut connection, mut confirmed) = (node.connect()?, 0);
+        connection.call(&["ED.HOLD", "0"])?;
+        for (key, receipt) in &self.0 {
+            for question in ["ED.FATE", "ED.SYNC"] {
+                confirmed += usize::from(!matches!(connection.call(&[question, key, receipt])?, Reply::Error(_)));
+            }
+        }
+        Ok(confirmed)
+    }
+
+    /// Expects that `cluster` has all of their keys now, or else none.
+    fn expect_kept(&self, stage: &mut Stage, cluster: &Cluster, all: bool, claim: &'static str) -> Result<()> {
+        let is_there = |(shard, (key, _)): (u32, &(String, String))| {
+            Ok(usize::from(call(cluster, shard, &["GET", key])? != Reply::Nil))
+        };
+        let (found, shards) = ((0..).zip(&self.0).map(is_there).sum::<Result<usize>>()?, self.0.len());
+        stage.expect(move |_| {
+            Line::new(claim, found == if all { shards } else { 0 }, format!("{found} of {shards} puts are"))
+        });
+        Ok(())
+    }
+}
+
+/// Asks a shard's leader until the reply is no error.
+fn call(cluster: &Cluster, shard: u32, command: &[&str]) -> Result<Reply> {
+    wait_for(&format!("shard {shard} to answer"), || {
+        match cluster.leader(shard).context("nobody serves it")?.connect()?.call(command)? {
+            Reply::Error(error) => Err(error.into()),
+            reply => Ok(reply),
+        }
+    })
+}
+
+/// A run of the `edkv` program against a cluster. Dropping it kills it.
+struct Tool(Child);
+
+impl Tool {
+    fn start(cluster: &Cluster, args: &[&str]) -> Result<Self> {
+        let seeds: Vec<_> = cluster.nodes().iter().map(|node| node.addresses().client.to_string()).collect();
+        let mut command = Command::new(std::fs::canonicalize(&cluster.options().binary)?);
+        command.args(args).env("EDKV_ADDR", seeds.join(",")).current_dir(cluster.dir());
+        Ok(Self(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?))
+    }
+
+    fn finish(mut self) -> Result<()> {
+        let said = std::io::read_to_string(self.0.stderr.take().context("it was asked for")?)?;
+        ensure!(self.0.wait()?.success(), "the tool failed: {}", said.lines().last().unwrap_or_default());
+        Ok(())
+    }
+}
+
+impl Drop for Tool {
+    fn drop(&mut self) {
+        // These fail only if it has ended already.
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}

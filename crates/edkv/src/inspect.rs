@@ -1,0 +1,75 @@
+//! `edkv inspect`: what a stopped node's data directory holds.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use edkv_node::Inspection;
+use edkv_wire::status::ReplicaStatus;
+use indicatif::HumanBytes;
+
+use crate::text::table;
+
+#[derive(clap::Args)]
+#[command(after_help = "Nothing in the directory is changed. The exit code is 1 if any of it is damaged.")]
+pub(crate) struct Args {
+    /// The data directory. If its node is running, files that come and go may look like damage
+    data: PathBuf,
+    /// Also write all that each shard holds, durable or not, to this new directory, for `edkv restore`
+    #[arg(long, value_name = "DIR")]
+    export: Option<PathBuf>,
+    /// Print one JSON object, which lists the files too
+    #[arg(long)]
+    json: bool,
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    args.export.as_ref().map(std::fs::create_dir).transpose()?;
+    let found = edkv_node::inspect(&args.data, args.export.as_deref())?;
+    println!("{}", if args.json { serde_json::to_string(&found)? } else { describe(&found) });
+    let is_sound = found.files.damage.is_empty() && found.unreadable.is_empty();
+    Ok(if is_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn describe(found: &Inspection) -> String {
+    let Inspection { files, .. } = found;
+    let owner = files.owner.as_ref().map_or("no node that it can name".to_owned(), ToString::to_string);
+    let id = found.node.as_ref().map(|id| format!("{id}, which is ")).unwrap_or_default();
+    let log = HumanBytes(files.groups.iter().map(|group| group.record_bytes).sum());
+    let checkpoints = HumanBytes(files.groups.iter().filter_map(|group| group.checkpoint_bytes).sum());
+    let header = ["SHARD", "HISTORY", "EPOCH", "CUTS", "DURABLE", "LAST ENTRY", "KEYS", "VOTERS", "STANDING"];
+
+    let mut lines = vec![
+        format!("This is the data of {id}{owner}."),
+        format!("A start would read {checkpoints} of checkpoints and {log} of log.\n"),
+        table(&header, found.replicas.iter().map(|replica| row(replica, found.shards))) + "\n",
+    ];
+    let damage: Vec<_> = files.damage.iter().chain(&found.unreadable).map(|what| format!("Damaged: {what}")).collect();
+    if damage.is_empty() {
+        lines.push("All of it verifies. So would an old copy: only the witness or a leader can tell.".to_owned());
+    }
+    lines.extend(damage);
+    lines.extend(files.aside.iter().map(|name| format!("Set aside by an earlier repair: {name}")));
+    lines.extend(found.superseded.iter().map(|file| format!("Keys of a superseded history: {}", file.display())));
+    lines.extend(found.exported.iter().map(|file| format!("Exported: {}", file.display())));
+    lines.join("\n")
+}
+
+fn row(replica: &ReplicaStatus, registry: Option<u32>) -> Vec<String> {
+    let standing = match (replica.proved, replica.has_forgotten) {
+        (true, _) => "proved",
+        (_, true) => "lost data",
+        _ => "unproved",
+    };
+    vec![
+        if Some(replica.shard) == registry { "registry".to_owned() } else { replica.shard.to_string() },
+        replica.history.clone().unwrap_or("none".to_owned()),
+        replica.epoch.to_string(),
+        replica.cuts.to_string(),
+        replica.commit_index.to_string(),
+        format!("epoch {}, index {}", replica.last_term, replica.last_index),
+        replica.keys.to_string(),
+        replica.voters.join(" "),
+        standing.to_owned(),
+    ]
+}

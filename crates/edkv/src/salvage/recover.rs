@@ -1,0 +1,101 @@
+//! `edkv recover`: going on from the best replica that is left, when a quorum will never come back.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use edkv_client::Client;
+
+use super::{Histories, Line, Refounding, latest_term, names, require_nodes};
+use crate::remote::{Remote, Report};
+use crate::survey::{Outlook, Replica, Survey};
+use crate::text::table;
+
+const WHAT_MAY_BE_LOST: &str = "\
+- Every put after the last entry shown is lost, EVEN IF IT WAS SYNCED. Nothing that is left can tell how many there were.
+- The entries after DURABLE are kept, since they may have been synced. Some may be puts that were reported as lost.
+- Each gets a new history. No receipt from before will be confirmed again, and a sync with no receipt reports a loss.
+- Any other replica of the old history, now or when it returns, saves its keys in its data directory and is rebuilt.";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Only these shards [default: all that have lost their quorum, and the registry if it has]
+    #[arg(long = "shard", value_name = "N", value_delimiter = ',')]
+    shards: Vec<u32>,
+    #[command(flatten)]
+    refounding: Refounding,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    super::run(&args.remote, async |client| recover(&args, &client).await)
+}
+
+async fn recover(args: &Args, client: &Client) -> Result<Report> {
+    let Args { refounding, remote, .. } = args;
+    let before = Survey::take(client, remote.timeout).await;
+    let mut groups = match args.shards[..] {
+        [] => (0..=before.shards).filter(|&group| is_stuck(&before, group)).collect(),
+        _ => args.shards.clone(),
+    };
+    groups.sort_unstable();
+    groups.dedup();
+    ensure!(!groups.is_empty(), "no shard has lost its quorum, so nothing changed");
+    let sources = groups.iter().map(|&group| source_for(&before, group)).collect::<Result<Vec<_>>>()?;
+    refounding.confirm(warning(&before, &sources), before.cluster()).await?;
+
+    // The operator may have taken long, and a better replica may have come back meanwhile.
+    let now = Survey::take(client, remote.timeout).await;
+    for Replica { state: shown, .. } in &sources {
+        let best = source_for(&now, shown.shard)?.state;
+        let is_same = (best.last_term, best.last_index) == (shown.last_term, shown.last_index);
+        ensure!(is_same, "the replicas are no longer as shown, so nothing changed; run this again");
+    }
+
+    let mut histories = Histories::new();
+    for Replica { node, state } in sources {
+        let [group, term, index] = [state.shard.into(), state.last_term, state.last_index].map(|it| it.to_string());
+        let order = ["ED.RECOVER", &group, &term, &index, &latest_term(&now, state.shard)];
+        let history = async { Line::open(client, node, remote.timeout).await?.ask(&order).await };
+        histories.insert(state.shard, history.await.context("the recovery is unfinished; run it again")?);
+    }
+    refounding.see_through(client, remote, histories, "Recovered").await
+}
+
+fn is_stuck(survey: &Survey, group: u32) -> bool {
+    survey.leader(group).is_none() && matches!(survey.outlook(group), Outlook::Waiting(_) | Outlook::DisksLost)
+}
+
+/// The replica to go on from, if the group may be recovered.
+fn source_for(survey: &Survey, group: u32) -> Result<Replica<'_>> {
+    ensure!(group <= survey.shards, "there is no shard {group}");
+    if !is_stuck(survey, group) {
+        bail!("{} has not lost its quorum, so nothing changed", names([&group], survey.shards));
+    }
+    require_nodes(survey, group)?;
+    survey.best(group).context("no replica answers")
+}
+
+fn warning(survey: &Survey, sources: &[Replica]) -> String {
+    let row = |&Replica { node, state }: &Replica| {
+        let has_answered = |id: &String| survey.replicas(state.shard).any(|replica| replica.node.id == *id);
+        let forgetful = survey.replicas(state.shard).filter(|replica| replica.state.has_forgotten);
+        let lost = forgetful.map(|replica| format!("{} (lost data)", replica.node.id));
+        let down = state.voters.iter().filter(|id| !has_answered(id)).map(|id| format!("{id} (down)"));
+        let last = format!("epoch {}, index {}", state.last_term, state.last_index);
+        vec![
+            names([&state.shard], survey.shards),
+            node.id.clone(),
+            state.keys.to_string(),
+            state.commit_index.to_string(),
+            if state.last_index == 0 { "none: ALL IS LOST".to_owned() } else { last },
+            lost.chain(down).collect::<Vec<_>>().join(", "),
+        ]
+    };
+    let header = ["WHAT", "GOES ON FROM", "KEYS", "DURABLE", "LAST ENTRY", "MAY HAVE HELD MORE"];
+    format!(
+        "These have lost their quorum. If any of the disks in the last column can be brought back, do that instead.\n\n\
+         {}\n\n{WHAT_MAY_BE_LOST}",
+        table(&header, sources.iter().map(row))
+    )
+}

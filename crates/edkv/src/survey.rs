@@ -1,0 +1,209 @@
+//! Asking every node about itself, and working out from the answers how each shard stands.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use edkv_client::{Client, NodeInfo};
+use edkv_wire::status::{NodeStatus, ReplicaStatus};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::text::gather;
+
+/// How many nodes are asked at once: well within the usual limit of 1,024 open files.
+const MAX_ASKING: usize = 128;
+/// A node that takes longer than this to describe itself counts as down.
+const NODE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What the nodes said, each at a slightly different moment.
+pub(crate) struct Survey {
+    pub(crate) nodes: Vec<Node>,
+    /// The number of shards, which is also the registry's number as a group.
+    pub(crate) shards: u32,
+    /// For each group, the places in `nodes` of those that have a replica of it.
+    holders: Vec<Vec<usize>>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Node {
+    #[serde(flatten)]
+    pub(crate) info: NodeInfo,
+    pub(crate) status: Option<NodeStatus>,
+    /// Why there is no status.
+    pub(crate) error: Option<String>,
+}
+
+/// One replica that answered.
+#[derive(Clone, Copy)]
+pub(crate) struct Replica<'a> {
+    pub(crate) node: &'a NodeInfo,
+    pub(crate) state: &'a ReplicaStatus,
+}
+
+/// Whether a group can go on without an operator.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Outlook {
+    /// It has a leader.
+    Led,
+    /// The replicas that answered make a quorum.
+    Electing,
+    /// They do not. These voters are missing.
+    Waiting(Vec<String>),
+    /// Half or more of its disks are known to have lost data.
+    DisksLost,
+}
+
+impl Survey {
+    pub(crate) async fn take(client: &Client, timeout: Duration) -> Self {
+        let turns = Arc::new(Semaphore::new(MAX_ASKING));
+        let ask = |(place, info): (usize, NodeInfo)| {
+            let (turns, client) = (turns.clone(), client.clone());
+            async move {
+                let _turn = turns.acquire().await;
+                let asking = async { client.connection_to(&info.address).await?.status().await };
+                let answer = tokio::time::timeout(timeout.min(NODE_PATIENCE), asking)
+                    .await
+                    .unwrap_or_else(|late| Err(late.into()));
+                (place, Node { info, error: answer.as_ref().err().map(ToString::to_string), status: answer.ok() })
+            }
+        };
+        let asking: JoinSet<_> = client.nodes().into_iter().enumerate().map(ask).collect();
+        Self::of(BTreeMap::from_iter(asking.join_all().await).into_values().collect(), client.shard_count())
+    }
+
+    pub(crate) fn of(nodes: Vec<Node>, shards: u32) -> Self {
+        let mut holders = vec![Vec::new(); shards as usize + 1];
+        for (place, node) in nodes.iter().enumerate() {
+            node.groups().for_each(|it| holders.get_mut(it.shard as usize).into_iter().for_each(|all| all.push(place)));
+        }
+        Self { nodes, shards, holders }
+    }
+
+    /// The cluster's name.
+    pub(crate) fn cluster(&self) -> &str {
+        self.any_status().map_or("", |status| &status.cluster)
+    }
+
+    /// How many replicas each group should have.
+    pub(crate) fn copies(&self) -> usize {
+        self.any_status().map_or(1, |status| status.copies)
+    }
+
+    pub(crate) fn replicas(&self, group: u32) -> impl Iterator<Item = Replica<'_>> {
+        let nodes = self.holders.get(group as usize).into_iter().flatten().map(|&place| &self.nodes[place]);
+        nodes.filter_map(move |node| {
+            Some(Replica { node: &node.info, state: node.groups().find(|it| it.shard == group)? })
+        })
+    }
+
+    /// The replica that serves. Two may have said so, and then the later epoch is the one to believe.
+    pub(crate) fn leader(&self, group: u32) -> Option<Replica<'_>> {
+        self.replicas(group).filter(|replica| replica.state.serving).max_by_key(|replica| replica.state.epoch)
+    }
+
+    /// The replica of the latest history whose log goes furthest.
+    pub(crate) fn best(&self, group: u32) -> Option<Replica<'_>> {
+        self.replicas(group).max_by_key(|Replica { state, .. }| {
+            (state.refounded_in, state.last_term, state.last_index, state.commit_index, state.is_home)
+        })
+    }
+
+    pub(crate) fn outlook(&self, group: u32) -> Outlook {
+        let Some(Replica { state: best, .. }) = self.best(group) else { return Outlook::Waiting(Vec::new()) };
+        let is_kin = |replica: &Replica| replica.state.history.is_none() || replica.state.history == best.history;
+        let voters: Vec<_> =
+            self.replicas(group).filter(|it| is_kin(it) && best.voters.contains(&it.node.id)).collect();
+        let count = |is: fn(&ReplicaStatus) -> bool| voters.iter().filter(|voter| is(voter.state)).count();
+        let mut missing = best.voters.clone();
+        missing.retain(|id| voters.iter().all(|voter| voter.node.id != *id));
+
+        let is_forgotten = best.history.is_some() && 2 * count(|it| it.has_forgotten) >= best.voters.len();
+        if is_forgotten || count(|it| it.suspects_data_loss) > 0 {
+            Outlook::DisksLost
+        } else if count(|it| it.leader.is_some()) > 0 {
+            Outlook::Led
+        } else if 2 * count(|it| it.proved) > best.voters.len() || (missing.is_empty() && !voters.is_empty()) {
+            Outlook::Electing
+        } else {
+            Outlook::Waiting(missing)
+        }
+    }
+
+    /// All that is wrong, and what to do about it.
+    pub(crate) fn problems(&self) -> Vec<String> {
+        let unserved = (0..self.shards).filter(|&shard| self.leader(shard).is_none());
+        let advice = unserved.map(|shard| (shard, self.outlook(shard).advice()));
+        let mut problems: Vec<_> = gather(advice).map(|advice| format!("Nobody serves {advice}")).collect();
+        if self.leader(self.shards).is_none() {
+            let advice = self.outlook(self.shards).advice();
+            problems.push(format!("Nobody leads the registry, so nodes cannot be added or removed: {advice}"));
+        }
+        for node in &self.nodes {
+            let NodeInfo { id, address, .. } = &node.info;
+            if let Some(error) = &node.error {
+                problems
+                    .push(format!("Node {id} does not answer at {address} ({error}). Start it, or check the network."));
+            }
+            let remarks = node.replicas().filter_map(|replica| Some((replica.shard, replica.problem.clone()?)));
+            problems.extend(gather(remarks).map(|remark| format!("On {id}, {remark}")));
+            let registry = node.status.iter().filter_map(|status| status.registry.as_ref()?.problem.as_ref());
+            problems.extend(registry.map(|problem| format!("On {id}, the registry: {problem}")));
+        }
+        problems
+    }
+
+    fn any_status(&self) -> Option<&NodeStatus> {
+        self.nodes.iter().find_map(|node| node.status.as_ref())
+    }
+}
+
+impl Outlook {
+    /// For a group that nobody serves.
+    pub(crate) fn advice(&self) -> String {
+        match self {
+            Self::Led => "its leader is not serving at the moment; see what its replicas say.".into(),
+            Self::Electing => {
+                "enough replicas are running to elect a leader. If this lasts, check the network between them.".into()
+            }
+            Self::Waiting(missing) => format!(
+                "too few replicas are running with disks known to be current. Start {}. If those disks are gone for \
+                 good, `edkv recover` goes on without them, and may lose synced puts.",
+                if missing.is_empty() { "its nodes".to_owned() } else { missing.join(" and ") }
+            ),
+            Self::DisksLost => "half or more of its disks have lost data. Put one of them back if you can. If not, \
+                `edkv recover` goes on from what is left, and may lose synced puts."
+                .into(),
+        }
+    }
+}
+
+impl Node {
+    /// Its replicas of shards.
+    pub(crate) fn replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.status.iter().flat_map(|status| &status.replicas)
+    }
+
+    pub(crate) fn serving(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.replicas().filter(|replica| replica.serving)
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.ready)
+    }
+
+    pub(crate) fn state(&self) -> &'static str {
+        match self.status.as_ref().map(|status| (status.ready, status.draining)) {
+            None => "down",
+            Some((true, false)) => "ready",
+            Some((true, true)) => "ready, draining",
+            Some((false, false)) => "not ready",
+            Some((false, true)) => "not ready, draining",
+        }
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.replicas().chain(self.status.iter().flat_map(|status| &status.registry))
+    }
+}

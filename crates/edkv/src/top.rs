@@ -1,0 +1,75 @@
+//! `edkv top`: the cluster, live. It surveys the nodes again and again, and shows the [`figures`] of the last two
+//! surveys in a [`view`].
+
+mod figures;
+mod view;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use edkv_client::Client;
+use ratatui::DefaultTerminal;
+use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
+
+use self::figures::Figures;
+use self::view::View;
+use crate::remote::{Exit, Remote, Report};
+use crate::survey::Survey;
+
+/// How long the screen may take to notice new figures.
+const FRAME: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// How often to ask the nodes
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
+    every: Duration,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    ensure!(io::stdout().is_terminal(), "`edkv top` needs a terminal; for a script, use `edkv status --json`");
+    args.remote.run(async |client| {
+        // The screen has a thread of its own, so that it answers keys while a node is slow to answer us.
+        let (publisher, news) = mpsc::sync_channel(1);
+        let screen = tokio::task::spawn_blocking(move || ratatui::run(|terminal| show(terminal, &news)));
+        let shown = tokio::select! {
+            shown = screen => shown.unwrap_or_else(|panic| Err(panic.into())),
+            never = watch(&client, &args, &publisher) => never,
+        };
+        let (exit, advice) =
+            shown.map_or_else(|error| (Exit::Failed, format!("error: {error}")), |()| (Exit::Done, String::new()));
+        Ok(Report { exit, text: Vec::new(), advice, json: serde_json::Value::Null })
+    })
+}
+
+async fn watch(client: &Client, args: &Args, publisher: &mpsc::SyncSender<Figures>) -> io::Result<()> {
+    let mut last: Option<(Instant, Survey)> = None;
+    loop {
+        let (began, survey) = (Instant::now(), Survey::take(client, args.remote.timeout).await);
+        let earlier = last.as_ref().map(|(then, survey)| (began - *then, survey));
+        // If the screen has yet to take the last figures, it can do without these.
+        let _ = publisher.try_send(Figures::between(earlier, &survey));
+        last = Some((began, survey));
+        tokio::time::sleep(args.every.saturating_sub(began.elapsed())).await;
+    }
+}
+
+fn show(terminal: &mut DefaultTerminal, news: &mpsc::Receiver<Figures>) -> io::Result<()> {
+    let mut view = View::default();
+    loop {
+        news.try_iter().for_each(|figures| view.update(figures));
+        terminal.draw(|frame| view.draw(frame))?;
+        if let Some(Event::Key(key)) = event::poll(FRAME)?.then(event::read).transpose()? {
+            match key.code {
+                KeyCode::Char('c') if key.modifiers == KeyModifiers::CONTROL => return Ok(()),
+                KeyCode::Char('q') | KeyCode::Esc => return Ok(()),
+                code => view.press(code),
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What `edkv top` shows. Nodes report totals, so a rate is the difference between two surveys.
+
+use std::time::Duration;
+
+use edkv_wire::status::{NodeStatus, ReplicaStatus, Timings};
+
+use crate::survey::{Node, Replica, Survey};
+
+#[derive(Default)]
+pub(super) struct Figures {
+    pub(super) cluster: String,
+    pub(super) shards: Vec<ShardFigures>,
+    pub(super) nodes: Vec<NodeFigures>,
+    pub(super) problems: Vec<String>,
+}
+
+#[derive(Default)]
+pub(super) struct ShardFigures {
+    pub(super) shard: u32,
+    pub(super) leader: Option<String>,
+    /// Its leader's, or all zero.
+    pub(super) state: ReplicaStatus,
+    /// Each of these is for one second.
+    pub(super) writes: f64,
+    pub(super) backpressure: f64,
+}
+
+pub(super) struct NodeFigures {
+    pub(super) id: String,
+    pub(super) zone: String,
+    pub(super) state: &'static str,
+    pub(super) is_ready: bool,
+    pub(super) leads: usize,
+    /// All zero, if it is down.
+    pub(super) status: NodeStatus,
+    pub(super) flushes: Pace,
+    pub(super) syncs: Pace,
+}
+
+/// How often something happened between two surveys, and how long it took on average.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Pace {
+    pub(super) per_second: f64,
+    pub(super) mean_ms: f64,
+}
+
+impl Figures {
+    /// `earlier` is the survey before `now`, and how long before it was taken.
+    pub(super) fn between(earlier: Option<(Duration, &Survey)>, now: &Survey) -> Self {
+        let (seconds, earlier) = earlier.map_or((1.0, now), |(span, survey)| (span.as_secs_f64(), survey));
+        let shard = |shard| match now.leader(shard) {
+            Some(leader) => ShardFigures::since(earlier, leader, seconds),
+            None => ShardFigures { shard, ..ShardFigures::default() },
+        };
+        Self {
+            cluster: now.cluster().to_owned(),
+            shards: (0..now.shards).map(shard).collect(),
+            nodes: now.nodes.iter().map(|node| NodeFigures::since(earlier, node, seconds)).collect(),
+            problems: now.problems(),
+        }
+    }
+
+    pub(super) fn writes(&self) -> f64 {
+        self.shards.iter().map(|shard| shard.writes).sum()
+    }
+
+    pub(super) fn syncs(&self) -> Pace {
+        let per_second: f64 = self.nodes.iter().map(|node| node.syncs.per_second).sum();
+        let waited: f64 = self.nodes.iter().map(|node| node.syncs.per_second * node.syncs.mean_ms).sum();
+        Pace { per_second, mean_ms: if per_second > 0.0 { waited / per_second } else { 0.0 } }
+    }
+}
+
+impl ShardFigures {
+    fn since(earlier: &Survey, Replica { node, state }: Replica, seconds: f64) -> Self {
+        let kin = || earlier.replicas(state.shard).filter(|then| then.state.history == state.history);
+        let rate = |now: u64, then: Option<u64>| now.saturating_sub(then.unwrap_or(now)) as f64 / seconds;
+        let itself = kin().find(|then| then.node.id == node.id);
+        Self {
+            shard: state.shard,
+            leader: Some(node.id.clone()),
+            state: state.clone(),
+            writes: rate(state.commit_index, kin().map(|then| then.state.commit_index).max()),
+            backpressure: rate(state.backpressure, itself.map(|then| then.state.backpressure)),
+        }
+    }
+
+    /// The follower that is furthest behind, and by how many entries.
+    pub(super) fn laggard(&self) -> Option<(&String, u64)> {
+        self.state.lags.iter().map(|(id, &lag)| (id, lag)).max_by_key(|&(_, lag)| lag)
+    }
+
+    /// Orders shards from the most troubled to the least, and only by what lasts, so that rows do not jump about.
+    pub(super) fn calm(&self) -> impl Ord + use<> {
+        (
+            self.leader.is_some(),
+            self.backpressure == 0.0,
+            self.state.window_percent < 50,
+            self.state.is_home,
+            self.shard,
+        )
+    }
+}
+
+impl NodeFigures {
+    fn since(earlier: &Survey, node: &Node, seconds: f64) -> Self {
+        let status = node.status.clone().unwrap_or_default();
+        let then = earlier.nodes.iter().find(|then| then.info.id == node.info.id).and_then(|then| then.status.as_ref());
+        let then = then.unwrap_or(&status);
+        Self {
+            id: node.info.id.clone(),
+            zone: node.info.zone.clone(),
+            state: node.state(),
+            is_ready: node.is_ready(),
+            leads: node.serving().count(),
+            flushes: Pace::between(then.flushes, status.flushes, seconds),
+            syncs: Pace::between(then.syncs, status.syncs, seconds),
+            status,
+        }
+    }
+}
+
+impl Pace {
+    /// A node that has restarted counts from zero again, and has no pace until the next survey.
+    fn between(then: Timings, now: Timings, seconds: f64) -> Self {
+        let (count, micros) = (now.count.saturating_sub(then.count), now.micros.saturating_sub(then.micros));
+        Self { per_second: count as f64 / seconds, mean_ms: micros as f64 / 1e3 / count.max(1) as f64 }
+    }
+}
