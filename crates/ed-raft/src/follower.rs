@@ -2,12 +2,16 @@
 
 use crate::local::Local;
 use crate::log::Log;
-use crate::{Answer, Append, Body, Entry, Index, Ledger, Message, NodeId, Outcome, Position, Stamp, Time};
+use crate::{
+    Answer, Append, Body, Entry, Header, History, Index, Ledger, Message, NodeId, Outcome, Position, Stamp, Time,
+};
 
 /// All of this is about the leader of the current term, and is forgotten with that term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Follower {
     pub(crate) leader: Option<NodeId>,
+    /// That leader's. Another history may have a leader in the same term, and a blank replica listens to both.
+    history: Option<History>,
     /// The log is known to be the leader's up to here. Beyond it may lie a tail from another term.
     held: Index,
     /// The latest stamp seen.
@@ -22,8 +26,11 @@ pub(crate) struct Follower {
 
 impl Follower {
     /// Accepts `leader` for this term, and renews the promise that its lease rests on.
-    pub(crate) fn hear(&mut self, local: &mut Local, now: Time, leader: NodeId) {
-        self.leader = Some(leader);
+    pub(crate) fn hear(&mut self, local: &mut Local, now: Time, leader: Header) {
+        if self.history != leader.history {
+            *self = Self { history: leader.history, ..Self::default() };
+        }
+        self.leader = Some(leader.from);
         local.promise(now);
     }
 

@@ -144,7 +144,7 @@ impl Role {
             self.stand_down(local, now);
         }
         let Self::Follower(follower) = self else { panic!("two leaders in term {}", leader.term) };
-        follower.hear(local, now, leader.from);
+        follower.hear(local, now, leader);
         follower
     }
 

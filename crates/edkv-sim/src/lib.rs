@@ -21,11 +21,14 @@ mod sweep;
 mod tally;
 mod world;
 
+use std::convert::identity;
+
 pub use check::{Rule, Violation};
 pub use sweep::{Sweep, sweep};
 pub use tally::{Count, Tally};
 
-use crate::host::{Bare, Host, Node};
+use crate::host::{Bare, Node};
+use crate::scenario::Scenario;
 use crate::world::World;
 
 /// The code that a run puts to the test.
@@ -35,6 +38,8 @@ pub enum Target {
     Raft,
     /// The node's shards, store, log and witness, on disks in memory.
     Node,
+    /// The same, with an operator who backs a shard up, restores it and recovers it.
+    Salvage,
 }
 
 /// What came of one seed.
@@ -52,14 +57,12 @@ pub struct Report {
 
 /// Runs one seed. With `trace`, prints everything that happens.
 pub fn run(target: Target, seed: u64, trace: bool) -> Report {
-    fn on<H: Host>(target: Target, seed: u64, trace: bool) -> Report {
-        let (violations, tally) = World::<H>::new(seed, trace).run();
-        Report { target, seed, violations, tally }
-    }
-    match target {
-        Target::Raft => on::<Bare>(target, seed, trace),
-        Target::Node => on::<Node>(target, seed, trace),
-    }
+    let (violations, tally) = match target {
+        Target::Raft => World::<Bare>::new(seed, trace, identity).run(),
+        Target::Node => World::<Node>::new(seed, trace, identity).run(),
+        Target::Salvage => World::<Node>::new(seed, trace, Scenario::for_salvage).run_salvage(),
+    };
+    Report { target, seed, violations, tally }
 }
 
 impl std::fmt::Display for Report {

@@ -122,6 +122,10 @@ impl Keys {
         Outcome { results, wrote: false, rests_on, lingering: those(true) }
     }
 
+    pub(crate) fn holding(values: &[Option<i64>]) -> Self {
+        Self(std::array::from_fn(|key| Key { value: values.get(key).copied().flatten(), ..Key::default() }))
+    }
+
     pub(crate) fn values(&self) -> Vec<Option<i64>> {
         self.0.iter().map(|key| key.value).collect()
     }

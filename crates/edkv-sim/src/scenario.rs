@@ -21,6 +21,8 @@ pub(crate) struct Scenario {
     pub(crate) fewest_voters: u32,
     /// Whether the hosts change the members themselves, to follow a placement. Otherwise they are told each step.
     pub(crate) moves: bool,
+    /// Whether an operator gives the shard new histories.
+    pub(crate) salvage: bool,
     pub(crate) shards: usize,
     pub(crate) config: Config,
     /// How long the faults go on.
@@ -63,6 +65,7 @@ impl Scenario {
             machines: founders + if changes_members { rng.u32(1..=2) } else { 0 },
             fewest_voters: if changes_members && rng.percent(30) { rng.u32(1..=founders) } else { founders },
             moves: can_move && changes_members && rng.bool(),
+            salvage: false,
             shards: rng.u32(1..=most_shards as u32) as usize,
             length: lease * rng.u32(15..60),
             wild_clocks: rng.percent(20),
@@ -80,6 +83,15 @@ impl Scenario {
             ambushes: std::array::from_fn(|_| rng.pick(&[0, 0, 0, 10, 50])),
             config,
         }
+    }
+
+    /// One shard that stays where it is, honest clocks, and no loss of data but what the operator's story has.
+    pub(crate) fn for_salvage(mut self) -> Self {
+        use Fault::{ChangeMembers, DamagedDisk, Disaster, EmptyDisk, OldDisk, Replace};
+        self.faults
+            .retain(|(it, _)| !matches!(it, OldDisk | EmptyDisk | DamagedDisk | Replace | ChangeMembers | Disaster));
+        (self.machines, self.fewest_voters) = (self.founders, self.founders);
+        Self { salvage: true, moves: true, shards: 1, wild_clocks: false, ..self }
     }
 
     pub(crate) fn has(&self, fault: Fault) -> bool {

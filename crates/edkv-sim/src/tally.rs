@@ -51,6 +51,10 @@ counts! {
     Returns "replaced machines that came back",
     Disasters "losses of a majority of disks",
     Stops "shards that stopped after one",
+    Backups "backups",
+    Restores "restores",
+    Recoveries "forced recoveries",
+    Supersessions "replicas that gave way to a later history",
 }
 
 /// A number for each [`Count`].

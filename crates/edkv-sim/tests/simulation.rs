@@ -8,7 +8,7 @@ use std::process::Command;
 
 use edkv_sim::{Count, Tally, Target, run, sweep};
 
-const TARGETS: [(Target, u64); 2] = [(Target::Raft, 5_000), (Target::Node, 1_000)];
+const TARGETS: [(Target, u64); 3] = [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000)];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn pass(target: Target, first: u64, seeds: u64) -> Tally {
@@ -24,11 +24,15 @@ fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
     for (target, seeds) in TARGETS {
         let tally = pass(target, 0, seeds);
         for &(count, words) in Count::ALL {
-            let is_the_nodes_own = matches!(count, Count::Moves | Count::Deletions);
-            assert!(
-                tally.get(count) > 0 || (is_the_nodes_own && target == Target::Raft),
-                "{target:?} reached no {words}"
-            );
+            let is_expected = match count {
+                Count::Moves | Count::Deletions => target == Target::Node,
+                Count::Backups | Count::Restores | Count::Recoveries | Count::Supersessions => {
+                    target == Target::Salvage
+                }
+                Count::Puts | Count::PutsLost | Count::Syncs | Count::Crashes | Count::Disasters => true,
+                _ => target != Target::Salvage,
+            };
+            assert!(tally.get(count) > 0 || !is_expected, "{target:?} reached no {words}");
         }
     }
 }

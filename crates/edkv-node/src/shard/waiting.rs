@@ -69,6 +69,8 @@ impl Shard {
             }
             (Question::Durable(_), _, _) => {}
             (_, _, Passage::Waiting) => return Ok(None),
+            // So few members could pass a barrier while another history serves.
+            (_, _, Passage::Void) if self.is_short_handed() => return self.serving(now).and(Err(Refusal::Settling)),
             (_, _, Passage::Void) => wait.barrier = Some(self.replica.barrier()?),
         }
         self.stir(Urgency::Awaited);
@@ -105,7 +107,7 @@ impl Shard {
     fn known(&self, now: Now, question: Question) -> Option<Verdict> {
         match question {
             // Without a lease, this may be a replica of a history that has been superseded, verdicts and all.
-            Question::Fate(receipt) if self.replica.serving(now.time).is_ok() => self.recorded(receipt),
+            Question::Fate(receipt) if self.serving(now).is_ok() => self.recorded(receipt),
             Question::Durable(receipt) => self.recorded(receipt),
             Question::Fate(_) | Question::Sync(_) => None,
         }

@@ -20,6 +20,15 @@ impl Invariants {
         &self.durable
     }
 
+    /// Moves on to a refounded history once that has an epoch. Returns whether `ledger` is of the one that is followed.
+    pub(crate) fn follow(&mut self, ledger: &Ledger) -> bool {
+        let born = ledger.refounded_in();
+        if born > self.durable.refounded_in() && born != Some(ledger.last().term) {
+            *self = Self { durable: ledger.clone(), ..Self::default() };
+        }
+        born == self.durable.refounded_in() || ledger.history().is_none()
+    }
+
     /// `replica` has just become a leader.
     pub(crate) fn on_elected(&mut self, replica: &Replica, violations: &mut Violations) {
         let (term, id) = (replica.term(), replica.id());

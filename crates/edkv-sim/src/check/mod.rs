@@ -32,6 +32,8 @@ pub enum Rule {
     Durable,
     /// A replica is never deleted while it is a voter.
     Deletion,
+    /// Once a recovered or restored history has served, no other serves, and no receipt of another is confirmed.
+    Superseded,
     /// Once the faults end, every member recovers and the group serves.
     Progress,
     /// The code under test never panics.

@@ -49,10 +49,11 @@ struct Checker<'a> {
     tally: &'a mut Tally,
 }
 
-/// `answers` are in the order in which they were given, and `truth` is the last word on what is committed.
+/// `answers` are in the order in which they were given. `origin` is what the history began with, and `truth` is the
+/// last word on what it committed.
 pub(crate) fn check_promises(
     (calls, answers): (&[Call], &[Answer]),
-    truth: &Ledger,
+    (origin, truth): (Keys, &Ledger),
     scenario: &Scenario,
     violations: &mut Violations,
     tally: &mut Tally,
@@ -73,7 +74,7 @@ pub(crate) fn check_promises(
             (request, reply) => panic!("{request:?} was answered with {reply:?}"),
         }
     }
-    epochs.values().fold(Keys::default(), |inherited, epoch| checker.check_epoch(inherited, epoch));
+    epochs.values().fold(origin, |inherited, epoch| checker.check_epoch(inherited, epoch));
     for ending in truth.epochs().iter().filter_map(|epoch| epoch.ending) {
         checker.tally.count(if ending == Ending::Cut { Count::Cuts } else { Count::Wholes });
     }

@@ -59,12 +59,15 @@ fn survey(shard: &Shard, now: Now) -> Result<(Vec<Option<i64>>, Receipt), Refusa
     }
 }
 
-/// The value of every key in a snapshot.
-pub(super) fn values_in(mut snapshot: Snapshot) -> Vec<Option<i64>> {
-    let (mut store, mut chunk, mut values) = (Store::new(0), Vec::new(), Vec::new());
-    while snapshot.next_chunk(&mut chunk) {
-        store.load_chunk(&chunk).expect("a snapshot can be loaded");
-    }
+pub(crate) fn chunks_of(mut snapshot: Snapshot) -> Vec<Vec<u8>> {
+    let mut chunk = Vec::new();
+    std::iter::from_fn(|| snapshot.next_chunk(&mut chunk).then(|| chunk.clone())).collect()
+}
+
+/// The value of every key in the chunks of a snapshot.
+pub(crate) fn values_in(chunks: &[Vec<u8>]) -> Vec<Option<i64>> {
+    let (mut store, mut values) = (Store::new(0), Vec::new());
+    chunks.iter().for_each(|chunk| store.load_chunk(chunk).expect("a snapshot can be loaded"));
     let context = Context { now_ms: 0, index: 0, may_write: false, may_grow: false };
     let read = store.execute_all(context, &mut Writer::default(), |transaction, out| {
         values.extend((0..KEYS).map(|key| perform(Step::Get(key), false, |get| call(transaction, get, out))));

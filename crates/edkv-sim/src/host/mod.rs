@@ -9,6 +9,7 @@ mod node_disk;
 use std::fmt::Display;
 
 pub(crate) use bare::Bare;
+pub(crate) use commands::{chunks_of, values_in};
 use ed_raft::{Change, NodeId, Replica, Time};
 use edkv_node::shard::Target;
 use fastrand::Rng;

@@ -39,6 +39,8 @@ pub(crate) struct Node {
     waiting: Vec<Waiter>,
     deadline: Time,
     is_retiring: bool,
+    /// If so, any replica may be asked about any receipt as if it had just issued it.
+    has_one_history: bool,
 }
 
 /// A client that waits for a verdict. It asks again only when the shard wakes it.
@@ -90,6 +92,7 @@ impl Host for Node {
             waiting: Vec::new(),
             deadline: io.now,
             is_retiring: false,
+            has_one_history: !scenario.salvage,
         }
     }
 
@@ -123,7 +126,7 @@ impl Host for Node {
                 };
             }
             Request::Sync(from) => Question::Sync(from.map(stamp)),
-            Request::Fate(receipt) if io.rng.bool() => Question::Durable(stamp(*receipt)),
+            Request::Fate(receipt) if self.has_one_history && io.rng.bool() => Question::Durable(stamp(*receipt)),
             Request::Fate(receipt) => Question::Fate(stamp(*receipt)),
         };
         let until = io.now + shard.replica().config().lease * PATIENCE;
@@ -147,6 +150,11 @@ impl Host for Node {
     fn aim(&mut self, number: usize, target: Target, io: &mut Io<Packet>) {
         let (shard, connection) = &mut self.shards[number];
         let (node, config) = (shard.replica().id(), shard.replica().config().clone());
+        if shard.is_superseded() {
+            shard.remains();
+            shard.give_way();
+            io.tally.count(Count::Supersessions);
+        }
         if shard.is_gone() && target.members.iter().chain(&target.leaving).any(|&id| id == node) {
             let boot = Boot { seed: io.rng.u64(..), ..self.boot };
             let start = Start { shard: shard.number(), node, founders: Vec::new(), config, boot };
@@ -208,11 +216,15 @@ impl Host for Node {
     }
 
     fn committed(&mut self, shard: usize) -> Vec<Option<i64>> {
-        commands::values_in(self.shards[shard].0.store().snapshot())
+        commands::values_in(&commands::chunks_of(self.shards[shard].0.store().snapshot()))
     }
 }
 
 impl Node {
+    pub(crate) fn shard(&mut self, number: usize) -> &mut Shard {
+        &mut self.shards[number].0
+    }
+
     fn ask(&mut self, mut waiter: Waiter, io: &mut Io<Packet>) {
         let shard = &mut self.shards[waiter.ticket.shard].0;
         let awaited = match shard.ask(now(io), &mut waiter.wait) {

@@ -89,6 +89,8 @@ impl<H: Host> World<H> {
             55..65 => Step::Add(key, number),
             65..87 => Step::Set(key, number),
             87..94 => Step::Delete(key),
+            // The model could not tell when the keys of a backup expire.
+            _ if self.scenario.salvage => Step::Delete(key),
             _ => Step::Expire(key, rng.u64(1..300)),
         }
     }

@@ -20,13 +20,17 @@ const PATIENCE: u32 = 100;
 const LONGEST_FAULT: u32 = 10;
 
 impl<H: Host> World<H> {
-    pub(super) fn heal(&mut self) {
+    pub(super) fn end_faults(&mut self) {
         trace!(self, "HEALING");
         self.is_healed = true;
         self.pause_before_sending = None;
         for id in self.scenario.machines() {
             self.set_clock(id, TRUE_RATE, Duration::ZERO);
         }
+    }
+
+    pub(super) fn heal(&mut self) {
+        self.end_faults();
         for shard in 0..self.scenario.shards {
             self.demand(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));
             if self.has_stopped(shard) {
@@ -42,7 +46,7 @@ impl<H: Host> World<H> {
     }
 
     /// Lets time pass until `is_done`, which must be within the limit.
-    fn demand(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
+    pub(super) fn demand(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
         let limit = self.agenda.now + self.scenario.config.lease * PATIENCE;
         while self.agenda.now < limit {
             self.run_for(self.scenario.config.lease / 2);
@@ -77,7 +81,7 @@ impl<H: Host> World<H> {
         self.had_disaster && replicas.any(|replica| replica.suspects_data_loss())
     }
 
-    fn has_recovered(&mut self, shard: usize) -> bool {
+    pub(super) fn has_recovered(&mut self, shard: usize) -> bool {
         if !self.is_whole(shard) || !self.is_in_place(shard) {
             return false;
         }

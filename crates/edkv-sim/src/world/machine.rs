@@ -149,7 +149,7 @@ impl<H: Host> World<H> {
         self.send_packets(id);
     }
 
-    fn read_clock(&mut self, id: NodeId) {
+    pub(super) fn read_clock(&mut self, id: NodeId) {
         let now = self.agenda.now;
         (self.io.now, self.io.now_ms) = (self.machine(id).clock.read(now), now.0 / 1_000_000);
     }

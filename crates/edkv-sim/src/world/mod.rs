@@ -12,6 +12,7 @@ mod healing;
 mod machine;
 mod moves;
 mod network;
+mod salvage;
 mod watch;
 mod words;
 
@@ -33,6 +34,7 @@ pub(crate) use self::words::Words;
 use crate::check::{Rule, Violation, Violations, check_promises};
 use crate::dice::Dice;
 use crate::host::{Host, Io};
+use crate::model::Keys;
 use crate::scenario::Scenario;
 use crate::{Count, Tally};
 
@@ -95,9 +97,9 @@ enum Event<P> {
 }
 
 impl<H: Host> World<H> {
-    pub(crate) fn new(seed: u64, is_traced: bool) -> Self {
+    pub(crate) fn new(seed: u64, is_traced: bool, adapt: fn(Scenario) -> Scenario) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let scenario = Scenario::draw(&mut rng, H::MOST_SHARDS, H::CAN_MOVE);
+        let scenario = adapt(Scenario::draw(&mut rng, H::MOST_SHARDS, H::CAN_MOVE));
         let (packets, replies) = (Vec::new(), Vec::new());
         Self {
             agenda: Agenda::new(),
@@ -123,23 +125,33 @@ impl<H: Host> World<H> {
     }
 
     pub(crate) fn run(mut self) -> (Vec<Violation>, Tally) {
+        self.survive(|world| {
+            world.begin();
+            world.run_for(world.scenario.length);
+            world.heal();
+        });
+        for shard in &self.shards {
+            let (ends, scenario) = ((Keys::default(), shard.invariants.durable()), &self.scenario);
+            check_promises((&shard.calls, &shard.answers), ends, scenario, &mut self.violations, &mut self.io.tally);
+        }
+        (self.violations.0, self.io.tally)
+    }
+
+    /// Plays `story`, and takes a panic in it for a violation.
+    fn survive(&mut self, story: impl FnOnce(&mut Self)) {
         trace!(self, "{:?}", self.scenario);
         self.io.tally.count(Count::Seeds);
         if self.scenario.wild_clocks {
             self.io.tally.count(Count::WildSeeds);
         }
-        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| self.live())) {
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| story(self))) {
             let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
             self.violations.require(false, Rule::NoPanic, || words.unwrap_or("a panic").to_owned());
         }
-        for shard in &self.shards {
-            let (truth, scenario) = (shard.invariants.durable(), &self.scenario);
-            check_promises((&shard.calls, &shard.answers), truth, scenario, &mut self.violations, &mut self.io.tally);
-        }
-        (self.violations.0, self.io.tally)
     }
 
-    fn live(&mut self) {
+    /// Plans the first of each kind of event.
+    fn begin(&mut self) {
         for id in self.scenario.machines() {
             self.reset_clock(id);
             self.agenda.plan(Time::ZERO, Event::Start(id));
@@ -151,8 +163,6 @@ impl<H: Host> World<H> {
         // A founding needs every member, so most runs leave it alone: there would be little else in them.
         let calm = if self.io.rng.percent(20) { Duration::ZERO } else { self.scenario.config.lease * 3 };
         self.agenda.plan(Time::ZERO + calm, Event::Misfortune);
-        self.run_for(self.scenario.length);
-        self.heal();
     }
 
     fn run_for(&mut self, span: Duration) {

@@ -88,7 +88,7 @@ impl<H: Host> World<H> {
                     self.exploit_deposed_leader(shard);
                 }
             }
-            if !self.scenario.wild_clocks {
+            if !self.scenario.wild_clocks && !self.scenario.salvage {
                 self.watch_serving(id, shard);
             }
         }
@@ -107,6 +107,9 @@ impl<H: Host> World<H> {
             return None;
         }
         trace!(self, "n{id} shard {shard} is now {}", Words(replica));
+        if !invariants.follow(replica.ledger()) {
+            return None;
+        }
         let moment = seen.moment_since(before);
         if moment == Some(Moment::Elected) {
             invariants.on_elected(replica, &mut self.violations);

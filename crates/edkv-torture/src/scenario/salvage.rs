@@ -110,9 +110,9 @@ fn go_on(stage: &mut Stage, early: &Pledges, late: &Pledges) -> Result<()> {
     stage.start_afresh()?;
     stage.hold("The new history serves".to_owned(), Stranded::Nobody, stage.beat)?;
     stage.nodes().iter().try_for_each(Node::start)?;
-    let mut confirmed = 0;
+    let (nodes, mut confirmed) = (stage.nodes(), 0);
     stage.note("Any node that was down returns".to_owned(), Stranded::Nobody, || {
-        for node in stage.nodes().iter().rev() {
+        for node in nodes.iter().rev() {
             confirmed += wait_for("a node to listen", || Ok(early.confirmed_by(node)? + late.confirmed_by(node)?))?;
         }
         Ok(())
