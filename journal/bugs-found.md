@@ -93,3 +93,16 @@ founder to be blank *and* unaware; but being aware only kept a node from campaig
 vote to a candidate that knows of no commit.
 
 Found by the simulator, within 8,000 seeds of its learning to move shards. Held by `histories/those_who_wait_to_be_added_help_to_found_nothing`.
+
+## node: a refounded leader with no other members answered syncs
+
+It withheld puts and gets until enough nodes had joined it, but not barriers, which we took for harmless: it had issued no receipt to
+confirm. But a barrier is also what allows "never issued". An abandoned recovery passed one by itself, and disowned a receipt of the later
+history that was serving. Now it sets no barrier. Found by `edkv-sim salvage` within 500 seeds.
+
+## ed-raft: a blank follower mixed up two leaders of one term
+
+A replica with no history passes on the terms that it hears, so two histories can come to have leaders in the same term. A follower kept
+the highest stamp and commit index that it had heard *in the term*, so it echoed one leader's stamp to the other, and waited for ever
+for a commit index that its real leader had not reached. It now forgets both when the leader's history changes. Found by
+`edkv-sim salvage` within 200 seeds, as a member that never became ready.

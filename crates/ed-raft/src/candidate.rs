@@ -77,8 +77,8 @@ pub(crate) fn consider(local: &mut Local, candidate: Header, canvass: Canvass) -
     let name = (candidate.from, candidate.standing.incarnation);
     let is_free = canvass.pre || local.hard.vote.is_none_or(|vote| vote == name);
     // One that waits to be added knows that the group exists, though it holds nothing with which to veto a second.
-    let is_refounding = canvass.is_founding && local.log.roster().members().is_empty();
-    if !is_free || is_refounding || canvass.last < local.log.last() {
+    let is_second_founding = canvass.is_founding && local.log.roster().members().is_empty();
+    if !is_free || is_second_founding || canvass.last < local.log.last() {
         return false;
     }
     if !canvass.pre {
