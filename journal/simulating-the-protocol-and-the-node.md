@@ -33,7 +33,7 @@ that it missed.
   after which it could never sync. Now some seeds keep puts away from it.
 - A witness that ignores votes was missed in 20,000 seeds, as a patch to the toy host. Ambushes now also strike the
   machine last heard from, which at an election is the deciding voter. With that, and the patch moved to the real
-  log, it takes under a hundred.
+  log, it is caught. Its first catch, at the 81st seed, was luck: the next took 40,618.
 - A deposed leader that two wiped disks confirm was found by reading, and then missed in 40,000 seeds. Disasters now
   also come just as a new leader settles while the old one still thinks that it leads.
 - Faults at every start made more starts, until one seed had millions of crashes. Ambushes are now limited to 60 a run.
@@ -44,66 +44,71 @@ What it found in the product is in `bugs-found.md`.
 
 ## The shortcuts
 
-The seeds that each took to catch, counting from seed 0, at 0261db6. One sample each, so they are rough:
-`vote-at-once` took 20,674 at an earlier commit, and `count-once-caught-up` 7,608.
+The seeds that each took to catch, counting from seed 0, at two commits. Each figure is one sample, and they differ
+widely. The rarest take tens of thousands, so the seeds of `cargo test` alone would miss them, and `shortcuts/run` allows
+each a million.
 
-| Shortcut | Target | Rule broken | Seeds |
-|---|---|---|---:|
-| `count-any-proved-incarnation` | raft | `durable` | 810 |
-| `count-once-caught-up` | raft | `durable` | 291 |
-| `count-the-unflushed-log` | raft | `durable` | 20 |
-| `ignore-the-windows-age` | raft | `window` | 95 |
-| `lead-on-over-lost-disks` | raft | `durable` | 293 |
-| `serve-after-a-release` | raft | `one-epoch` | 435 |
-| `serve-before-settling` | raft | `history` | 2 |
-| `serve-without-a-lease` | raft | `history` | 27 |
-| `snapshot-the-speculation` | node | `history` | 18 |
-| `sync-from-the-lease` | raft | `sync` | 2,913 |
-| `sync-outlives-its-term` | raft | `sync` | 872 |
-| `trust-any-disk` | raft | `durable` | 1 |
-| `vote-at-once` | raft | `history` | 49,651 |
-| `whole-without-a-release` | raft | `sync` | 2 |
-| `witness-ignores-votes` | node | `one-leader` | 81 |
-| `witness-proves` | raft | `durable` | 37 |
+| Shortcut | Target | Rule broken | At 0261db6 | At c689f0d |
+|---|---|---|---:|---:|
+| `count-any-proved-incarnation` | raft | `durable` | 810 | 193 |
+| `count-once-caught-up` | raft | `durable` | 291 | 293 |
+| `count-the-unflushed-log` | raft | `durable` | 20 | 79 |
+| `delete-on-the-placements-word` | node | `deletion` |  | 64 |
+| `ignore-the-windows-age` | raft | `window` | 95 | 182 |
+| `lead-on-over-lost-disks` | raft | `durable` | 293 | 10,583 |
+| `serve-after-a-release` | raft | `one-epoch` | 435 | 544 |
+| `serve-before-settling` | raft | `history` | 2 | 5 |
+| `serve-without-a-lease` | raft | `history` | 27 | 56 |
+| `snapshot-the-speculation` | node | `history` | 18 | 159 |
+| `sync-from-the-lease` | raft | `sync` | 2,913 | 41,492 |
+| `sync-outlives-its-term` | raft | `sync` | 872 | 350 |
+| `trust-any-disk` | raft | `durable` | 1 | 40 |
+| `vote-at-once` | raft | `history` | 49,651 | 25,336 |
+| `whole-without-a-release` | raft | `sync` | 2 | 2 |
+| `witness-ignores-votes` | node | `one-leader` | 81 | 40,618 |
+| `witness-proves` | raft | `durable` | 37 | 146 |
 
 The roster's record of admissions is a second defence behind some rules. So `count-once-caught-up` and `witness-proves`
 switch it off for just the replicas that they prove falsely, and `count-any-proved-incarnation` removes it alone.
 
 ## The long run
 
-At 0261db6, from seed 1,000,000, with no failure. `raft` took 367.2s on 8 threads and `node` 334.2s on 4, side by side on
-a machine that was busy with other work.
+At b6be103, from seed 2,000,000, with no failure. `raft` took 371.6s on 9 threads and `node` 368.0s on 3, side by
+side on a machine that was busy with other work. Before that, at 0261db6, another 1,000,000 seeds of `raft` and 150,000
+of `node` had passed too.
 
 | Reached | `raft` | `node` |
 |---|---:|---:|
-| seeds | 1,000,000 | 150,000 |
-| seeds with clocks arbitrarily wrong | 199,637 | 30,166 |
-| events | 7,534,727,270 | 1,717,453,593 |
-| puts acknowledged | 110,108,922 | 15,042,793 |
-| puts lost | 946,450 | 115,902 |
-| gets answered | 97,676,288 | 13,303,647 |
-| puts that met a full window | 23,317,528 | 3,154,286 |
-| syncs that succeeded | 55,115,968 | 8,492,432 |
-| syncs that reported a loss | 10,964,552 | 2,880,183 |
-| fates found durable | 32,369,623 | 7,818,216 |
-| fates found lost | 66,149 | 64,898 |
-| elections won | 6,038,278 | 1,515,081 |
-| epochs that ended cut | 3,476,685 | 722,128 |
-| epochs that ended whole | 1,484,377 | 475,981 |
-| incarnations proved | 9,167,854 | 2,103,232 |
-| snapshots installed | 5,023,251 | 644,792 |
-| checkpoints written | 16,318,100 | 1,644,024 |
-| handovers begun | 474,333 | 221,360 |
-| changes of members begun | 2,016,893 | 231,465 |
-| removed members added again | 543,742 | 48,878 |
-| partitions and stalled links | 15,310,265 | 2,497,782 |
-| pauses | 3,059,160 | 504,336 |
-| crashes | 38,682,975 | 5,937,539 |
-| reboots | 23,663,323 | 3,722,368 |
-| power cuts of every machine | 4,427,849 | 699,667 |
-| old disks | 1,592,582 | 213,968 |
-| empty disks | 2,671,651 | 335,349 |
-| damaged disks | 1,713,686 | 232,262 |
-| replaced machines that came back | 693,611 | 76,656 |
-| losses of a majority of disks | 35,757 | 3,996 |
-| shards that stopped after one | 35,479 | 7,191 |
+| seeds | 1,000,000 | 100,000 |
+| seeds with clocks arbitrarily wrong | 199,862 | 20,046 |
+| events | 7,480,898,573 | 1,150,643,334 |
+| puts acknowledged | 106,252,784 | 9,421,208 |
+| puts lost | 921,976 | 76,028 |
+| gets answered | 103,137,041 | 9,113,966 |
+| puts that met a full window | 21,937,345 | 1,923,159 |
+| syncs that succeeded | 55,143,935 | 5,533,208 |
+| syncs that reported a loss | 10,969,365 | 1,950,722 |
+| fates found durable | 32,371,220 | 5,182,520 |
+| fates found lost | 68,525 | 46,414 |
+| elections won | 6,039,092 | 1,110,467 |
+| epochs that ended cut | 3,474,396 | 482,900 |
+| epochs that ended whole | 1,487,837 | 415,480 |
+| incarnations proved | 9,164,964 | 1,455,929 |
+| snapshots installed | 4,945,353 | 453,284 |
+| checkpoints written | 16,001,322 | 1,119,653 |
+| handovers begun | 476,844 | 248,484 |
+| changes of members begun | 2,013,640 | 78,651 |
+| removed members added again | 542,250 | 16,557 |
+| moves finished | 0 | 54,851 |
+| replicas deleted after one | 0 | 49,087 |
+| partitions and stalled links | 15,311,700 | 1,680,697 |
+| pauses | 3,062,744 | 339,100 |
+| crashes | 38,753,622 | 3,995,607 |
+| reboots | 23,732,831 | 2,493,187 |
+| power cuts of every machine | 4,436,712 | 467,157 |
+| old disks | 1,600,917 | 145,130 |
+| empty disks | 2,667,254 | 239,470 |
+| damaged disks | 1,719,626 | 155,328 |
+| replaced machines that came back | 696,290 | 43,825 |
+| losses of a majority of disks | 35,985 | 2,760 |
+| shards that stopped after one | 35,716 | 4,977 |
