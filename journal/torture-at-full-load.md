@@ -1,0 +1,98 @@
+# Torture at full load
+
+Every scenario was played at 150,000 puts, as many gets and 3,000 charges a second, on 64 shards with zones 4-8 ms apart.
+The machine had 32 virtual cores, and compilers and other tests were using it at the same time. "Machine idle" is the mean
+over each run. Where the rate of puts is short of 150,000, the clients themselves could not keep their schedule.
+
+**No run broke any of the five promises, charged for a vanished record, gave a false fate, or lost more than the window.**
+But some runs failed other expectations, and two of those failures are still open. Every run at full load is accounted for here.
+
+## First attempt, at cd4f3b2
+
+`kill` with 3 replicas passed twice. `sigterm` lost 159 puts with 3 replicas and 1,325 with 5, so we stopped to find out why: see
+"catching up a restarted node" in [bugs-found.md](bugs-found.md). With timers added to the lanes, `sigterm` with 3 replicas lost
+nothing before the fix, but showed the long rounds; after the fix it lost nothing and showed none. With 5 replicas after the
+fix, it lost 812 puts in one run, in which lanes were getting about a fifth of a core, and nothing in the next.
+
+## All 28, at 6a9bdb6
+
+| Scenario | Replicas | Seconds | Puts/s | Writes lost | `LOST` | Longest loss | Machine idle | Result |
+|---|---|---|---|---|---|---|---|---|
+| sigterm | 3 | 14 | 148,714 | 0 | 0 | 0 ms | 60% | passed |
+| sigterm | 5 | 26 | 148,965 | 0 | 0 | 0 ms | 52% | passed |
+| kill | 3 | 20 | 148,714 | 2,390 | 2,178 | 23 ms | 40% | passed |
+| kill | 5 | 51 | 147,365 | 4,378 | 4,135 | 31 ms | 11% | passed |
+| divergent-tail | 3 | 13 | 148,977 | 18,075 | 12,943 | 174 ms | 10% | passed |
+| divergent-tail | 5 | 31 | 147,860 | 16,963 | 13,402 | 173 ms | 16% | passed |
+| pause | 3 | 19 | 148,890 | 85 | 399 | 0 ms | 20% | passed |
+| pause | 5 | 50 | 145,721 | 937 | 1,515 | 1 ms | 9% | passed |
+| kill-all | 3 | 21 | 148,717 | 7,495 | 7,465 | 101 ms | 49% | passed |
+| kill-all | 5 | 48 | 136,962 | 5,564 | 7,033 | 103 ms | 20% | passed |
+| billing | 3 | 13 | 148,839 | 10,839 | 11,949 | 101 ms | 63% | passed |
+| billing | 5 | 26 | 148,955 | 10,921 | 12,431 | 106 ms | 43% | passed |
+| slow | 3 | 50 | 140,569 | 29,579 | 26,062 | 125 ms | 17% | passed |
+| slow | 5 | 44 | 119,134 | 21,395 | 18,818 | 138 ms | 15% | **failed** |
+| partitions | 3 | 17 | 147,836 | 5,796 | 4,374 | 157 ms | 13% | passed |
+| partitions | 5 | 19 | 149,137 | 4,094 | 3,073 | 178 ms | 30% | passed |
+| zone-cut | 3 | 12 | 148,738 | 19,242 | 14,019 | 176 ms | 32% | passed |
+| zone-cut | 5 | 24 | 148,039 | 17,575 | 13,403 | 173 ms | 20% | passed |
+| no-majority | 3 | 13 | 142,991 | 0 | 167 | 0 ms | 25% | passed |
+| no-majority | 5 | 14 | 146,195 | 13,944 | 11,804 | 178 ms | 32% | passed |
+| empty-disk | 3 | 16 | 145,461 | 5,643 | 4,377 | 174 ms | 38% | passed |
+| empty-disk | 5 | 116 | 103,819 | 9,019 | 10,377 | 121 ms | 3% | **failed** |
+| old-disk | 3 | 30 | 125,411 | 6,761 | 6,327 | 168 ms | 2% | passed |
+| old-disk | 5 | 70 | 138,456 | 6,978 | 6,001 | 143 ms | 14% | passed |
+| damaged-log | 3 | 18 | 129,054 | 7,019 | 5,850 | 106 ms | 1% | passed |
+| damaged-log | 5 | 28 | 120,760 | 14,279 | 11,375 | 144 ms | 5% | passed |
+| full-disk | 3 | 14 | 148,886 | 13,153 | 9,940 | 178 ms | 30% | passed |
+| full-disk | 5 | 18 | 147,372 | 19,539 | 16,313 | 171 ms | 16% | passed |
+
+## Eight more at b6be103, after the lanes began to send on a beat
+
+| Scenario | Replicas | Seconds | Puts/s | Writes lost | `LOST` | Longest loss | Machine idle | Result |
+|---|---|---|---|---|---|---|---|---|
+| slow | 3 | 39 | 148,659 | 124,111 | 92,503 | 249 ms | 26% | passed |
+| slow | 5 | 120 | 112,409 | 0 | 0 | 0 ms | 6% | **failed** |
+| empty-disk | 3 | 5 | 143,454 | 228 | 188 | 0 ms | 17% | **failed** |
+| empty-disk | 5 | 93 | 125,405 | 2,505 | 2,722 | 0 ms | 8% | passed |
+| sigterm | 3 | 13 | 147,484 | 0 | 0 | 0 ms | 54% | passed |
+| sigterm | 5 | 27 | 147,979 | 0 | 0 | 0 ms | 18% | passed |
+| kill | 3 | 21 | 147,357 | 3,470 | 3,108 | 50 ms | 20% | passed |
+| kill | 5 | 218 | 122,858 | 10,613 | 11,201 | 70 ms | 12% | passed |
+
+The other 20 were not played: the machine was too busy to learn more. `empty-disk` with 3 replicas failed because the machine's
+disk really did fill up. All three nodes exited and said so, as they should, and so nothing could be read back.
+
+## Open: a starved cluster holds elections instead of only slowing down
+
+`empty-disk` with 5 replicas at 6a9bdb6 never became whole in 90 s. The machine was 1-4% idle for that time, and some shards went through
+150 epochs. It passed twice later, once at the same commit, which clears nothing: at b6be103 it needed 93 s in all, and `kill` with 5
+replicas 218 s.
+
+Heartbeats share a thread and a connection with the entries. So a lane that gets a fraction of a core, with 3 replicas to catch up or 4
+to feed, misses its leases. Each election costs more work and can lose puts. Backpressure does not come first, because the default
+window (250 ms) is longer than the lease (200 ms). A thread and a connection for heartbeats alone would probably end this. That has not
+been tried.
+
+## Open: `slow` with 5 replicas failed all four times
+
+| Commit | One slow follower | The leader's death | Afterwards |
+|---|---|---|---|
+| 6a9bdb6 | **47,952 of 2.6 million puts failed** | lost puts, as it should | whole |
+| 6a9bdb6 | **26,461 of 1.8 million failed** | lost puts, as it should | whole |
+| 6a9bdb6 | **743 of 3.5 million failed** | **lost nothing** | whole |
+| b6be103 | none of 3.5 million failed | **lost nothing** | **not whole in 90 s** |
+
+In this scenario one node leads every shard, and with 5 replicas it has one lane. In each run the machine fell to 3% idle or less, and
+in the second that lane was seen getting 14% of a core. That would explain the failed puts. But in three runs of the four, latency
+began to climb 9 or 10 s in, which is about when the slow follower outgrows its buffer of 4 MiB. With 3 replicas it did not. We have not
+ruled out a cause of our own, and it needs a quiet machine to tell.
+
+Where the death lost nothing, no sync said `LOST` either, so the leader must have given up office in good order before it was cut off.
+Our reading, not confirmed: one delayed connection of the relay carries about 21 MB/s, which is less than the load, and the heartbeats
+queued behind the entries. If so it is the same weakness as above. The scenario has been left as it is.
+
+## What the checking costs
+
+`kill` with 3 replicas recorded 8 million operations in 21 s. The whole command took 28 s, with the start, the reading back and the
+check, and no process of it grew past 1.5 GiB.
