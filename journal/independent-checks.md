@@ -1,0 +1,115 @@
+# Independent checks
+
+`edkv torture` and the simulator share their authors' picture of the system. So the promises were also judged by a second
+checker, written apart from the code, from the five promises and the documents. It has its own RESP client, relay and faults,
+and is kept out of this repository so that it stays apart. The last commit checked is `ce4b094`.
+
+## What it found
+
+No synced write was lost, and no answer was wrong. Two sentences of `docs/promises.md` claimed too much.
+
+1. **The window's bound on bytes can be passed by one write.** A write is refused when the window is full, not when it
+   would overfill it. With the default 16 MiB (and a longer lease and age), a leader that was cut off acknowledged five values
+   of 3.9 MB, 18.6 MiB in all, and all five were lost. `e7aa145` changed the document to say so. The behaviour is the same.
+2. **SIGTERM loses nothing only if the leader can reach its followers.** Cut a leader off, put, and send SIGTERM: it exits
+   with 0, and the put is lost. That is a failover like any other. At `ce4b094` the document does not give the condition.
+
+And `edkv bench --expect-losses` can raise a false alarm. It does not sync its first write of each key, so if a failover
+erases that, it calls the missing key a wrong answer. Two runs whose faults began during those writes reported 261 and 29.
+With the faults held back until they were done, the same seed gave none.
+
+## What is promised, and the verdicts
+
+| | Promise | Evidence | Verdict |
+|---|---|---|---|
+| 1 | What a sync covers survives, whoever wrote or read it. So does a `DURABLE` reply or fate. This holds when all nodes are killed, and when a minority's disks are empty, old or damaged. | 58,534 syncs, 76,791 `DURABLE` replies | Kept |
+| 2 | Losses are a suffix, `LOST` names its index, and a `MULTI` is never split. | 8,815 writes lost, in 441 epochs | Kept |
+| 2 | A loss is within the window's age and entries. | At most 57 ms of 60, and 36 entries of 40 | Kept |
+| 2 | A loss is within the window's bytes. | One probe | Finding 1 |
+| 2 | SIGTERM loses nothing. | One node, two, all, and one while a minority is down | Kept if connected; finding 2 |
+| 3 | A lost put never returns, under any leader or after any restart. | 4,899 reads of puts that were then lost; four readings back in each run | Kept |
+| 4 | Gets show one history in real time, and a refused write never takes effect. | 1,429,345 reads, 1,405,683 refusals | Kept |
+| 4 | A sync over a loss fails, and fails again. A fate is exact and never changes. | 17,886 failed syncs, 462,524 fates | Kept |
+| 5 | With no majority, no sync succeeds, and nothing is served past the lease. | 2,009 syncs sent at such times | Kept |
+| | Pipelined writes keep their order. `WATCH`, `INCR`, deletes and expiry are right across a cut. | In every run | Kept |
+| | The receipt of a read covers the delete, rename or expiry that it saw. | Nine probes | Kept |
+| | A malformed, foreign or never issued receipt gets `ERR`. So does `WAIT`. | Probes, and a cluster founded again under its old name | Kept |
+| | A shard stops when a majority of its disks are wiped. | Probes, with 3 and 5 replicas | Kept |
+| | A node mends its own disk, and the cluster becomes ready again. | Within 30 s of every fault | Kept |
+
+## How
+
+Each of the main writes is a `MULTI` that stores its predecessor's name, raises a counter, and sets or deletes a register. So the
+final keys spell out the surviving history without the help of receipts, and every read names one point in it or on a lost
+branch. Other clients send plain and `DURABLE` puts, keys that expire, watches, syncs and fates, in pipelines of up to twelve.
+One client stays with each node, and keeps sending while that node is paused.
+
+There were 26 kinds of fault, in shuffled order:
+
+- `kill -9`, pauses past the lease, and SIGTERM, also into a partition;
+- cuts that reset connections or deliver late, one-way cuts, one cut link, flapping, slow links, and a second failover over
+  a divergent tail;
+- a majority killed, paused or cut off; all nodes killed, with and without their witnesses, and with a minority's disks spoilt;
+- disks that are empty, old, overwritten in places, cut short or missing a file, each with or without the witness;
+- a trap, in which the only reachable holder of synced writes forgets them.
+
+| Commit | Runs | Faults | Calls | Writes acknowledged | Of those, lost |
+|---|---:|---:|---:|---:|---:|
+| `029ceae` | 6 | 187 | 1,803,777 | 617,694 | 2,050 |
+| `68c8539` | 3 | 171 | 1,311,803 | 453,218 | 2,357 |
+| `b6be103` | 4 | 109 | 1,420,803 | 413,345 | 421 |
+| `c689f0d` | 2 | 108 | 971,467 | 323,405 | 2,306 |
+| `ce4b094` | 2 | 80 | 832,445 | 287,431 | 1,681 |
+
+Each commit ran with 3 and with 5 replicas, on four shards and a busy machine. In twelve runs `edkv bench` offered a further
+20,000 puts and 20,000 gets a second. Two more runs left no record, because the machine's disk filled, and were repeated with the
+same seeds.
+
+**Not covered:** Kestrel's full load, real loss of power, clocks that differ, full disks, moves, backups and recovery, TLS,
+RESP3, and our own client libraries.
+
+### Can it fail?
+
+It was run against five servers that take [a shortcut](../shortcuts).
+
+| Shortcut | Result |
+|---|---|
+| `serve-without-a-lease` | Caught, under promises 3, 4 and 5 |
+| `whole-without-a-release` | Caught: 141 syncs succeeded over a loss |
+| `trust-any-disk` | Caught, under all five |
+| `sync-from-the-lease` | Missed under load. A probe was added that syncs on an idle leader just after a cut, and that catches it |
+| `serve-before-settling` | The run failed because the servers panicked, so no record was judged |
+
+## Review of changes to fault tests
+
+For each script, the rule that it names was broken in ed-raft, and the script had to fail. Where history has an earlier
+version, that was run too.
+
+| Script | The break | Now | Before | Verdict |
+|---|---|---|---|---|
+| `a_release_frees_nobody_from_a_promise_to_a_later_term` | Any release frees a voter | Caught | Missed | Stricter |
+| `a_waiting_sync_does_not_outlive_its_term` | A barrier ignores its term | Caught | Missed | Stricter on its rule; see below |
+| `a_founding_that_never_committed_gives_way` | The foreign log is kept | Caught | Missed | Stricter |
+| `a_snapshot_that_the_log_already_holds_takes_nothing_away` | It is installed anyway | Caught | Missed | Stricter |
+| `a_tail_is_kept_because_it_may_be_durable` | A start drops the tail | Caught | Caught | As strict on its rule; see below |
+| `a_restart_does_not_free_a_vote` | A start forgets the vote | Caught | Never committed | Right |
+| `a_verdict_is_the_same_everywhere_for_ever` | A fate looks only at the index | Caught | Never committed | Right |
+| `a_disk_that_has_not_finished_catching_up_still_counts_as_lost` | An admission in memory ends a loss | Caught | Never committed | Right |
+
+Two of them dropped a side assertion: that a sync is void as soon as its leader steps down, and that a sync waits for a new
+round. Each of those rules was broken too, and other scripts catch both, `a_sync_rests_on_no_clock` among them.
+
+- **The search for slow disks** gained a lost message. Its budget only grew, and it fails on `count-the-unflushed-log`. Stricter.
+  It runs only on request.
+- **`Node::pause()`** waits until the process has stopped. The fault is the same, and now begins when the test says that it
+  does. Right, and no weaker.
+- **`damage_disk`** strikes the verified part of the newest segment, or every checkpoint, where it could once strike garbage.
+  Stricter. It no longer reaches an older segment, and it finds its target with the log's own `inspect`.
+- **`edkv-torture`**, up to `c689f0d`: no commit loosens a rule, a limit or a workload. From their first commit, the short forms of
+  `sigterm` and `slow` use a longer lease or window, so only the full forms test those at the defaults.
+- **`edkv-sim`**, up to `c689f0d`: the changes add rules and faults, or aim faults differently. Three narrow something. `cc7643c`
+  draws disasters less often at random, and adds ones aimed at a deposed leader. `3ee7054` lets no replaced machine return in
+  a run with moves, which is the documented limit on changes of members. `17d23b4` lets its new scans count a key that has
+  expired, as `docs/commands.md` says. None weakens a check on an answer that was checked before.
+
+History cannot show what was changed before a test's first commit.
