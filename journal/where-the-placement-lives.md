@@ -31,3 +31,10 @@ three. A snapshot already goes at the pace of its receiver's flushes.
 
 **A caller that is too new is let in.** A node that was down while the cluster grew may have none but new nodes as its gossip neighbours. If it
 refused callers that it did not know, it would never hear of them. So it accepts any number that it has not yet seen handed out.
+
+## How it fared
+
+`edkv torture drain sigterm interrupted-moves replace home --replicas 3` was run once at commit `587404f`, on one 32-core machine that had other
+work too, at about 149,000 puts and 3,500 syncs a second. All five kept every promise. In `drain`, 4.4 million puts went through an addition, a
+drain, a refill and a removal: none was lost, none of 103,440 syncs failed, and no other zone won a term. In `sigterm` no put was lost and none of
+45,201 syncs failed. We did not measure what a move does to the latency of puts, nor try these at full load with five replicas.
