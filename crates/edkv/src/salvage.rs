@@ -50,14 +50,17 @@ impl Refounding {
         Ok(())
     }
 
-    /// Waits until each new history serves. By then it has as many copies as any commit.
+    /// Waits until each new history serves, and all its nodes that are running vote. Before that it can spare none.
     async fn see_through(&self, client: &Client, remote: &Remote, histories: Histories, verb: &str) -> Result<Report> {
         let deadline = Instant::now() + self.wait;
         loop {
             let survey = Survey::take(client, remote.timeout).await;
             let has = |group, history| survey.replicas(group).any(|it| it.state.history.as_ref() == Some(history));
-            let serves =
-                |group, history| survey.leader(group).is_some_and(|it| it.state.history.as_ref() == Some(history));
+            let serves = |group, history| {
+                let running = survey.replicas(group).count().min(survey.copies());
+                let leader = survey.leader(group).map(|leader| leader.state);
+                leader.is_some_and(|it| it.history.as_ref() == Some(history) && it.voters.len() >= running)
+            };
             let Some((&group, history)) = histories.iter().find(|&(&group, history)| !serves(group, history)) else {
                 let text = line(format!("{verb}: {}. All of it serves again.", names(histories.keys(), survey.shards)));
                 return Ok(Report {
@@ -69,7 +72,7 @@ impl Refounding {
             };
             let name = names([&group], survey.shards);
             ensure!(has(group, history), "the node that took up {name} has stopped; start it, and run this again");
-            ensure!(Instant::now() < deadline, "{name} does not serve yet; `edkv status` says why");
+            ensure!(Instant::now() < deadline, "{name} is not on all of its nodes yet; `edkv status` says why");
             sleep(POLL_EVERY).await;
         }
     }

@@ -87,7 +87,7 @@ impl ShardFigures {
 
     /// The follower that is furthest behind, and by how many entries.
     pub(super) fn laggard(&self) -> Option<(&String, u64)> {
-        self.state.lags.iter().map(|(id, &lag)| (id, lag)).max_by_key(|&(_, lag)| lag)
+        self.state.lags.iter().map(|(id, &lag)| (id, lag)).filter(|&(_, lag)| lag > 0).max_by_key(|&(_, lag)| lag)
     }
 
     /// Orders shards from the most troubled to the least, and only by what lasts, so that rows do not jump about.

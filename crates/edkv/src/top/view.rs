@@ -132,7 +132,7 @@ impl View {
 fn shard_row(shard: &ShardFigures) -> Row<'static> {
     let (number, state) = (shard.shard.to_string(), &shard.state);
     let Some(leader) = &shard.leader else { return Row::new([number, "none".to_owned()]).red() };
-    let bars = state.window_percent.min(100).div_ceil(20) as usize;
+    let bars = (state.window_percent.min(100) as usize + 10) / 20;
     let cells = [
         number,
         if state.is_home { leader.clone() } else { format!("{leader} (away)") },
