@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Cluster, Node, wait_for};
+use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{Receipt, key_for_shard};
 
@@ -33,7 +33,7 @@ pub(super) fn backup(stage: &mut Stage) -> Result<()> {
     stage.fail_over_and_recover(victim, "is killed as the backup reads from it")?;
     tool.finish()?;
 
-    let other = Cluster::start(cluster.options().clone())?;
+    let other = Cluster::start(Options { dir: None, ..cluster.options().clone() })?;
     other.wait_ready()?;
     let path = cluster.dir().join("whole");
     Tool::start(&other, &["restore", "--yes", &path.to_string_lossy()])?.finish()?;
