@@ -51,6 +51,9 @@ that is dropped cannot be got back.
 
 `edkv-sim salvage` found two bugs within its first 500 seeds, both in `bugs-found.md`, and then passed 100,000.
 
+`edkv torture restore` and `recover` kept every promise at Kestrel's load, with 3 and with 5 replicas. So did `backup`, but its first two runs
+failed all the same: the script started its second cluster in the first one's directory. With that mended, both passed.
+
 By hand, we stopped two nodes just after `edkv restore` had reported success, and found a shard with two voters. The command had waited only
 for it to serve. It now waits until every running node votes.
 
