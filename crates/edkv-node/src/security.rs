@@ -9,7 +9,7 @@ use edkv_secure::{Acceptor, Password, PeerTls};
 pub struct Security {
     /// Any of these lets a client read and write keys. There are several while one is being replaced.
     pub data_passwords: Vec<Password>,
-    /// Any of these lets a client change the cluster or empty it, but not read or write keys.
+    /// Any of these lets a client change the cluster, back it up or empty it, but not run commands on keys.
     pub admin_passwords: Vec<Password>,
     /// If set, clients must speak TLS.
     pub client_tls: Option<Acceptor>,
