@@ -12,6 +12,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::Result;
+use edkv_cluster::Timing;
 use edkv_lab::{Cluster, Node, Options, Rtt, State};
 
 use self::action::Action;
@@ -38,6 +39,9 @@ pub(crate) struct Args {
     /// The round trip between zones: one for all, or a range such as 4-8ms
     #[arg(long, default_value = "6ms")]
     rtt: Rtt,
+    /// How long a leader that is cut off goes on serving. A longer lease leaves time to lose a put by hand
+    #[arg(long, value_name = "TIME", default_value = "200ms", value_parser = humantime::parse_duration)]
+    lease: Duration,
     /// The zones that shards are at home in, such as a,b [default: all]
     #[arg(long, value_delimiter = ',', value_name = "ZONES")]
     leader_zones: Vec<String>,
@@ -62,9 +66,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 fn run_cluster(args: Args) -> Result<()> {
-    let Args { shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, data, action: _ } = args;
+    let Args { shards, replicas, nodes_per_zone, rtt, lease, leader_zones, threads, port, data, action: _ } = args;
     let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
-    let defaults = Options { spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
+    let timing = Timing { lease, ..Timing::default() };
+    let defaults = Options { timing, spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
     let options = Options { name, shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, dir, ..defaults };
 
     let cluster = Cluster::start(options)?;
