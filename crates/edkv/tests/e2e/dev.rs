@@ -18,9 +18,9 @@ use crate::support::{EDKV, Process, bulk, complaint, is_refusal, ok};
 const PORTS_PER_CLUSTER: u16 = 400;
 
 /// A directory and a range of ports that are this test's alone.
-struct Site {
-    dir: TempDir,
-    port: u16,
+pub(crate) struct Site {
+    pub(crate) dir: TempDir,
+    pub(crate) port: u16,
     /// The last port of the range, which no small cluster gets to. Holding it keeps other tests out.
     _claim: TcpListener,
 }
@@ -28,7 +28,7 @@ struct Site {
 type Output = Lines<BufReader<ChildStdout>>;
 
 impl Site {
-    fn new() -> Result<Self> {
+    pub(crate) fn new() -> Result<Self> {
         let bind = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
         let claim = |port: u16| {
             let claim = bind(port + PORTS_PER_CLUSTER - 1)?;
@@ -38,7 +38,7 @@ impl Site {
         Ok(Self { dir: TempDir::new()?, port, _claim })
     }
 
-    fn dev(&self, words: &str) -> Command {
+    pub(crate) fn dev(&self, words: &str) -> Command {
         let mut command = Command::new(EDKV);
         command.args(["dev", "--port", &self.port.to_string(), "--data"]).arg(self.dir.path()).args(words.split(' '));
         command
@@ -83,7 +83,7 @@ impl Site {
     }
 }
 
-fn run_until_ready(command: &mut Command) -> Result<(Process, Output)> {
+pub(crate) fn run_until_ready(command: &mut Command) -> Result<(Process, Output)> {
     let mut process = Process(command.stdout(Stdio::piped()).spawn()?);
     let mut output = BufReader::new(process.0.stdout.take().context("it was asked for")?).lines();
     read_until(&mut output, "ready")?;

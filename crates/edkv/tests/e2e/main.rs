@@ -14,6 +14,7 @@ mod keyspace;
 mod libraries;
 mod monitoring;
 mod python;
+mod readme;
 mod redis_tools;
 mod restarts;
 mod routing;

@@ -1,0 +1,49 @@
+# The journal
+
+One page for each decision that shaped edkv: the problem, the options, what was measured, and what we had guessed wrong.
+A page tells how things stood when it was written. For how they stand now, see [the documents](../README.md#read-on).
+
+## The protocol
+
+- [What ed-raft leaves out](what-ed-raft-leaves-out.md): five things that other Raft libraries have.
+- [Releases, and the promises that they void](releases-and-promises.md): what a handover may assume.
+- [Admissions live in the roster](admissions-in-the-roster.md): why a replica is not believed when it says it is proved.
+- [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): a majority of empty disks.
+
+## Keys and disks
+
+- [An undo log or an overlay](undo-log-or-overlay.md): where speculation is kept.
+- [The layout of a shard's table](the-layout-of-a-shards-table.md): growing without a stall, and snapshots at once.
+- [Writing new segments over old ones](writing-new-segments-over-old-ones.md): what a flush costs.
+- [Pacing checkpoints](pacing-checkpoints.md): so that shards do not all write theirs together.
+- [A new run at every start](a-new-run-at-every-start.md): what the witness may vouch for.
+
+## The node
+
+- [Where strangers wait](where-strangers-wait.md): passwords and TLS, off the path of a put.
+- [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
+
+## Changing a cluster
+
+- [Where the placement lives](where-the-placement-lives.md): one more group, which no put needs.
+- [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
+
+## Clients
+
+- [What a client may send again, and in what order](what-a-client-may-send-again.md): refusals in a pipeline.
+- [Keeping one shard from delaying another](keeping-one-shard-from-delaying-another.md): which calls share a connection.
+
+## Measuring
+
+- [Putting milliseconds between processes on one machine](delay-between-zones.md): the relay.
+- [Sending a request at the right microsecond](pacing-the-load.md): the load generator.
+
+## Checking the promises
+
+- [Bugs found](bugs-found.md): each with what found it, and the test that now holds it.
+- [Simulating the protocol and the node](simulating-the-protocol-and-the-node.md): the design, and the long runs.
+- [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): how far a model checker gets on the real code.
+- [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): why torture has a checker of its own.
+- [Torture at full load](torture-at-full-load.md): every scenario, and those that failed.
+- [On separate machines](on-separate-machines.md): loss of power, clocks that jump, and scale.
+- [Independent checks](independent-checks.md): a second checker's verdict on each promise.
