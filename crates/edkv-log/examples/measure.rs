@@ -41,9 +41,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let ticks = Duration::from_secs(seconds.parse()?).div_duration_f64(TICK) as u32;
     let ((jobs, queue), (done, finished)) = (mpsc::channel(), mpsc::channel());
     let checkpoints = log.checkpoints();
-    let helper = thread::spawn(move || run_jobs(&checkpoints, chunks, queue, &done));
+    let checkpointer = thread::spawn(move || run_jobs(&checkpoints, chunks, queue, &done));
     load(&mut log, records_per_tick, ticks, jobs, &finished)?;
-    helper.join().expect("no panic")?;
+    checkpointer.join().expect("no panic")?;
     println!("log {} MB, checkpoints {} MB", log.log_bytes() / 1_000_000, log.checkpoint_bytes() / 1_000_000);
     drop(log);
 

@@ -1,7 +1,7 @@
 //! A backup file: the keys of one shard at one moment. It holds no log and no roster, so it fits any cluster with as
 //! many shards.
 //!
-//! After [`MAGIC`] come frames, each a length and a CRC-32 (four bytes each, little-endian) and then a [`Frame`] in
+//! After `MAGIC` come frames, each a length and a CRC-32 (four bytes each, little-endian) and then a `Frame` in
 //! postcard. The last counts the others, so a file that was cut short cannot pass for a smaller shard.
 
 use std::fs::{self, File};

@@ -1,9 +1,9 @@
 //! The clients: they load a cluster, and record what they send and get back.
 //!
-//! Each zone has a thread or more, and on each run the [`services`] that use the real client library, and a
-//! [`pinned`] client for each of the zone's nodes. Every call goes through the thread's [`desk`], which times it and
-//! writes it down. The threads share a clock and a [`board`] of what was lately written, so that one client reads what
-//! another wrote. When the load ends, [`read_back`] reads every key that was ever written.
+//! Each zone has a thread or more, and on each run the `services` that use the real client library, and a
+//! `pinned` client for each of the zone's nodes. Every call goes through the thread's `desk`, which times it and
+//! writes it down. The threads share a clock and a `board` of what was lately written, so that one client reads what
+//! another wrote. When the load ends, `read_back` reads every key that was ever written.
 //!
 //! The load is open: calls are made on schedule, whether or not earlier ones have been answered.
 

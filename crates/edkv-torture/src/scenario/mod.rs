@@ -1,8 +1,8 @@
 //! Stories of misfortune, played on a cluster of real processes on this machine.
 //!
-//! A scenario is a script that hurts the cluster through a [`Stage`], and says what it expects beyond the promises.
-//! The scripts are grouped by what they strike: [`processes`], the [`network`], [`disks`], and [`changes`] to the
-//! cluster. Those in [`salvage`] back it up, restore it and recover it.
+//! A scenario is a script that hurts the cluster through a `Stage`, and says what it expects beyond the promises.
+//! The scripts are grouped by what they strike: `processes`, the `network`, `disks`, and `changes` to the
+//! cluster. Those in `salvage` back it up, restore it and recover it.
 
 mod changes;
 mod disks;
