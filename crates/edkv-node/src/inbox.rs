@@ -5,13 +5,11 @@
 //! sync is. A put never wakes the lane. At most it brings the lane's alarm forward.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use ed_raft::Time;
+use edkv_timer::{Alarm, Timer};
 use parking_lot::Mutex;
-use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
-use tokio::net::unix::pipe;
 use tokio::sync::Notify;
 
 use crate::clock;
@@ -26,8 +24,8 @@ pub(crate) struct Inbox {
     news: Mutex<News>,
     /// For what cannot wait.
     bell: Notify,
-    /// For what can. The event loop's own timers count in whole milliseconds, and only its own thread can set them.
-    timer: OwnedFd,
+    /// For what can.
+    timer: Timer,
 }
 
 /// Bounded, because a shard is stirred only when its urgency rises, and has one mark in each batch.
@@ -42,15 +40,11 @@ struct News {
     is_asleep: bool,
 }
 
-/// The lane's end of its timer, which the event loop can wait for as if it were a pipe.
-pub(crate) struct Alarm(pipe::Receiver);
-
 impl Inbox {
     pub(crate) fn new() -> io::Result<Self> {
-        let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         let (stirred, flushed) = Default::default();
         let news = News { stirred, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false };
-        Ok(Self { news: Mutex::new(news), bell: Notify::new(), timer })
+        Ok(Self { news: Mutex::new(news), bell: Notify::new(), timer: Timer::new()? })
     }
 
     /// Asks for `shard` to be collected from.
@@ -86,13 +80,12 @@ impl Inbox {
     }
 
     pub(crate) fn alarm(&self) -> io::Result<Alarm> {
-        pipe::Receiver::from_owned_fd_unchecked(self.timer.try_clone()?).map(Alarm)
+        self.timer.alarm()
     }
 
     /// Sleeps until `due`, or until something else is. The thread's other tasks get a turn in any case.
     pub(crate) async fn sleep_until(&self, alarm: &Alarm, due: Time) {
-        // Each ring is an event of its own, so the timer need never be read: the event loop has only to forget the last.
-        let _ = alarm.0.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        alarm.forget();
         let must_sleep = {
             let mut news = self.news.lock();
             let due = due.min(news.due);
@@ -108,7 +101,7 @@ impl Inbox {
         tokio::select! {
             biased;
             () = self.bell.notified() => {}
-            _ = alarm.0.readable() => {}
+            _ = alarm.rung() => {}
         }
         self.news.lock().is_asleep = false;
     }
@@ -126,8 +119,6 @@ impl Inbox {
 
     fn set_timer(&self, news: &mut News, at: Time) {
         news.timer_at = at;
-        let it_value = Timespec { tv_sec: (at.0 / 1_000_000_000) as i64, tv_nsec: (at.0 % 1_000_000_000) as i64 };
-        let once = Itimerspec { it_interval: Timespec::default(), it_value };
-        time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once).expect("the time is a valid one");
+        self.timer.ring_at(Duration::from_nanos(at.0));
     }
 }

@@ -1,21 +1,19 @@
 //! Waking a task at a given microsecond without spinning.
-//!
-//! Tokio's timers round up to a millisecond, which is the whole of a put's budget. A `timerfd` is a kernel timer with
-//! no slack that the same event loop can wait for, beside the sockets.
 
 use std::io;
 use std::time::{Duration, Instant};
 
-use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
-use tokio::net::unix::pipe;
+use edkv_timer::{Alarm, Timer};
 
-/// To the event loop, the timer is a pipe that becomes readable when it expires.
-pub(crate) struct Pacer(pipe::Receiver);
+pub(crate) struct Pacer {
+    timer: Timer,
+    alarm: Alarm,
+}
 
 impl Pacer {
     pub(crate) fn new() -> io::Result<Self> {
-        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        Ok(Self(pipe::Receiver::from_owned_fd_unchecked(timer)?))
+        let timer = Timer::new()?;
+        Ok(Self { alarm: timer.alarm()?, timer })
     }
 
     /// Returns at `due`. The thread's other tasks and its sockets get a turn even if `due` has passed.
@@ -25,11 +23,8 @@ impl Pacer {
             tokio::task::yield_now().await;
             return Ok(());
         }
-        let once =
-            Itimerspec { it_interval: Timespec::default(), it_value: wait.try_into().map_err(io::Error::other)? };
-        // Setting the timer forgets its last expiry. Telling the event loop so saves the system call of reading it.
-        let _ = self.0.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
-        time::timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once)?;
-        self.0.readable().await
+        self.alarm.forget();
+        self.timer.ring_after(wait);
+        self.alarm.rung().await
     }
 }

@@ -1,21 +1,21 @@
 //! A thread that moves bytes for its share of the connections.
 //!
-//! Its alarms are kept by a `timerfd`. A poll's own timeout would not do: it is rounded up to a millisecond, which is
+//! Its alarms are kept by a [`Timer`]. A poll's own timeout would not do: it is rounded up to a millisecond, which is
 //! half the delay that we are asked to imitate.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::convert::Infallible;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
+use edkv_timer::Timer;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use parking_lot::RwLock;
-use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use slab::Slab;
 
 use super::connection::Connection;
@@ -43,14 +43,14 @@ pub(super) struct Worker {
     connections: Slab<Connection>,
     /// When each connection next has work to do. An entry that differs from the connection's own `alarm` is stale.
     alarms: BinaryHeap<Reverse<(Instant, usize)>>,
-    timer: OwnedFd,
+    timer: Timer,
     timer_set_for: Option<Instant>,
     scratch: Vec<u8>,
 }
 
 impl Worker {
     pub(super) fn new(poll: Poll, network: Arc<RwLock<Network>>) -> io::Result<Self> {
-        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
+        let timer = Timer::new()?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
         let (connections, alarms) = Default::default();
         Ok(Self { poll, network, connections, alarms, timer, timer_set_for: None, scratch: vec![0; READ_BYTES] })
@@ -59,7 +59,7 @@ impl Worker {
     pub(super) fn run(mut self, orders: &Receiver<Order>) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENTS_PER_POLL);
         loop {
-            let timeout = self.set_timer()?;
+            let timeout = self.set_timer();
             wait(&mut self.poll, &mut events, timeout)?;
             for event in events.iter().filter(|event| ![MAIL, TIMER].contains(&event.token())) {
                 let (key, end) = (event.token().0 / 2, event.token().0 % 2);
@@ -118,17 +118,15 @@ impl Worker {
     }
 
     /// Sets the timer for the first alarm, and returns the timeout to poll with.
-    fn set_timer(&mut self) -> io::Result<Option<Duration>> {
-        let Some(&Reverse((at, _))) = self.alarms.peek() else { return Ok(None) };
+    fn set_timer(&mut self) -> Option<Duration> {
+        let &Reverse((at, _)) = self.alarms.peek()?;
         let left = at.saturating_duration_since(Instant::now());
         if left.is_zero() {
-            return Ok(Some(Duration::ZERO));
+            return Some(Duration::ZERO);
         }
         if self.timer_set_for.replace(at) != Some(at) {
-            let it_value = Timespec::try_from(left).map_err(io::Error::other)?;
-            let once = Itimerspec { it_value, it_interval: Timespec::default() };
-            time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+            self.timer.ring_after(left);
         }
-        Ok(None)
+        None
     }
 }
