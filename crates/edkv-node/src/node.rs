@@ -125,7 +125,7 @@ impl Node {
     }
 
     /// Drops a replica that [is gone](Shard::is_gone).
-    pub(crate) fn release(&self, group: u32) {
+    pub(crate) fn disown(&self, group: u32) {
         let gone = self.slots[group as usize].shard.lock().take();
         self.log.discard(vec![Box::new(gone)]);
         self.lane_of(group).stir(group, Urgency::News);

@@ -101,7 +101,7 @@ impl Steward {
 
     fn tend(&self, group: u32, placement: &Placement) {
         if self.node.with_shard(group, |shard| shard.is_gone()) == Some(true) {
-            self.node.release(group);
+            self.node.disown(group);
             tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
         }
         let is_there = self.node.with_shard(group, |shard| direct(shard, placement)).is_some();

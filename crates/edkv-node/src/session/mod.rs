@@ -12,6 +12,7 @@ mod keyed;
 mod keyspace;
 mod placement;
 mod replies;
+mod routing;
 mod salvage;
 mod server;
 mod transaction;
@@ -20,9 +21,8 @@ mod waits;
 use std::task::Waker;
 use std::time::Duration;
 
-use ed_raft::{Refusal, Time};
+use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Limits, RequestParser, Writer};
-use edkv_wire::{ErrorReply, shard_of};
 use smallvec::SmallVec;
 
 pub(crate) use self::access::vet;
@@ -30,17 +30,16 @@ use self::bell::Bell;
 use self::catalog::{Action, Command};
 use self::keyspace::Listing;
 use self::replies::Replies;
+use self::routing::Batch;
 use self::salvage::Salvage;
 use self::transaction::Transaction;
 use crate::clock;
 use crate::node::Node;
 use crate::security::Rights;
-use crate::shard::{Awaited, Now, Shard};
+use crate::shard::Now;
 
 /// How long a command is held, unless the client says otherwise with `ED.HOLD`.
 const DEFAULT_HOLD: Duration = Duration::from_millis(200);
-/// A client that never pauses between requests still starts a new batch this often.
-const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
 
 /// A request: the command's name, and then its arguments.
 type Args<'a> = &'a [&'a [u8]];
@@ -65,15 +64,6 @@ pub(crate) struct Session<'a> {
     name: Vec<u8>,
     /// Nothing more is run: the client has quit, or its input cannot be followed.
     is_closing: bool,
-}
-
-/// The requests that arrived together.
-#[derive(Default)]
-struct Batch {
-    began: Option<Time>,
-    /// The shards that have refused one of them. A client sends that one again, so the writes that it sent behind it
-    /// must not overtake it.
-    refused: Vec<(u32, Refusal)>,
 }
 
 /// Why a command was not answered as usual.
@@ -118,16 +108,6 @@ impl<'a> Session<'a> {
     /// Has `waker` woken from now on whenever [`Self::run`] may get further without new input. Call `run` next.
     pub(crate) fn wake_through(&mut self, waker: Waker) {
         self.bell.wake_through(waker);
-    }
-
-    /// Notes that more input has arrived, which `continues` a request that was cut short, or not.
-    pub(crate) fn begin_batch(&mut self, continues: bool) {
-        if !continues || self.batch.began.is_some_and(|began| self.now.time - began > MAX_BATCH_AGE) {
-            self.batch.refused.clear();
-        }
-        if self.batch.refused.is_empty() {
-            self.batch.began = None;
-        }
     }
 
     /// Answers the waits that are over, and runs the requests in `input`. Returns how much of it is finished with.
@@ -230,66 +210,6 @@ impl<'a> Session<'a> {
     fn out(&mut self) -> &mut Writer {
         self.replies.tail()
     }
-
-    fn shard_of(&self, slot: u16) -> u32 {
-        shard_of(slot, self.node.cluster.shards)
-    }
-
-    /// Runs `visit` on the shard that owns `slot`. If that refuses, the command is held, redirected or refused.
-    fn on_shard<T>(
-        &mut self,
-        slot: u16,
-        writes: bool,
-        visit: impl FnOnce(&mut Shard, Now, &mut Writer) -> Result<T, Refusal>,
-    ) -> Result<T, Stop> {
-        let (number, now) = (self.shard_of(slot), self.now);
-        let earlier = self.batch.refused.iter().find(|(shard, _)| *shard == number).map(|&(_, refusal)| refusal);
-        if let Some(refusal) = earlier.filter(|_| writes) {
-            return Err(self.explain(slot, refusal).into());
-        }
-
-        let hold_until = self.batch.began.unwrap_or(now.time) + self.hold;
-        let outcome = self.node.with_shard(number, |shard| match visit(shard, now, self.replies.tail()) {
-            Err(refusal) if may_pass(refusal) && now.time < hold_until => {
-                shard.wake_for(Awaited::EndOf(refusal), hold_until, self.bell.for_held());
-                Ok(None)
-            }
-            outcome => outcome.map(Some),
-        });
-        match outcome.unwrap_or(Err(Refusal::NotLeader(None))) {
-            Ok(answer) => answer.ok_or(Stop::Held),
-            Err(refusal) => {
-                self.batch.refused.extend(earlier.is_none().then_some((number, refusal)));
-                Err(self.explain(slot, refusal).into())
-            }
-        }
-    }
-
-    /// The error for a refusal. All of them mean that the command was certainly not applied.
-    fn explain(&self, slot: u16, refusal: Refusal) -> ErrorReply {
-        self.explain_for(self.shard_of(slot), slot, refusal)
-    }
-
-    fn explain_for(&self, shard: u32, slot: u16, refusal: Refusal) -> ErrorReply {
-        let Refusal::NotLeader(named) = refusal else {
-            return ErrorReply::TryAgain(format!("shard {shard}: {refusal}").into());
-        };
-        let placement = self.node.placement();
-        let leader = named.or_else(|| self.node.reign(shard).1).and_then(|leader| placement.node(leader.0));
-        // One of the shard's own replicas will know more than a node that has heard nothing.
-        let is_replica = placement.group(shard).is_held_by(self.node.me.number);
-        match leader.or((!is_replica).then(|| placement.home_node(shard))) {
-            Some(node) if node.number != self.node.me.number => {
-                ErrorReply::Moved { slot, address: node.client.clone() }
-            }
-            _ => ErrorReply::ClusterDown(format!("shard {shard} has no leader; `edkv status` says why").into()),
-        }
-    }
-}
-
-/// Whether waiting here might do better than going elsewhere.
-fn may_pass(refusal: Refusal) -> bool {
-    !matches!(refusal, Refusal::NotLeader(Some(_)))
 }
 
 impl Drop for Session<'_> {

@@ -6,8 +6,9 @@ use ed_raft::{Refusal, Time};
 use edkv_wire::{ErrorReply, Receipt, slot};
 
 use super::bell::Ticket;
+use super::routing::may_pass;
 use super::server::number;
-use super::{Args, Session, Stop, bad_input, may_pass};
+use super::{Args, Session, Stop, bad_input};
 use crate::clock;
 use crate::shard::{Awaited, Now, Question, Shard, Verdict, Wait};
 
