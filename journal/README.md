@@ -27,6 +27,7 @@ A page tells how things stood when it was written. For how they stand now, see [
 
 - [Where the placement lives](where-the-placement-lives.md): one more group, which no put needs.
 - [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
+- [Refounding a shard](refounding-a-shard.md): one mechanism for a restore and a forced recovery.
 
 ## Clients
 
