@@ -106,3 +106,19 @@ A replica with no history passes on the terms that it hears, so two histories ca
 the highest stamp and commit index that it had heard *in the term*, so it echoed one leader's stamp to the other, and waited for ever
 for a commit index that its real leader had not reached. It now forgets both when the leader's history changes. Found by
 `edkv-sim salvage` within 200 seeds, as a member that never became ready.
+
+## edkv-node: writes overshot the memory limit while a lane was late
+
+Only a lane's collection updated the node's count of memory. On a busy machine a client wrote 16 MiB past a limit of
+8 MiB before the lane had a turn. Now the thread that grows a shard by more than 16 KiB counts that itself.
+
+Found by one failure of `bad_input::at_the_memory_limit…`, which is unchanged.
+
+## edkv-node: stopping every node at once cut epochs that had lost nothing
+
+Followers had nothing to hand over and left after 100 ms, while their leader was still waiting for a successor. Its
+release then reached nobody, so whoever won after the restart had to call the epoch cut, and 11 of 60 syncs said `LOST`.
+That is safe, but a false alarm. Followers now say that they are retiring, and a retiring leader that will be left
+without a majority ends its term at once. If the signals are more than about 50 ms apart, it can still happen.
+
+Found by hand with Ctrl-C in `edkv dev`, and held by `restarts::stopping_every_node_at_once_cuts_no_epoch`.

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use ed_raft::{NodeId, Term, Time};
 use edkv_log::Batch;
@@ -34,7 +33,6 @@ pub(crate) struct Lane {
 #[derive(Clone, Copy, Default)]
 struct Tended {
     due: Time,
-    memory: u64,
     transferring: bool,
     leading: Option<Term>,
     reign: Option<Reign>,
@@ -105,7 +103,6 @@ impl Tended {
         let settled_leader = replica.leader().filter(|_| epoch == replica.term());
         Self {
             due,
-            memory: shard.store().memory() as u64,
             transferring: shard.is_transferring(),
             leading: replica.leading(),
             reign: settled_leader.map(|leader| Reign {
@@ -119,9 +116,6 @@ impl Tended {
 
     /// Tells the rest of the node what has changed.
     fn report(&self, before: Self, node: &Node) {
-        if self.memory != before.memory {
-            node.memory.fetch_add(self.memory.wrapping_sub(before.memory), Ordering::Relaxed);
-        }
         if self.leading.is_some() && self.leading != before.leading {
             node.metrics.elections.inc();
         }

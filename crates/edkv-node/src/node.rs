@@ -18,6 +18,10 @@ use crate::security::Security;
 use crate::shard::{Shard, Urgency};
 use crate::storage::LogQueue;
 
+/// How far a shard's memory may drift before a client's thread, and not only its lane, updates the node's total. All
+/// threads share that counter, so it is not for every put.
+const UNCOUNTED_BYTES: u64 = 16 << 10;
+
 pub(crate) struct Node {
     /// This node's entry in the placement, as it was at the start.
     pub(crate) me: edkv_cluster::Node,
@@ -31,7 +35,7 @@ pub(crate) struct Node {
     pub(crate) log: LogQueue,
     pub(crate) leaders: Leaders,
     pub(crate) metrics: Metrics,
-    /// The memory that the keys of all its shards take, as of their last collections.
+    /// The memory that the keys of all its shards take.
     pub(crate) memory: AtomicU64,
     pub(crate) stopping: AtomicBool,
     /// Rung when the node learns that it has been removed from the cluster.
@@ -45,6 +49,8 @@ struct Slot {
     shard: Mutex<Option<Box<Shard>>>,
     /// The one lane that collects from the shard, which keeps its records and letters in order.
     lane: usize,
+    /// The shard's part of the node's `memory`. It changes only under the lock.
+    counted: AtomicU64,
 }
 
 impl Node {
@@ -60,7 +66,11 @@ impl Node {
         let mut dealt = 0..;
         let slot = |(group, placed): (u32, &edkv_cluster::ShardPlacement)| {
             let turn = if placed.is_held_by(me.number) { dealt.next() } else { None };
-            Slot { shard: Mutex::new(None), lane: turn.unwrap_or(group as usize) % lanes.len() }
+            Slot {
+                shard: Mutex::new(None),
+                counted: AtomicU64::new(0),
+                lane: turn.unwrap_or(group as usize) % lanes.len(),
+            }
         };
         Self {
             slots: placement.groups().map(slot).collect(),
@@ -126,14 +136,18 @@ impl Node {
 
     /// Drops a replica that [is gone](Shard::is_gone).
     pub(crate) fn disown(&self, group: u32) {
-        let gone = self.slots[group as usize].shard.lock().take();
+        let slot = &self.slots[group as usize];
+        let mut held = slot.shard.lock();
+        let gone = held.take();
+        self.count_memory(slot, 0, 0);
+        drop(held);
         self.log.discard(vec![Box::new(gone)]);
         self.lane_of(group).stir(group, Urgency::News);
     }
 
     /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its lane if that left work to do.
     pub(crate) fn with_shard<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
-        let (result, woken, before, after) = self.with_shard_quietly(shard, |shard| {
+        let (result, woken, before, after) = self.visit(shard, UNCOUNTED_BYTES, |shard| {
             let before = shard.urgency();
             (visit(shard), shard.take_woken(), before, shard.urgency())
         })?;
@@ -146,7 +160,25 @@ impl Node {
 
     /// The same, for the lane itself.
     pub(crate) fn with_shard_quietly<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
-        self.slots.get(shard as usize)?.shard.lock().as_deref_mut().map(visit)
+        self.visit(shard, 0, visit)
+    }
+
+    fn visit<T>(&self, shard: u32, uncounted: u64, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+        let slot = self.slots.get(shard as usize)?;
+        let mut held = slot.shard.lock();
+        let shard = held.as_deref_mut()?;
+        let result = visit(shard);
+        self.count_memory(slot, shard.store().memory() as u64, uncounted);
+        Some(result)
+    }
+
+    /// Brings a shard's part of `memory` up to date, unless it is out by no more than `uncounted`.
+    fn count_memory(&self, slot: &Slot, memory: u64, uncounted: u64) {
+        let counted = slot.counted.load(Ordering::Relaxed);
+        if memory.abs_diff(counted) > uncounted {
+            slot.counted.store(memory, Ordering::Relaxed);
+            self.memory.fetch_add(memory.wrapping_sub(counted), Ordering::Relaxed);
+        }
     }
 
     /// Runs `visit` on each of this node's replicas in turn.
