@@ -28,7 +28,7 @@ pub use driver::DriverKind;
 pub use floor::Floor;
 pub use load::{Clients, Hot, Op, Part, Workload};
 pub use options::{Options, Target};
-pub use plot::plot;
+pub use plot::{Point, plot};
 pub use report::Report;
 pub use run::run;
 pub use servers::{Event, Setup};

@@ -1,6 +1,8 @@
 //! The picture of a sweep: p99 against load, for puts and for syncs, on logarithmic axes.
 
+use std::fmt;
 use std::path::Path;
+use std::str::FromStr;
 
 use plotters::coord::Shift;
 use plotters::prelude::*;
@@ -30,20 +32,55 @@ const SLOWEST: f64 = 1000.0;
 
 type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
 
-/// Writes an SVG file with one line for each target, driver and durability among `reports`.
-pub fn plot(reports: &[Report], path: &Path) -> anyhow::Result<()> {
+/// One run, as far as the plot is concerned. As text it is one line: the title, then the three numbers, after commas.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Point {
+    title: String,
+    puts_per_second: f64,
+    /// For each of the panels.
+    p99_ms: [f64; 2],
+}
+
+impl From<&Report> for Point {
+    fn from(report: &Report) -> Self {
+        let p99 =
+            |op| report.tally.rows().iter().find(|row| row.op == op).map(|row| row.latencies.quantile(0.99).millis());
+        let p99_ms = PANELS.map(|(op, _)| p99(op).unwrap_or(f64::NAN));
+        Self { title: report.title(), puts_per_second: report.workload.puts.into(), p99_ms }
+    }
+}
+
+impl fmt::Display for Point {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{},{},{},{}", self.title, self.puts_per_second, self.p99_ms[0], self.p99_ms[1])
+    }
+}
+
+impl FromStr for Point {
+    type Err = anyhow::Error;
+
+    fn from_str(line: &str) -> anyhow::Result<Self> {
+        let [sync, put, rate, title] = line.rsplitn(4, ',').collect::<Vec<_>>()[..] else {
+            anyhow::bail!("{line:?} is not `title,puts a second,put p99,sync p99`");
+        };
+        Ok(Self { title: title.to_owned(), puts_per_second: rate.parse()?, p99_ms: [put.parse()?, sync.parse()?] })
+    }
+}
+
+/// Writes an SVG file with a mark for each of `points`, and for each title a line through the medians.
+pub fn plot(points: &[Point], path: &Path) -> anyhow::Result<()> {
     let mut titles: Vec<String> = Vec::new();
-    for title in reports.iter().map(Report::title) {
-        if !titles.contains(&title) {
-            titles.push(title);
+    for point in points {
+        if !titles.contains(&point.title) {
+            titles.push(point.title.clone());
         }
     }
     let page = SVGBackend::new(path, SIZE).into_drawing_area();
     page.fill(&WHITE)?;
     let legend_rows = titles.len().div_ceil(PANELS.len()) as i32 + 1;
     let (panels, legend) = page.split_vertically(SIZE.1 as i32 - LEGEND_ROW * legend_rows);
-    for (area, (op, budget)) in panels.split_evenly((1, PANELS.len())).iter().zip(PANELS) {
-        draw_panel(area, reports, &titles, op, budget)?;
+    for (panel, area) in panels.split_evenly((1, PANELS.len())).iter().enumerate() {
+        draw_panel(area, points, &titles, panel)?;
     }
     for (position, (title, colour)) in titles.iter().zip(COLOURS.iter().cycle()).enumerate() {
         let (x, y) = (180 + 420 * (position % 2) as i32, 10 + LEGEND_ROW * (position / 2) as i32);
@@ -53,8 +90,9 @@ pub fn plot(reports: &[Report], path: &Path) -> anyhow::Result<()> {
     Ok(page.present()?)
 }
 
-fn draw_panel(area: &Area, reports: &[Report], titles: &[String], op: Op, budget: f64) -> anyhow::Result<()> {
-    let mut rates: Vec<f64> = reports.iter().map(|report| f64::from(report.workload.puts.max(1))).collect();
+fn draw_panel(area: &Area, points: &[Point], titles: &[String], panel: usize) -> anyhow::Result<()> {
+    let (op, budget) = PANELS[panel];
+    let mut rates: Vec<f64> = points.iter().map(|point| point.puts_per_second.max(1.0)).collect();
     rates.sort_by(f64::total_cmp);
     rates.dedup();
     let (left, right) = (rates.first().unwrap_or(&1.0) / 1.2, rates.last().unwrap_or(&1.0) * 1.2);
@@ -79,18 +117,15 @@ fn draw_panel(area: &Area, reports: &[Report], titles: &[String], op: Op, budget
         .draw()?;
     chart.draw_series(DashedLineSeries::new([(left, budget), (right, budget)], 6, 5, BLACK.into()))?;
     for (title, colour) in titles.iter().zip(COLOURS.iter().cycle()) {
-        let runs = reports.iter().filter(|report| report.title() == *title);
-        let mut points: Vec<_> = runs.filter_map(|report| point(report, op)).collect();
-        points.sort_by(|a, b| a.0.total_cmp(&b.0));
-        chart.draw_series(LineSeries::new(points.clone(), colour.stroke_width(2)))?;
+        let runs = points.iter().filter(|point| point.title == *title && !point.p99_ms[panel].is_nan());
+        let mut points: Vec<_> =
+            runs.map(|run| (run.puts_per_second, run.p99_ms[panel].clamp(FASTEST, SLOWEST))).collect();
+        points.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let medians = points.chunk_by(|a, b| a.0 == b.0).map(|runs| runs[runs.len() / 2]);
+        chart.draw_series(LineSeries::new(medians, colour.stroke_width(2)))?;
         let (on_scale, off_scale): (Vec<_>, Vec<_>) = points.into_iter().partition(|point| point.1 < SLOWEST);
-        chart.draw_series(on_scale.into_iter().map(|point| Circle::new(point, 4, colour.filled())))?;
+        chart.draw_series(on_scale.into_iter().map(|point| Circle::new(point, 3, colour.filled())))?;
         chart.draw_series(off_scale.into_iter().map(|point| Cross::new(point, 5, colour.stroke_width(2))))?;
     }
     Ok(())
-}
-
-fn point(report: &Report, op: Op) -> Option<(f64, f64)> {
-    let row = report.tally.rows().into_iter().find(|row| row.op == op)?;
-    Some((report.workload.puts.into(), row.latencies.quantile(0.99).millis().clamp(FASTEST, SLOWEST)))
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use edkv_bench::report::{comparison, result_line};
-use edkv_bench::{Floor, Options, Report, Sweep};
+use edkv_bench::{Floor, Options, Point, Report, Sweep};
 
 use crate::secrets::CredentialFlags;
 
@@ -38,12 +38,12 @@ enum Tool {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
-    /// Plot latency against load from JSON reports
+    /// Plot latency against load from the tables of one or more sweeps
     Plot {
         /// Where to write the plot
         #[arg(long, value_name = "FILE")]
         svg: PathBuf,
-        /// What runs at different rates printed with --json
+        /// The `.csv` files that sweeps wrote beside their plots
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
@@ -55,10 +55,18 @@ pub(crate) fn run(Args { tool, json, credentials, options }: Args) -> anyhow::Re
     let (output, credentials) = (Output { json }, credentials.load()?);
     let reports = match tool {
         Some(Tool::Floor(floor)) => return floor.serve(),
-        Some(Tool::Plot { svg, files }) => return edkv_bench::plot(&read(&files)?, &svg),
+        Some(Tool::Plot { svg, files }) => {
+            let tables = files.iter().map(|file| fs::read_to_string(file).with_context(|| file.display().to_string()));
+            let tables = tables.collect::<anyhow::Result<Vec<_>>>()?;
+            let points = tables.iter().flat_map(|table| table.lines()).map(str::parse);
+            return edkv_bench::plot(&points.collect::<anyhow::Result<Vec<_>>>()?, &svg);
+        }
         Some(Tool::Sweep { options, sweep }) => {
             let reports = sweep.run(&Options { credentials, ..*options }, |report| output.report(report))?;
-            edkv_bench::plot(&reports, &sweep.svg)?;
+            let points: Vec<Point> = reports.iter().map(Point::from).collect();
+            let table: String = points.iter().map(|point| point.to_string() + "\n").collect();
+            fs::write(sweep.svg.with_extension("csv"), table)?;
+            edkv_bench::plot(&points, &sweep.svg)?;
             output.text(format!("The plot is in {}", sweep.svg.display()));
             return ensure_right(&reports);
         }
