@@ -91,7 +91,8 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
     let down = now();
     thread::sleep(Duration::from_millis(500));
     rustix::process::kill_process(rustix::process::Pid::from_child(&load), rustix::process::Signal::TERM)?;
-    thread::sleep(Duration::from_secs(7)); // Longer than the client's timeout, so the reading back begins with no cluster.
+    // Longer than the client's timeout, so the reading back begins with no cluster.
+    thread::sleep(Duration::from_secs(7));
     std::fs::write(&faults, format!("{down} {} no-majority every node is killed", now()))?;
     start_all()?;
     assert!(load.wait()?.success());
