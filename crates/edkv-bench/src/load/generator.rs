@@ -1,5 +1,6 @@
 //! One thread of load. It starts each request when it is due, whatever became of the earlier ones.
 
+use std::collections::HashSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -61,18 +62,36 @@ impl Generator {
             let this = self.clone();
             lanes.spawn_local(async move {
                 let keys = this.load.keys.all.iter().skip(this.index * PRELOAD_IN_FLIGHT + lane);
-                for key in keys.step_by(this.load.generators() * PRELOAD_IN_FLIGHT) {
-                    this.insist_on_put(key).await?;
+                let keys = keys.step_by(this.load.generators() * PRELOAD_IN_FLIGHT);
+                for key in keys.clone() {
+                    this.insist_on_put(key, false).await?;
                 }
-                Ok(())
+                if this.load.expect_losses { this.make_permanent(keys).await } else { Ok(()) }
             });
         }
         lanes.join_all().await.into_iter().collect()
     }
 
-    async fn insist_on_put(&self, key: &Key) -> anyhow::Result<()> {
+    /// A failover may have erased some of the preload, or may yet, and a key with no value would pass for a wrong answer.
+    /// One durable put syncs a shard, so any key that is still there after it will stay. The rest are written again.
+    async fn make_permanent(&self, keys: impl Iterator<Item = &Key>) -> anyhow::Result<()> {
+        let mut synced = HashSet::new();
+        for key in keys {
+            if synced.insert(key.shard) || !self.is_intact(key).await {
+                self.insist_on_put(key, true).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_intact(&self, key: &Key) -> bool {
+        let get = key.ledger.lock().begin_get();
+        self.driver.get(key).await.is_ok_and(|value| self.judge(key, get, value).is_ok())
+    }
+
+    async fn insist_on_put(&self, key: &Key, durable: bool) -> anyhow::Result<()> {
         let deadline = Instant::now() + PRELOAD_PATIENCE;
-        while let Err(miss) = self.put(key, false).await {
+        while let Err(miss) = self.put(key, durable).await {
             if Instant::now() >= deadline {
                 bail!("could not write every key before the run: {}", miss.reason);
             }
