@@ -14,7 +14,7 @@ pub(crate) struct Follower {
     history: Option<History>,
     /// The log is known to be the leader's up to here. Beyond it may lie a tail from another term.
     held: Index,
-    /// The latest stamp seen.
+    /// The latest stamp seen on an append.
     stamp: Stamp,
     /// Whether the leader is owed an answer. Many appends share one.
     owes_answer: bool,
@@ -84,9 +84,9 @@ impl Follower {
         Some(local.message(leader, Body::Answer(answer)))
     }
 
-    /// Whether it holds all that its leader had committed when last heard.
+    /// Whether it holds all that its leader had committed when last heard. Pulses alone do not tell it how much that is.
     pub(crate) fn is_caught_up(&self) -> bool {
-        self.leader.is_some() && self.held >= self.leaders_commit
+        self.stamp != Stamp::default() && self.held >= self.leaders_commit
     }
 }
 

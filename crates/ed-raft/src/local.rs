@@ -223,7 +223,7 @@ impl Local {
 
     pub(crate) fn message(&self, to: NodeId, body: Body) -> Message {
         let header = match body {
-            Body::Append(_) | Body::Canvass(_) | Body::Release { .. } => self.header(),
+            Body::Append(_) | Body::Canvass(_) | Body::Release { .. } | Body::Pulse(_) => self.header(),
             Body::Answer(_) | Body::Vote { .. } | Body::Outdated => self.header_with(self.log.ledger().history()),
         };
         Message { to, header, body }

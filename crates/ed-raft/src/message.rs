@@ -53,6 +53,21 @@ pub enum Body {
     },
     /// Tells the sender of an outdated message what the term is now.
     Outdated,
+    /// From a leader whose last heartbeat has gone unanswered, perhaps only because it waits behind entries. A pulse
+    /// says nothing of the log, so it may pass them. It renews the promise and the lease as a heartbeat does.
+    Pulse(Stamp),
+}
+
+impl Body {
+    /// Whether it keeps or finds a leader, and owes nothing to what was sent before it. A host whose queues can grow
+    /// long should let these pass the rest, or a group that is merely overloaded will hold elections.
+    pub fn is_express(&self) -> bool {
+        match self {
+            Self::Pulse(_) | Self::Canvass(_) | Self::Vote { .. } | Self::Outdated => true,
+            Self::Answer(answer) => answer.outcome == Outcome::Present,
+            Self::Append(_) | Self::Release { .. } => false,
+        }
+    }
 }
 
 /// A leader's word that it will never again serve in its term, and that the term ended with this entry.
@@ -119,6 +134,8 @@ pub enum Outcome {
     },
     /// The follower lacks the previous entry. The logs cannot be the same beyond this one of its own.
     Missing(Position),
+    /// It was only a [pulse](Body::Pulse).
+    Present,
 }
 
 /// Asks for a vote.

@@ -13,7 +13,7 @@ use crate::candidate::{self, Candidate};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::Local;
-use crate::{Body, Canvass, Header, Index, Message, NodeId, Offer, Release, Time};
+use crate::{Answer, Body, Canvass, Header, Index, Message, NodeId, Offer, Outcome, Release, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Role {
@@ -28,10 +28,10 @@ impl Role {
         if to != local.id || !self.shares_history(local, now, header, leaders_commit) {
             return;
         }
-        // A replica with no history listens to anyone, but a release means something only within its own.
-        let heeds_release = header.history == local.log.history();
+        // A replica with no history listens to anyone, but a release or a pulse counts only within its own.
+        let is_own_history = header.history == local.log.history();
         if let Body::Canvass(canvass) = &body {
-            local.learn(canvass.release.filter(|_| heeds_release));
+            local.learn(canvass.release.filter(|_| is_own_history));
             // A promise covers the candidate's term too: taking it up would depose the leader.
             let leads = matches!(self, Self::Leader(leader) if !leader.is_handing_over());
             if leads || local.is_bound(now) {
@@ -47,6 +47,11 @@ impl Role {
 
         match (body, &mut *self) {
             (Body::Append(append), _) => self.follow(local, now, header).on_append(local, now, header.from, append),
+            (Body::Pulse(stamp), _) if is_own_history => {
+                self.follow(local, now, header);
+                let answer = Answer { stamp, phase: local.phase(now), outcome: Outcome::Present };
+                local.send(header.from, Body::Answer(answer));
+            }
             (Body::Answer(answer), Self::Leader(leader)) => leader.on_answer(local, now, header, answer),
             (Body::Canvass(canvass), _) => self.on_canvass(local, now, header, canvass),
             (Body::Vote { pre, candidate: named }, Self::Candidate(candidate))
@@ -55,7 +60,7 @@ impl Role {
                 candidate.on_vote(header);
                 self.tally(local, now);
             }
-            (Body::Release { release, successor }, Self::Follower(_)) if heeds_release => {
+            (Body::Release { release, successor }, Self::Follower(_)) if is_own_history => {
                 self.on_release(local, now, release, successor)
             }
             _ => {}

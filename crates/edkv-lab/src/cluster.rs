@@ -20,6 +20,8 @@ use crate::reaper::Reaper;
 use crate::relay::Fleet;
 use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
+/// A node calls each peer so often for each of its lanes. It has one lane, or no more than one for every two threads.
+const LINKS_PER_LANE: usize = 2;
 /// Apart from each thread of each of its peers, about this many nodes call a node with news of leaders.
 const GOSSIP_CONNECTIONS: usize = 4;
 
@@ -93,7 +95,7 @@ impl Cluster {
     }
 
     pub(crate) fn open_peer_address(&self, node: &Node, peers: usize) -> Result<()> {
-        let callers = peers * self.options().threads_per_node() + GOSSIP_CONNECTIONS;
+        let callers = peers * self.options().threads_per_node().max(LINKS_PER_LANE) + GOSSIP_CONNECTIONS;
         let route = Route { from: None, to: node.id().to_owned(), target: node.addresses().listen_peer };
         self.rig.relay.listen(node.addresses().peer, route, callers).map(drop)
     }

@@ -1,8 +1,8 @@
 //! A lane is a thread that replicates some of the node's shards.
 //!
 //! In each *round* it collects from those that have something to do. All that they have for one peer leaves in one
-//! packet, and all that they have for the disk in one batch. It has a connection to each peer, and reads the
-//! connections of the peers' lanes.
+//! packet, and all that they have for the disk in one batch. It has its own links to each peer, and reads the
+//! links of the peers' lanes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use edkv_log::Batch;
 use crate::clock;
 use crate::leaders::Reign;
 use crate::node::Node;
-use crate::peers::{Frame, Links};
+use crate::peers::Links;
 use crate::shard::{Mark, Output, Shard};
 
 /// The most snapshots that a lane sends at once. They share its connections with everything else.
@@ -88,7 +88,7 @@ impl Lane {
             transfers = transfers + usize::from(tended.transferring) - usize::from(before.transferring);
             tended.report(before, &self.node);
 
-            let send = |to: NodeId, letter| self.links.send(to, &Frame::Letter { shard: number, letter });
+            let send = |to: NodeId, letter| self.links.send(to, number, letter);
             self.marks.extend(self.output.deliver(number, &mut self.batch, send).map(|mark| (number, mark)));
             self.node.log.discard(self.output.take_garbage());
             collected.is_some()

@@ -79,6 +79,8 @@ pub(crate) struct Leader {
     /// Whether every follower must be sent something in the next round, entries or not.
     round_wanted: bool,
     heartbeat_at: Time,
+    /// The round of the last heartbeat.
+    heartbeat_round: u64,
     /// When each uncommitted write was acknowledged, oldest first.
     speculation: VecDeque<(Index, Time)>,
     /// Once set, the leader appends nothing and serves nobody.
@@ -94,6 +96,7 @@ impl Leader {
             elected_at: now,
             round_wanted: true,
             heartbeat_at: now.next_multiple_of(local.config.heartbeat),
+            heartbeat_round: 0,
             speculation: VecDeque::new(),
             handover: None,
         };

@@ -15,6 +15,8 @@ pub(super) struct Progress {
     pub(super) standing: Option<Standing>,
     /// The latest stamp that it has answered.
     pub(super) answered: Option<Stamp>,
+    /// The same, leaving out pulses. It falls behind when the log's way there or back is slow.
+    pub(super) followed: Stamp,
     pub(super) phase: Phase,
     /// Its disk holds the leader's log up to here.
     pub(super) flushed: Index,
@@ -46,6 +48,7 @@ impl Progress {
         Self {
             standing: None,
             answered: None,
+            followed: Stamp::default(),
             phase: Phase::Starting,
             flushed: Index(0),
             sent,
@@ -58,9 +61,9 @@ impl Progress {
         }
     }
 
-    /// Whether it has answered a message that was sent within half a lease.
+    /// Whether it has answered an append that was sent within half a lease.
     pub(super) fn is_alive(&self, local: &Local, now: Time) -> bool {
-        self.answered.is_some_and(|stamp| now - stamp.sent < local.config.lease / 2)
+        self.followed != Stamp::default() && now - self.followed.sent < local.config.lease / 2
     }
 
     /// Whether the next entries that it needs are no longer in memory.

@@ -27,6 +27,12 @@ impl Leader {
             if beat || (wanted && !sent_entries) {
                 send(progress.sent, Vec::new());
             }
+            if beat && progress.followed.round < self.heartbeat_round {
+                out.push(local.message(id, Body::Pulse(stamp)));
+            }
+        }
+        if beat {
+            self.heartbeat_round = stamp.round;
         }
 
         if beat || wanted || out.len() > before {
@@ -58,9 +64,13 @@ impl Leader {
             progress.answered = Some(answer.stamp);
             progress.phase = answer.phase;
         }
+        if answer.outcome != Outcome::Present {
+            progress.followed = progress.followed.max(answer.stamp);
+        }
         match answer.outcome {
             Outcome::Matched { held, flushed } => progress.on_matched(&local.log, held, flushed),
             Outcome::Missing(theirs) => progress.on_missing(&local.log, theirs, answer.stamp.round, self.round),
+            Outcome::Present => {}
         }
         self.admit(local, from.from, incarnation);
         self.advance_commit(local);

@@ -7,10 +7,11 @@ use ed_raft::{Body, NodeId};
 use crate::host::Packet;
 
 /// The names by which a script can pick packets.
-pub(crate) const KINDS: [&str; 11] = [
+pub(crate) const KINDS: [&str; 12] = [
     "messages",
     "entries",
     "heartbeats",
+    "pulses",
     "answers",
     "pre-canvasses",
     "canvasses",
@@ -71,6 +72,7 @@ fn kind_of(packet: &Packet) -> &'static str {
     match &message.body {
         Body::Append(append) if append.entries.is_empty() => "heartbeats",
         Body::Append(_) => "entries",
+        Body::Pulse(_) => "pulses",
         Body::Answer(_) => "answers",
         Body::Canvass(canvass) if canvass.pre => "pre-canvasses",
         Body::Canvass(_) => "canvasses",

@@ -82,7 +82,7 @@ pub(crate) fn packet(packet: &Packet) -> String {
             Body::Append(append) => format!("an append of {}", values(data(&append.entries))),
             Body::Vote { .. } => "a vote".to_owned(),
             Body::Canvass(_) => "a canvass".to_owned(),
-            Body::Answer(_) | Body::Release { .. } | Body::Outdated => "a message".to_owned(),
+            Body::Answer(_) | Body::Release { .. } | Body::Outdated | Body::Pulse(_) => "a message".to_owned(),
         },
     };
     format!("{} to {}: {cargo}", name(from), name(to))

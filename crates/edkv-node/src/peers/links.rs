@@ -1,5 +1,9 @@
 //! A lane's connections to its peers. Sending never waits: what a peer cannot take is dropped, as a network would
 //! drop it, and the protocol sends it again.
+//!
+//! There are two to each peer. When the peer or the network falls behind, seconds of entries can pile up on the first,
+//! mostly in the kernel, where nothing can pass them. The few letters that must then still arrive take the second,
+//! which is otherwise silent.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -17,6 +21,7 @@ use super::Frame;
 use super::handshake::dial;
 use super::opening::send;
 use crate::node::Node;
+use crate::shard::Letter;
 
 /// The most that may wait for one peer, apart from the last frame.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -31,8 +36,14 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Links {
     node: Arc<Node>,
     lane: usize,
-    links: BTreeMap<NodeId, Rc<Link>>,
+    links: BTreeMap<(NodeId, Track), Rc<Link>>,
     next_review: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Track {
+    Ordinary,
+    Express,
 }
 
 #[derive(Default)]
@@ -49,16 +60,17 @@ impl Links {
         Self { node, lane, links: BTreeMap::new(), next_review: Time::ZERO }
     }
 
-    /// Queues a frame until the next [`Self::flush`].
-    pub(crate) fn send(&mut self, to: NodeId, frame: &Frame) {
-        let mut queued = self.to(to).queued.borrow_mut();
+    /// Queues a letter until the next [`Self::flush`].
+    pub(crate) fn send(&mut self, to: NodeId, shard: u32, letter: Letter) {
+        let track = if letter.is_express() { Track::Express } else { Track::Ordinary };
+        let mut queued = self.to(to, track).queued.borrow_mut();
         if queued.len() < MAX_QUEUED_BYTES {
-            frame.encode(&mut queued);
+            Frame::Letter { shard, letter }.encode(&mut queued);
         }
     }
 
     pub(crate) fn is_congested(&self, peer: NodeId) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.queued.borrow().len() >= CONGESTED_BYTES)
+        self.links.get(&(peer, Track::Ordinary)).is_some_and(|link| link.queued.borrow().len() >= CONGESTED_BYTES)
     }
 
     pub(crate) fn flush(&self) {
@@ -73,15 +85,16 @@ impl Links {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
             for peer in self.node.placement().peers_of(self.node.me.number) {
-                self.to(NodeId(peer));
+                self.to(NodeId(peer), Track::Ordinary);
+                self.to(NodeId(peer), Track::Express);
             }
             self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
         }
         self.next_review
     }
 
-    fn to(&mut self, peer: NodeId) -> &Link {
-        let link = self.links.entry(peer).or_insert_with(|| {
+    fn to(&mut self, peer: NodeId, track: Track) -> &Link {
+        let link = self.links.entry((peer, track)).or_insert_with(|| {
             let link = Rc::new(Link::default());
             tokio::task::spawn_local(link.clone().run(self.node.clone(), peer, self.lane));
             link

@@ -71,6 +71,13 @@ pub enum Letter {
     Pedigree(Pedigree),
 }
 
+impl Letter {
+    /// Whether it should pass any entries and snapshots that are on their way. See [`Body::is_express`].
+    pub fn is_express(&self) -> bool {
+        matches!(self, Self::Raft(message) if message.body.is_express())
+    }
+}
+
 /// Stands for all that a shard had given to the log at some moment. It comes back through [`Shard::flushed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mark {

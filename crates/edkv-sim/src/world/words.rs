@@ -71,6 +71,7 @@ impl Display for Words<'_, Message> {
                 })
             }
             Body::Answer(answer) => match answer.outcome {
+                Outcome::Present => write!(f, "to round {}: present", answer.stamp.round),
                 Outcome::Matched { held, flushed } => {
                     write!(f, "to round {}: holds {held}, flushed {flushed}", answer.stamp.round)
                 }
@@ -82,6 +83,7 @@ impl Display for Words<'_, Message> {
                 write!(f, "released at {} to {successor:?}", Words(last))
             }
             Body::Outdated => f.write_str("outdated"),
+            Body::Pulse(stamp) => write!(f, "round {}: pulse", stamp.round),
         }
     }
 }

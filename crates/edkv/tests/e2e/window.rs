@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use edkv_cluster::{Timing, Window};
-use edkv_lab::{Cluster, Connection, Options};
+use edkv_lab::{Cluster, Congestion, Connection, Options, wait_for};
 use edkv_wire::resp::Reply;
-use edkv_wire::{ErrorReply, key_for_shard};
+use edkv_wire::{ErrorReply, Receipt, key_for_shard};
 
 use crate::support::{Router, ok, receipt, small, start};
 
@@ -79,5 +79,33 @@ fn a_full_window_stalls_only_its_own_shard() -> Result<()> {
     }
     cluster.heal();
     assert_eq!(Router::new(&cluster).call(&["SET", stalled, "again"])?, ok());
+    Ok(())
+}
+
+#[test]
+fn a_backlog_that_outlasts_the_lease_costs_no_election() -> Result<()> {
+    let cluster = start(with_window(WIDE))?;
+    let (leader, key) = (cluster.home_node(0), key_for_shard(0, cluster.file().shards));
+    let mut client = leader.connect()?;
+    let before = receipt(&client.call(&["ED.SET", &key, "", "DURABLE"])?)?;
+    // Two leases of bytes, in one entry.
+    let trickle = Congestion { bytes_per_second: Some(256 << 10), ..Congestion::default() };
+    cluster.change_network(|network| network.congest(leader.id(), trickle));
+    assert_eq!(client.call(&["SET", &key, &"x".repeat(2 << 20)])?, ok());
+
+    let after = wait_for("the backlog to commit", || receipt(&client.call(&["ED.SET", &key, "", "DURABLE"])?))?;
+    assert_eq!(after.parse::<Receipt>()?.epoch, before.parse::<Receipt>()?.epoch);
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_is_stopped_without_a_majority_says_what_it_leaves_unreplicated() -> Result<()> {
+    let options = Options { window: Window { entries: 3, ..WIDE }, ..with_window(WIDE) };
+    let cluster = start(Options { timing: Timing { lease: Duration::from_secs(1), ..options.timing }, ..options })?;
+    fill_window(&cluster, "here")?;
+    cluster.home_node(0).stop()?;
+    let log = cluster.home_node(0).log();
+    let warnings: Vec<&str> = log.lines().filter(|line| line.contains("may be lost")).collect();
+    assert!(matches!(warnings[..], [line] if line.contains("shard=0 writes=3")), "{log}");
     Ok(())
 }
