@@ -233,9 +233,20 @@ async fn stop(node: &Node) {
     }
     node.each_group(Shard::close).for_each(drop);
     wait_until(lease * 4, has_retired).await;
+    node.each_shard(warn_of_unreplicated).for_each(drop);
     // Requests that are on their way get a redirection, where a closed connection would leave their outcome unknown.
     sleep(lease / 2).await;
     wait_until(lease * 4, || node.log.is_flushed()).await;
+}
+
+fn warn_of_unreplicated(shard: &mut Shard) {
+    if let writes @ 1.. = shard.unreplicated() {
+        tracing::warn!(
+            shard = shard.number(),
+            writes,
+            "stopping with writes that no majority confirmed: they may be lost"
+        );
+    }
 }
 
 async fn wait_until(limit: Duration, condition: impl Fn() -> bool) {

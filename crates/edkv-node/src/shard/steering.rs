@@ -19,6 +19,8 @@ pub(super) struct Steering {
     stage: Stage,
     /// The last term that this replica handed over.
     handed_over: Option<Term>,
+    /// The last term in which it served.
+    led: Option<Term>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +55,12 @@ impl Shard {
         self.leading.is_none() && self.steering.handed_over.is_none_or(|term| self.replica.ledger().last().term > term)
     }
 
+    /// How many entries it added as a leader that are not known to have committed, and that no later epoch has judged.
+    pub fn unreplicated(&self) -> u64 {
+        let (last, committed) = (self.replica.last(), self.replica.ledger().last());
+        if self.steering.led == Some(last.term) { last.index.0 - committed.index.0 } else { 0 }
+    }
+
     /// Begins a change of the shard's members.
     pub fn change(&mut self, now: Now, change: Change) -> Result<(), ChangeError> {
         self.stir(Urgency::News);
@@ -74,6 +82,8 @@ impl Shard {
     }
 
     pub(super) fn steer(&mut self, now: Now) {
+        self.steering.led =
+            self.steering.led.max(self.leading.filter(|&term| term == self.replica.ledger().last().term));
         // When the whole cluster is stopping, the followers must hear the release before they go.
         if self.steering.stage == Stage::Retiring && self.replica.is_deserted() {
             self.steering.stage = Stage::Closed;
