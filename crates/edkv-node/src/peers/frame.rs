@@ -8,7 +8,7 @@ use crate::leaders::Reign;
 use crate::shard::Letter;
 
 /// Raised whenever a frame's encoding changes. Nodes of different versions refuse each other.
-pub(super) const VERSION: u32 = 1;
+pub(super) const VERSION: u32 = 2;
 const HEADER_BYTES: usize = 8;
 /// Room for the largest entry, twice over.
 const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
