@@ -22,6 +22,7 @@ A page tells how things stood when it was written. For how they stand now, see [
 
 - [Where strangers wait](where-strangers-wait.md): passwords and TLS, off the path of a put.
 - [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
+- [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): heartbeats that waited behind entries.
 
 ## Changing a cluster
 

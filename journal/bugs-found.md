@@ -106,3 +106,30 @@ A replica with no history passes on the terms that it hears, so two histories ca
 the highest stamp and commit index that it had heard *in the term*, so it echoed one leader's stamp to the other, and waited for ever
 for a commit index that its real leader had not reached. It now forgets both when the leader's history changes. Found by
 `edkv-sim salvage` within 200 seeds, as a member that never became ready.
+
+## Node: a backlog of entries cost healthy leaders their leases
+
+Heartbeats, answers and votes shared a connection with entries and snapshots. When more than a lease's worth was queued, leaders were
+replaced, and each election added to the queue. No promise was broken, but puts were lost without need, and a cluster could take minutes
+to become whole. Now [pulses](slower-not-leaderless.md) and votes have connections of their own.
+
+Found by `edkv torture slow` and `empty-disk` at full load. Held by `lease/pulses_keep_a_leader_whose_log_is_held_up`, and by
+`a_backlog_that_outlasts_the_lease_costs_no_election` on real processes.
+
+## Node: a lane that was short of processor read for too long
+
+It read 256 KiB from each peer between rounds, however long that took: up to 250 ms on a fifth of a core. Now a peer's turn ends after a
+millisecond. Found by timing the lanes while `edkv torture sigterm` was confined to 8 cores. No test holds it, since only a
+[measurement](slower-not-leaderless.md) on a starved machine shows it.
+
+## Node: SIGTERM could lose puts in silence
+
+A leader that is cut off can neither hand over nor commit. It exited with code 0 and said nothing, while the promises said that SIGTERM
+loses nothing. They now state the condition, and the node logs each such shard. Found by the [independent checks](independent-checks.md).
+Held by `a_leader_that_is_stopped_without_a_majority_says_what_it_leaves_unreplicated`.
+
+## Benchmark: a lost preload passed for wrong answers
+
+With `--expect-losses` an older value is allowed, but a missing one is not. The first put of each key was never synced, so a failover
+could erase it, and the store was blamed. Now the preload is synced and read back. Found by the independent checks. No test holds it:
+the failover must fall within milliseconds of the preload.
