@@ -159,6 +159,15 @@ impl Links {
 
     /// The link to `node` for a line that has none, opened if need be.
     pub(super) fn choose(&mut self, node: NodeId, address: &str, lane: Lane, now: Instant) -> LinkId {
+        self.best(node, lane).unwrap_or_else(|| self.open(node, address, lane, now))
+    }
+
+    pub(super) fn has_prompt_link(&self, node: NodeId) -> bool {
+        self.best(node, Lane::Prompt).is_some()
+    }
+
+    /// The open link that will do, if there is one.
+    fn best(&self, node: NodeId, lane: Lane) -> Option<LinkId> {
         let of_node = self.links.range(LinkId { node, serial: 0 }..=LinkId { node, serial: u64::MAX });
         let mut in_lane = of_node.filter(|(_, link)| link.lane == lane);
         let existing = match lane {
@@ -169,7 +178,7 @@ impl Links {
                 in_lane.max_by_key(|(_, link)| link.quiet_since).filter(|_| full)
             }),
         };
-        existing.map(|(&id, _)| id).unwrap_or_else(|| self.open(node, address, lane, now))
+        existing.map(|(&id, _)| id)
     }
 
     fn open(&mut self, node: NodeId, address: &str, lane: Lane, now: Instant) -> LinkId {

@@ -83,6 +83,10 @@ impl Map {
         self.shards[shard as usize].leader.filter(|&leader| !self.is_suspect(leader))
     }
 
+    pub(super) fn suspect_leader(&self, shard: u32) -> Option<NodeId> {
+        self.shards[shard as usize].leader.filter(|&leader| self.is_suspect(leader))
+    }
+
     /// The nodes that know best who leads the shard: its replicas, and whoever was last said to lead it.
     pub(super) fn informants(&self, shard: u32) -> impl Iterator<Item = NodeId> {
         let shard = &self.shards[shard as usize];

@@ -17,6 +17,11 @@ pub(crate) const TICK: Duration = Duration::from_millis(5);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(15);
 /// The most nodes that one survey asks.
 const SURVEY_NODES: usize = 8;
+/// Each answer lists every shard, so with many shards it asks only as many nodes as give this many rows, or else one.
+/// A client that is busy reading answers takes healthy nodes for silent, and then asks all the more.
+const SURVEY_ROWS: usize = 1024;
+/// The most suspect leaders that one survey dials.
+const SURVEY_DIALS: usize = 64;
 /// The list of nodes is long and rarely changes, so unless one is missing a survey asks for it at most this often.
 const NODE_LIST_INTERVAL: Duration = Duration::from_secs(1);
 /// A deposed leader is given up after this many times `suspect_after`. One that is merely slow would answer.
@@ -88,9 +93,11 @@ impl Router {
             return;
         }
         self.surveyed_at = Some(now);
+        self.dial_suspect_leaders(&in_doubt, now);
         let with_nodes = self.map.lacks_a_node || elapsed(self.nodes_asked_at, NODE_LIST_INTERVAL);
         let informants: BTreeSet<_> = in_doubt.into_iter().flat_map(|shard| self.map.informants(shard)).collect();
-        let mut asked = fastrand::choose_multiple(informants, SURVEY_NODES);
+        let mut asked =
+            fastrand::choose_multiple(informants, (SURVEY_ROWS / self.map.shard_count()).clamp(1, SURVEY_NODES));
         if with_nodes {
             self.nodes_asked_at = Some(now);
             // In case the shard has left all the nodes that the client knew it to be on.
@@ -100,5 +107,64 @@ impl Router {
             let link = self.links.choose(node, self.map.address(node), Lane::Prompt, now);
             self.links.get_mut(link).expect("it was just chosen").survey(with_nodes);
         }
+    }
+
+    /// A node that has come back clears itself by answering a greeting, which is far cheaper than a list of shards.
+    fn dial_suspect_leaders(&mut self, in_doubt: &BTreeSet<u32>, now: Instant) {
+        let leaders = in_doubt.iter().filter_map(|&shard| self.map.suspect_leader(shard));
+        let unlinked: BTreeSet<_> = leaders.filter(|&node| !self.links.has_prompt_link(node)).collect();
+        for node in fastrand::choose_multiple(unlinked, SURVEY_DIALS) {
+            self.links.choose(node, self.map.address(node), Lane::Prompt, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edkv_wire::{NodeInfo, ShardInfo};
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::Options;
+    use crate::call::{Call, Request, Shape};
+    use crate::router::Map;
+
+    const SHARDS: u32 = 1024;
+
+    /// Each shard has a node of its own, and a get that waits for it. Every node has refused a connection.
+    fn after_losing_every_node(now: Instant) -> Router {
+        let name = |number: u32| format!("n{number}");
+        let node = |number| NodeInfo { id: name(number), zone: "a".into(), address: name(number) };
+        let shard = |shard| {
+            let (leader, replicas) = (Some(name(shard)), vec![name(shard)]);
+            ShardInfo { shard, slots: 0..=0, epoch: 1, leader, home_zone: "a".into(), replicas }
+        };
+        let map = Map::new((0..SHARDS).map(node).collect(), (0..SHARDS).map(shard).collect()).unwrap();
+        let mut router = Router::new(map, Options::default());
+        for shard in 0..SHARDS {
+            let request = Request::new(&[b"ED.GET", b"key"], Shape::Value, Lane::Prompt);
+            let (deadline, caller) = (now + IDLE_TIMEOUT, oneshot::channel().0);
+            router.submit(Call { request, shard, deadline, caller, ticket: None }, now);
+        }
+        router.take_dials().iter().for_each(|dial| router.close(dial.link, "refused", now));
+        router
+    }
+
+    #[test]
+    fn a_client_finds_a_thousand_nodes_that_are_back_without_asking_each_for_every_shard() {
+        let mut now = Instant::now();
+        let (mut router, mut sent) = (after_losing_every_node(now), Vec::new());
+        let surveys = SHARDS as usize / SURVEY_DIALS;
+        for _ in 0..surveys {
+            now += SURVEY_INTERVAL;
+            router.tick(now);
+            for dial in router.take_dials() {
+                router.greeted(dial.link, now);
+                router.take_requests(dial.link, Some(&mut sent), now);
+            }
+        }
+        let count = |command| String::from_utf8_lossy(&sent).matches(command).count();
+        assert_eq!(count("ED.GET"), SHARDS as usize);
+        assert!(count("ED.SHARDS") <= 2 * surveys, "{} lists of shards were asked for", count("ED.SHARDS"));
     }
 }
