@@ -133,3 +133,13 @@ Held by `a_leader_that_is_stopped_without_a_majority_says_what_it_leaves_unrepli
 With `--expect-losses` an older value is allowed, but a missing one is not. The first put of each key was never synced, so a failover
 could erase it, and the store was blamed. Now the preload is synced and read back. Found by the independent checks. No test holds it:
 the failover must fall within milliseconds of the preload.
+
+## Client: surveys swamped a client of a thousand nodes
+
+While any shard was in doubt, a client asked eight nodes for the list of all shards every 15 ms. With 1,024 shards that
+kept its thread so busy that calls were started up to a second late. A node that had come back was also trusted again
+only once a survey happened to pick it, and with 333 such nodes that took seconds. Now a survey asks for about a thousand
+rows in all, and suspect leaders are dialled directly.
+
+Found by losing and restoring a zone of a cluster of 1,000 nodes, [on separate machines](on-separate-machines.md). Held by
+the test in `crates/edkv-client/src/router/watch.rs`.

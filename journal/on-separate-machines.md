@@ -54,3 +54,86 @@ To repeat it, on each node and then on the load's machine:
 
 Meanwhile cut the power with the hypervisor or `echo b > /proc/sysrq-trigger`, and move the clocks with `date -s`.
 [torture.md](../docs/torture.md#a-cluster-on-other-machines) says what goes in `faults.txt`.
+
+## Speed, from Kestrel's load to ten times that
+
+Commit `c689f0d`, three zones, three replicas, one node on each server, and 64 shards for every three servers. Load
+machines stood in each zone and kept to its shards. There were as many gets as puts, and a sync for every 50. Each run
+lasted only 10 s, on new servers. These are all the runs that got as far as measuring. None had a wrong answer, and edkv
+missed no request.
+
+| Servers | Load machines | Puts a second | Put p50, ms | Put p99 | Worst second's | The floor's p50 | Its p99 | p99 over floor's | Sync p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 3 | 3 | 150,000 | 2.2 | 4.3 | 5.1 | 1.9 | 4.6 | 0.92 | 14.1 |
+| 3 | 3 | 150,000 | 2.1 | 4.2 | 5.8 | the same run | | 0.90 | 12.4 |
+| 3 | 3 | 450,000 | 3.7 | 21.8 | 77 | not measured | | | 32 |
+| 9 | 9 | 450,000 | 3.1 | 10.8 | 350 | 2.5 | 5.8 | 1.9 | 28 |
+| 18 | 18 | 900,000 | 3.9 | 39.7 | 148 | 3.5 | 11.4 | 3.5 | 64 |
+| 18 | 18 | 900,000 | 3.9 | 18.2 | 29 | the same run | | 1.6 | 42 |
+| 30 | 9 | 750,000 | 5.4 | 17.5 | 21 | 5.8 | 19.6 | 0.90 | 40 |
+| 30 | 9 | 1,500,000 | 21.5 | 118 | 172 | 24.8 | 115 | 1.03 | 279 |
+| 15 | 24 | 1,500,000 | 6.3 | 119 | 145 | 4.9 | 77 | 1.5 | 167 |
+| 15 | 9 | 1,334,000 of 1,500,000 | 10.2 | 61 | 163 | not measured | | | 109 |
+| 30, with 1,000 nodes | 9 | 150,000 | 3.5 | 40.7 | 176 | 2.7 | 7.0 | 5.8 | 77 |
+
+In the row of 1,334,000, one load machine of nine started too late to take part.
+
+| Target | Verdict |
+|---|---|
+| At Kestrel's load, put p99 within 1.3 times the floor's, and sync p99 under 20 ms | Holds, on 3 servers. |
+| Put p99 under 1 ms | Cannot be shown here: the floor's *median* is 1.9 ms. |
+| 1,500,000 puts and 30,000 syncs a second | Carried by 15 servers. Fewer were not tried. |
+| The two bounds on latency, above Kestrel's load | Do not hold. Sync p99 was over 20 ms in every run, and put p99 was within 1.3 times the floor's only where the load machines were the limit. |
+| Throughput at a fixed p99 grows at 85% of linear over a tenfold range | Does not hold here. At a put p99 near 20 ms, 3 servers carried 450,000 and 18 at best 900,000, which is a third of linear. The tenfold step was limited by the load machines. |
+
+The limit that we could see is packets. The tunnel is one thread. On the server that we watched it took 78 to 83% of a core
+at Kestrel's load, and 82 to 99% with 9 to 18 servers, while edkv took 1 to 2.7 cores of the 8. With 9 load machines and 750,000
+puts or more, theirs took 97% too. A client of one node sends many calls in each packet, and a client of ten nodes sends
+few, so the same load on each server takes more packets as the cluster grows. The floor's p99 rises with size as well,
+but less than edkv's, which also replicates through that tunnel. The hypervisor at times took 17 to 30% of a server.
+Whether edkv scales in line on an ordinary network is therefore still unknown. To let clients and lanes gather more
+into each packet is the thing to try, and has not been tried.
+
+To repeat a row, start the nodes (or `edkv bench floor --threads 6`, and add `--target floor`), and on each load machine:
+
+    edkv bench --addr a0:7000 --puts 1500000 --keys 4000000 --duration 10s \
+        --zone a --home-only --part 1/3 --begin-at SECONDS --json > a1.json
+    edkv bench merge *.json
+
+## A thousand nodes
+
+The same 30 servers ran 1, 10 and up to 34 nodes each, with `--threads 1 --linger 0s` and 1.024 shards for each node. The
+figures are a node's mean over 8 idle seconds.
+
+| Nodes | Shards | All ready after | Connections (most) | CPU, of a core | Sent | Memory |
+|---|---|---|---|---|---|---|
+| 30 | 31 | 1.0 s | 15.6 (18) | 1.3% | 14.8 kB/s | 9.0 MiB |
+| 300 | 307 | 0.8 s | 16.5 (18) | 0.8% | 14.9 kB/s | 10.3 MiB |
+| 1,000 | 1,024 | 1.0 s | 19.6 (24) | 0.7% | 15.7 kB/s | 12.8 MiB |
+
+Nothing grows in proportion. Memory rises by 4 KiB for each node of the cluster, since every node knows the placement.
+
+There were 27 elections in the idle time at 300 nodes, on five of the machines, and one at 30 nodes. Their cause was not
+found, and the logs were not kept. A second run at 300 nodes had none in 40 s, which does not clear the first.
+
+## Losing a zone
+
+Zone c's servers were cut off in silence, lost power 2 s later, and were restarted 8 to 10 s after that. Its clients stayed
+up, and crossed zones. At peak, `edkv bench --expect-losses` sent 1,350,000 puts a second, and `edkv torture load` the other
+150,000, which is what the checker saw. With 1,000 nodes there was only the benchmark, at Kestrel's load.
+
+| Nodes | Build | Longest gap in a shard | Elections at the loss (needed) | At the return | All ready again | Checker |
+|---|---|---|---|---|---|---|
+| 30, at peak | `c689f0d` | 465 ms | 213 (213) | 213 | 1.9 s | all kept: 402 writes lost, 879 `LOST` |
+| 30, at peak | `79556c2` and the client's fix | 467 ms | 213 (213) | 213 | 2.1 s | all kept: 2,244 writes lost, 2,260 `LOST` |
+| 1,000 | `c689f0d` | **2,727 ms** | 341 (341) | 362 | 1.4 s | not run |
+| 1,000 | `79556c2` and the client's fix | **2,463 ms** | 386 (341) | 498 | 2.7 s | not run |
+
+With 30 nodes every shard served again within 1 s, and the return took one handover for each shard and no more.
+
+**With 1,000 nodes it fails, and that is still open.** In the first run the nodes had elected every leader within 0.6 s,
+and the fault was the client's: see [bugs found](bugs-found.md#client-surveys-swamped-a-client-of-a-thousand-nodes). The
+fix took the clients' lateness from 317 ms to 5 ms at p99, and put p99 from 709 ms to 196 ms. But in that run some
+leaders took 2 s to settle, and both the loss and the return brought needless elections. The late ones were mostly on two
+or three machines. A machine with 34 nodes had its tunnel at 96% *before* the fault, so overload is the likely cause. That
+has not been shown, and the test should be run again with fewer nodes on each machine as well as in this form.
