@@ -24,6 +24,14 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
 - [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): heartbeats that waited behind entries.
 
+## Making it fast
+
+- [The baseline](the-baseline.md): the untuned commit that every later one is measured against.
+- [When to send and flush](when-to-send-and-flush.md): why replication goes on a beat.
+- [Which thread runs a command](which-thread-runs-a-command.md): a lock for each shard, or a thread that owns it.
+- [Keeping client threads awake](keeping-client-threads-awake.md): why fewer threads were faster.
+- [Huge pages](huge-pages.md): cheaper puts, against stalls.
+
 ## Changing a cluster
 
 - [Where the placement lives](where-the-placement-lives.md): one more group, which no put needs.
@@ -47,5 +55,5 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): how far a model checker gets on the real code.
 - [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): why torture has a checker of its own.
 - [Torture at full load](torture-at-full-load.md): every scenario, and those that failed.
-- [On separate machines](on-separate-machines.md): loss of power, clocks that jump, and scale.
+- [On separate machines](on-separate-machines.md): loss of power, clocks that jump, and a thousand nodes.
 - [Independent checks](independent-checks.md): a second checker's verdict on each promise.
