@@ -23,6 +23,8 @@ use crate::load::value::{LARGE_BYTES, MEAN_BYTES};
 
 /// Accepted connections that may wait for one thread to take them up.
 const NEW_CONNECTIONS: usize = 1024;
+/// Connections that may wait to be accepted: as many as on a node of edkv.
+const BACKLOG: i32 = 4096;
 const READ_BYTES: usize = 16 * 1024;
 
 static FILLER: [u8; LARGE_BYTES] = [b'x'; LARGE_BYTES];
@@ -51,6 +53,8 @@ impl Floor {
         let node = file.node(&self.node).with_context(|| format!("the cluster file has no node {}", self.node))?;
         let address = self.listen_client.as_ref().unwrap_or(&node.client);
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        // With the default backlog, hundreds of clients that connect at once are left to TCP's retries for seconds.
+        rustix::net::listen(&listener, BACKLOG)?;
         let placement = Arc::new(Placement::founding(&file));
         let threads: Vec<_> = (0..self.threads.get()).map(|_| start_thread(placement.clone())).collect();
         for (stream, thread) in listener.incoming().zip(threads.iter().cycle()) {
