@@ -38,6 +38,16 @@ Each pair below ran at the same time, on 8 cores each, until we stopped it. None
 | 45 s | pulses | 193 | 249 |
 | 45 s | pulses, and turns of 1 ms | 49 | 12 |
 
+## What it costs a put
+
+Four runs of `edkv bench`, 4 s each at 150,000 puts a second with 3 replicas, old and new by turns. Runs this short cannot rule out a cost of
+some tens of microseconds.
+
+| | Put p50 | Put p99 | Sync p99 |
+|---|---|---|---|
+| 5c1dacb, with the probes | 0.156 and 0.149 ms | 0.393 and 0.343 ms | 10.6 and 9.9 ms |
+| a299739 | 0.152 and 0.167 ms | 0.405 and 0.417 ms | 10.1 and 10.6 ms |
+
 ## Wrong guesses
 
 We suspected snapshots of the climb in latency 9 s into `slow`. But none is sent to the slow follower while it is slow: it does not

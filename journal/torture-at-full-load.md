@@ -5,7 +5,8 @@ The machine had 32 virtual cores, and compilers and other tests were using it at
 over each run. Where the rate of puts is short of 150,000, the clients themselves could not keep their schedule.
 
 **No run broke any of the five promises, charged for a vanished record, gave a false fate, or lost more than the window.**
-But some runs failed other expectations, and two of those failures are still open. Every run at full load is accounted for here.
+But some runs failed other expectations, and [one of those failures is still open](#open-slow-with-5-replicas-on-a-saturated-machine).
+Every run at full load is accounted for here.
 
 ## First attempt, at cd4f3b2
 
@@ -63,7 +64,7 @@ fix, it lost 812 puts in one run, in which lanes were getting about a fifth of a
 The other 20 were not played: the machine was too busy to learn more. `empty-disk` with 3 replicas failed because the machine's
 disk really did fill up. All three nodes exited and said so, as they should, and so nothing could be read back.
 
-## Open: a starved cluster holds elections instead of only slowing down
+## A starved cluster held elections instead of only slowing down
 
 `empty-disk` with 5 replicas at 6a9bdb6 never became whole in 90 s. The machine was 1-4% idle for that time, and some shards went through
 150 epochs. It passed twice later, once at the same commit, which clears nothing: at b6be103 it needed 93 s in all, and `kill` with 5
@@ -71,10 +72,10 @@ replicas 218 s.
 
 Heartbeats share a thread and a connection with the entries. So a lane that gets a fraction of a core, with 3 replicas to catch up or 4
 to feed, misses its leases. Each election costs more work and can lose puts. Backpressure does not come first, because the default
-window (250 ms) is longer than the lease (200 ms). A thread and a connection for heartbeats alone would probably end this. That has not
-been tried.
+window (250 ms) is longer than the lease (200 ms). A thread and a connection for heartbeats alone would probably end this. A connection
+[has since been added](slower-not-leaderless.md), but no thread.
 
-## Open: `slow` with 5 replicas failed all four times
+## `slow` with 5 replicas failed all four times
 
 | Commit | One slow follower | The leader's death | Afterwards |
 |---|---|---|---|
@@ -91,6 +92,86 @@ ruled out a cause of our own, and it needs a quiet machine to tell.
 Where the death lost nothing, no sync said `LOST` either, so the leader must have given up office in good order before it was cut off.
 Our reading, not confirmed: one delayed connection of the relay carries about 21 MB/s, which is less than the load, and the heartbeats
 queued behind the entries. If so it is the same weakness as above. The scenario has been left as it is.
+
+## While [looking for the causes](slower-not-leaderless.md)
+
+All with 5 replicas, and with probes in the nodes.
+
+| Code | Scenario | Cores | Result |
+|---|---|---|---|
+| 5c1dacb | slow | 32 | **failed**: 1,315 of 3.5 million puts failed with one slow follower, and the leader's death lost nothing |
+| 5c1dacb | empty-disk | 32 | passed, with 60 needless elections |
+| with pulses | slow | 32 | passed |
+| with pulses | empty-disk | 32, and 12 | passed both |
+| 5c1dacb; with pulses, twice; with short turns too | sigterm | 8 | **none of the four had finished** when stopped, after 80 or 45 s |
+
+## All 42, at a299739
+
+Each was played once. The first three ran one at a time, and the rest two at a time.
+
+| Scenario | Replicas | Seconds | Puts/s | Writes lost | `LOST` | Longest loss | Machine idle | Result |
+|---|---|---|---|---|---|---|---|---|
+| slow | 5 | 36 | 147,731 | 23,699 | 22,368 | 101 ms | 49% | **failed** |
+| empty-disk | 5 | 16 | 143,884 | 7,024 | 5,623 | 177 ms | 69% | passed |
+| sigterm | 5 | 24 | 148,964 | 0 | 0 | 0 ms | 64% | passed |
+| kill | 5 | 43 | 149,062 | 2,732 | 2,501 | 25 ms | 42% | passed |
+| slow | 3 | 40 | 148,788 | 4 | 2,994 | 0 ms | 43% | passed |
+| empty-disk | 3 | 15 | 143,310 | 6,004 | 4,682 | 179 ms | 42% | passed |
+| divergent-tail | 5 | 24 | 148,869 | 18,860 | 13,853 | 175 ms | 45% | passed |
+| sigterm | 3 | 13 | 148,781 | 0 | 0 | 0 ms | 47% | passed |
+| kill | 3 | 20 | 148,829 | 3,051 | 2,671 | 27 ms | 34% | passed |
+| pause | 5 | 34 | 149,051 | 449 | 705 | 3 ms | 40% | passed |
+| divergent-tail | 3 | 13 | 148,748 | 17,990 | 12,866 | 179 ms | 52% | passed |
+| pause | 3 | 19 | 148,873 | 491 | 691 | 3 ms | 36% | passed |
+| kill-all | 5 | 31 | 145,922 | 5,543 | 8,072 | 104 ms | 42% | passed |
+| kill-all | 3 | 23 | 145,165 | 9,206 | 10,577 | 105 ms | 40% | passed |
+| billing | 5 | 26 | 148,872 | 10,789 | 12,361 | 104 ms | 42% | passed |
+| billing | 3 | 13 | 148,404 | 9,787 | 11,209 | 107 ms | 51% | passed |
+| partitions | 5 | 18 | 148,913 | 4,057 | 3,051 | 179 ms | 42% | passed |
+| partitions | 3 | 17 | 148,861 | 6,386 | 4,808 | 178 ms | 39% | passed |
+| zone-cut | 3 | 12 | 148,531 | 18,324 | 13,377 | 177 ms | 32% | passed |
+| zone-cut | 5 | 23 | 148,530 | 17,266 | 13,045 | 173 ms | 42% | passed |
+| no-majority | 3 | 13 | 141,229 | 249 | 1,000 | 2 ms | 62% | passed |
+| no-majority | 5 | 14 | 138,229 | 139 | 663 | 2 ms | 52% | passed |
+| old-disk | 3 | 21 | 144,467 | 6,219 | 5,472 | 175 ms | 46% | passed |
+| old-disk | 5 | 23 | 146,684 | 7,042 | 5,696 | 174 ms | 46% | passed |
+| damaged-log | 3 | 14 | 142,094 | 6,360 | 5,286 | 179 ms | 48% | passed |
+| damaged-log | 5 | 18 | 140,679 | 7,188 | 5,722 | 179 ms | 48% | passed |
+| full-disk | 3 | 15 | 148,764 | 16,170 | 12,378 | 183 ms | 45% | passed |
+| full-disk | 5 | 16 | 148,764 | 19,137 | 15,184 | 179 ms | 39% | passed |
+| drain | 3 | 30 | 148,849 | 0 | 0 | 0 ms | 33% | passed |
+| drain | 5 | 31 | 148,950 | 0 | 0 | 0 ms | 35% | passed |
+| interrupted-moves | 3 | 19 | 147,707 | 6,222 | 5,378 | 104 ms | 39% | passed |
+| interrupted-moves | 5 | 20 | 147,969 | 4,980 | 4,332 | 103 ms | 39% | passed |
+| replace | 3 | 17 | 148,763 | 1 | 145 | 0 ms | 43% | passed |
+| replace | 5 | 16 | 148,699 | 21 | 110 | 0 ms | 48% | passed |
+| home | 3 | 17 | 148,803 | 15,405 | 11,671 | 106 ms | 48% | passed |
+| backup | 3 | 11 | 148,821 | 55 | 106 | 0 ms | 40% | passed |
+| home | 5 | 19 | 148,949 | 8,024 | 6,400 | 103 ms | 47% | passed |
+| backup | 5 | 12 | 148,743 | 0 | 29 | 0 ms | 31% | passed |
+| restore | 3 | 10 | 148,693 | 3,885 | 2,723 | 103 ms | 42% | passed |
+| recover | 3 | 10 | 148,741 | 3,862 | 2,741 | 103 ms | 31% | passed |
+| restore | 5 | 11 | 149,034 | 2,514 | 1,780 | 104 ms | 42% | passed |
+| recover | 5 | 16 | 147,629 | 2,302 | 1,767 | 103 ms | 34% | passed |
+
+## Open: `slow` with 5 replicas, on a saturated machine
+
+At a299739 the leader kept its shards, its death lost puts, and the cluster became whole. But 631 of 3.5 million puts failed while only one
+follower was meant to be slow. Other work held the machine at 2 or 3% idle for 16 of the first 18 s, with about 48 threads ready to run on
+32 cores. Our reading, not confirmed: the healthy replicas were starved too, so the window rightly filled; and a refused put of a hot key
+fails at once if a later one overtakes it. The leader's one lane needs two thirds of a core here, and a second lane might leave more slack.
+We did not play it again.
+
+With 3 replicas the leader's death lost only 4 writes. The window is full for part of the time under a slow majority, so how much that
+death loses may be a matter of luck.
+
+## Open: on an overloaded machine, the short form's faults may not bite
+
+The short suite failed 3 of 44 with pulses, at a load average of about 75, and 6 of 44 with short turns too, at about 170. Those were `billing`,
+`partitions`, `replace`, `interrupted-moves` and `kill-all`. No promise broke. Each time a fault lost no put, or stopped no charge. In one record,
+the shards were already stalled before the first fault. To see whether the changes were to blame, we played the old and the new code side by side on
+12 overloaded cores. With 40 clusters at once, the old failed 0 of the 9 runs that finished, and the new 2 of 10. With 32, each failed 1 of 16. With less
+load, those first three scenarios passed 6 of 6 on both. At a299739, at a load average of about 40, the suite passed 44 of 44.
 
 ## What the checking costs
 
