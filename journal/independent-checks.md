@@ -2,7 +2,8 @@
 
 `edkv torture` and the simulator share their authors' picture of the system. So the promises were also judged by a second
 checker, written apart from the code, from the five promises and the documents. It has its own RESP client, relay and faults,
-and is kept out of this repository so that it stays apart. The last commit checked is `ce4b094`.
+and is kept out of this repository so that it stays apart. The first check went up to `ce4b094`. It was
+[repeated on `75c7686`](#the-check-repeated), after the last fixes.
 
 ## What it found
 
@@ -113,3 +114,65 @@ round. Each of those rules was broken too, and other scripts catch both, `a_sync
   expired, as `docs/commands.md` says. None weakens a check on an answer that was checked before.
 
 History cannot show what was changed before a test's first commit.
+
+## The check, repeated
+
+The promises were listed afresh from the README and from `promises.md`, `client.md` and `operations.md`, and a release build of
+`75c7686` was judged against them with new seeds. **No promise was broken.** The same checker was used, with these additions:
+
+- **Leases.** A node hears nobody, or nobody hears it. It is paused for about one lease, or wakes from a pause to find itself cut
+  off. All nodes are paused, and wake one by one. A new rule holds each lone node to promise 5 while the others go on.
+- **Pulses.** The relay holds up only one of a lane's two connections, which it tells apart by their traffic. With the log's held, pulses
+  keep the lease alive and only the window bounds the loss. The leader is then killed, or cut off altogether.
+- **Moves.** Two zones have two nodes each. A drain, an undrain or a change of home is ordered just before each fault.
+
+| Faults | Replicas | Further puts offered, a second | Faults made | Calls | Writes acknowledged | Of those, lost |
+|---|---|---:|---:|---:|---:|---:|
+| All 36 kinds | 3, 5 | 20,000 | 99 | 853,325 | 281,482 | 2,935 |
+| Drawn from the same | 3, 5 | 150,000 | 68 | 692,717 | 227,502 | 1,808 |
+| Leases, pulses, all nodes stopped | 3, 5 | 20,000 | 73 | 624,347 | 203,098 | 1,924 |
+| During moves | 3, 5 | 20,000 | 96 | 1,040,888 | 316,360 | 1,053 |
+| During moves | 3 | 150,000 | 37 | 451,336 | 154,630 | 530 |
+
+Each run had four shards and 50 to 70 s of faults, on a busy machine, and none was played twice. The further puts, and as many gets, came
+from `edkv bench`. They are not in the record, and the benchmark found no wrong answer among them. Built with `serve-without-a-lease`, the
+server was caught within 16 of the new faults, by the new rule and by four others.
+
+| | Promise | Evidence | Verdict |
+|---|---|---|---|
+| 1 | What a sync or a `DURABLE` reply covers survives, even if all nodes are killed or rebooted. | 32,054 syncs, 42,684 replies; all killed 40 times | Kept |
+| 2 | Losses are a suffix, within the window's age, and `LOST` names the index. | 8,250 writes in 281 epochs; at most 243 ms of 250 | Kept |
+| 2 | SIGTERM loses nothing if a majority can be reached. | 41 times, 20 of them to all nodes at once | Kept |
+| 3 | A lost put never returns. | 4,466 reads of puts that were then lost | Kept |
+| 4 | Gets show one history, and a refused write never takes effect. | 786,045 reads, 838,205 refusals | Kept |
+| 4 | A sync over a loss fails, and a fate never changes. | 9,474 failed syncs, 217,470 fates | Kept |
+| 5 | With no majority, no sync succeeds, and nothing is served past the lease. | 779 syncs with no majority anywhere, 1,053 to a lone node | Kept |
+| | A crash of any node, or of all, during a move harms nothing. | 133 orders; a shard's voters changed 175 times | Kept |
+| | Every node becomes ready again by itself, and none panics. | Within 30 s of each of 373 faults | Kept |
+| 5 | One slow follower does not fill the window. | Not judged here. `slow` with 5 replicas [failed on this](torture-at-full-load.md) | **Open** |
+
+**Not covered:** the window's bounds on entries and bytes, which were not reached; old or damaged disks during moves; adding and removing
+nodes; backups and recovery; real loss of power; clocks that differ; full disks; TLS; scopes, and the rest of `client.md`.
+
+### Further changes to tests
+
+These were judged by reading, except where a run is named.
+
+| Change | Verdict |
+|---|---|
+| `df138e6`: the second cluster of `backup` has its own directory | Right, and no weaker. A restore must be shown in a cluster that has none of the first one's disks. |
+| `28b9316`: `wait_ready` waits for the registry | Right. It demands more of the cluster, within the same deadline. But tests no longer begin during the registry's first handover. |
+| `a591b9c`: `a_port_in_use_is_named` | As strict: each of the three addresses must still be named. It now depends on the order of binding, and would fail if that changed. |
+| `322fb81`: the toy host applies what is committed before keys are compared | Right, since applying may lag. The check is new, and the real node gets no such help. |
+| At most 60 ambushes a run | Right: it ends a chain reaction, and relaxes no rule. With 600, 20,000 `raft` seeds and 3,000 `node` seeds passed. |
+| `3ee7054`: moves in the simulator | Two more demands, and none relaxed. In runs with moves a replaced machine never returns; see below. |
+| `promise_3_two_overlapping_puts_take_turns` | Right. With both puts acknowledged, reads of A, B and A can only be a lost put's return. It demands that A, B passes and that A, B, A fails. |
+| `169b3dc`: the benchmark makes its preload durable | Right, and the measured part is judged as before. Under `--expect-losses`, any wrong value that this pass finds is overwritten and not reported. |
+| `8159c7b`: salvage in the simulator | `raft` and `node` keep their seeds and rules. The new target has no expiry, and `Superseded` but not `one-epoch`. |
+| `e4ebf36`, `ce20555`: the lab's relay | No delay, limit or workload changes. |
+| `8de8162`: the test of impostors | **Narrower in one respect.** It gained real peer calls and a false number, but no longer tries an *inquiry* with a bad certificate or none. With those put back for one run, it passed. |
+
+No other commit from `c689f0d` to `75c7686` loosens a rule, a limit, a timing or a workload of torture, the simulator or an end-to-end test.
+
+One limit is stated only in `docs/simulator.md`: a replaced machine that returns with its disk and witness is known to be harmless only if it is
+the only one, and no member has changed meanwhile. At `75c7686` the runbook tells how to replace a machine, but not to keep the old one away.
