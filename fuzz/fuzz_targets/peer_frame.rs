@@ -1,0 +1,27 @@
+//! Any bytes, as what a peer sends: as they are, and behind a header that vouches for them.
+
+#![no_main]
+
+use edkv_node::peers::Frame;
+use libfuzzer_sys::fuzz_target;
+
+fn encoded(frame: &Frame) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame.encode(&mut bytes);
+    bytes
+}
+
+fuzz_target!(|body: &[u8]| {
+    let _ = Frame::decode(body);
+
+    let header = [(body.len() as u32).to_le_bytes(), crc32fast::hash(body).to_le_bytes()];
+    let bytes = [header.as_flattened(), body].concat();
+    assert!(matches!(Frame::decode(&bytes[..bytes.len() - 1]), Ok(None)), "part of a frame was judged");
+    let Ok(decoded) = Frame::decode(&bytes) else { return };
+    let (frame, size) = decoded.expect("all of the frame is there");
+    assert_eq!(size, bytes.len());
+
+    let again = encoded(&frame);
+    let (twin, _) = Frame::decode(&again).expect("what was encoded is valid").expect("and whole");
+    assert_eq!(encoded(&twin), again);
+});
