@@ -6,11 +6,11 @@ const PERIOD: Duration = Duration::from_millis(10);
 /// A turn counts as work for this long at most. One that took longer was probably kept off its core.
 const LONGEST_TURN: Duration = Duration::from_millis(1);
 /// A thread that has just been busier than `FULL` passes a third of its connections to one less busy than `ROOMY`.
-const FULL: f32 = 0.8;
-const ROOMY: f32 = 0.5;
+const FULL: f32 = 0.9;
+const ROOMY: f32 = 0.7;
 /// A thread passes all its connections back once the threads before it could have carried the whole load, each no
 /// busier than this, for a `LULL`. That is long, because a rush that has come once tends to come again.
-const COMFORTABLE: f32 = 0.6;
+const COMFORTABLE: f32 = 0.75;
 const LULL: Duration = Duration::from_secs(5);
 /// A thread polls only while it works for this share of the time anyway, which bounds the waste.
 const DENSE: f32 = 0.3;
@@ -141,14 +141,14 @@ mod tests {
 
     #[test]
     fn a_full_thread_shares_with_the_first_that_has_room() {
-        assert_eq!(after(PERIOD, 0, &[0.9, 0.6, 0.1, 0.0]).plan, Plan::ShareWith(2));
-        assert_eq!(after(PERIOD, 0, &[0.9, 0.6]).plan, Plan::Keep);
+        assert_eq!(after(PERIOD, 0, &[0.95, 0.8, 0.1, 0.0]).plan, Plan::ShareWith(2));
+        assert_eq!(after(PERIOD, 0, &[0.95, 0.8]).plan, Plan::Keep);
         assert_eq!(after(PERIOD, 0, &[0.7, 0.0]).plan, Plan::Keep);
     }
 
     #[test]
     fn it_shares_a_third_of_its_connections_but_never_its_only_one() {
-        let mut pace = after(PERIOD, 0, &[0.9, 0.0]);
+        let mut pace = after(PERIOD, 0, &[0.95, 0.0]);
         let mut only = None;
         assert!((0..9).all(|_| pace.place(&mut only).is_none()));
         let others: Vec<_> = (0..5).map(|_| pace.place(&mut None)).collect();
