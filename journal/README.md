@@ -31,6 +31,7 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [Which thread runs a command](which-thread-runs-a-command.md): a lock for each shard, or a thread that owns it.
 - [Keeping client threads awake](keeping-client-threads-awake.md): why fewer threads were faster.
 - [Huge pages](huge-pages.md): cheaper puts, against stalls.
+- [How long a lease](how-long-a-lease.md): quick failovers, against needless elections.
 
 ## Changing a cluster
 

@@ -159,3 +159,8 @@ rows in all, and suspect leaders are dialled directly.
 
 Found by losing and restoring a zone of a cluster of 1,000 nodes, [on separate machines](on-separate-machines.md). Held by
 the test in `crates/edkv-client/src/router/watch.rs`.
+
+## edkv-bench: the floor stalled for a second with hundreds of connections
+
+In four of six runs with plain connections the floor's p99 was 0.6 to 1.1 s. It listened with the default backlog, which
+1,500 connections at once overflow. With a node's backlog of 4,096, three runs of three were under 1.1 ms. No test holds this.

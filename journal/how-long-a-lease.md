@@ -9,7 +9,7 @@ Kestrel's load on an idle 32-core machine, three runs each, at `afff949` (the la
 
 | Lease, heartbeat | Longest gap after kill -9 | Cores, no failure | Needless elections |
 |---|---|---|---|
-| 200 ms, 40 ms | 277-281 ms | about 9 | none in any run on that machine |
+| 200 ms, 40 ms | 277-281 ms | 7.4-9.2 | none in any run on that machine |
 | 48 ms, 6 ms | 90-98 ms | about 8 | none in three runs of 20 s |
 
 So a failover under 100 ms is one line in the cluster file, on machines that never stall for 35 ms. We do not have such

@@ -35,7 +35,7 @@ three had 0.3 to 0.4 cores stolen by the hypervisor, so only large differences c
 The best rows have few threads, kept hot. But one thread cannot carry 100,000 unpipelined requests a second, and no fixed
 number suits every load. So `--threads` became a ceiling (`7c6a358`):
 
-- Every connection starts on the first thread. One that is 80% busy passes a third of its connections on, and they come
+- Every connection starts on the first thread. One that is 90% busy passes a third of its connections on, and they come
   back after five seconds in which fewer threads would have done.
 - A thread polls before it sleeps only while it is 30% busy anyway. `--linger 0s` turns that off, and so does a machine
   with fewer than four cores.
@@ -49,6 +49,26 @@ chunk instead.
 p99.9 1.2-1.7 ms and 6.1-6.4 cores; with it (and with TLS on), 0.44-0.47, 0.6-0.7 and 9.1-9.2 cores. At 400,000 puts a
 second, one pair of runs gave a p99 of 0.9 ms with it and 30 ms without. Put p99 is the number that matters, so it is on.
 That gives up the target of 0.6 of Redis's CPU.
+
+## How full a thread should be
+
+At first a thread shared at 80%, and threads were kept while the others would have been over 60%. Through our client that
+was fine. With 768 plain connections it kept about four threads a node polling, the load's own threads were short of
+cores, and p99 was worse than Redis's. Three runs of 10 s each:
+
+| | Put p99, ms | Cores |
+|---|---|---|
+| As it was (20 s) | 2.3-5.0 | 13.1-14.6 |
+| Without short slices | 1.2-63 | 14.3-15.0 |
+| More threads, kept for longer | 4.9-26 | 14.8-15.3 |
+| Both, and no polling | 20-117 | 10.1-10.2 |
+| A ceiling of three threads | 0.48-0.54 | 11.4-11.5 |
+| **Share at 90%, keep while over 75%** (`9d96876`) | 0.52-0.97 | 11.5-12.0 |
+
+I had guessed that threads were too full, and they were too many. The choice has a price: in two of three runs with pulses
+of twice the rate, one second had a p99 of about 20 ms, where before none passed 0.6. We suppose that is the first pulse
+after the threads have merged, but have not traced it. Overall p99 stayed under 0.5 ms, so we took the setting under which
+every workload meets 1 ms. These thresholds come from one kind of machine, shared with the load.
 
 ## What failed
 

@@ -112,3 +112,8 @@ of `node` had passed too.
 | replaced machines that came back | 696,290 | 43,825 |
 | losses of a majority of disks | 35,985 | 2,760 |
 | shards that stopped after one | 35,716 | 4,977 |
+
+### Again, after pulses
+
+At 75c7686, from seed 0, 1,000,000 seeds of `raft` passed in 374 s on 8 threads, and 50,000 of `node` in 63 s. The `raft` run
+reached 924,908 lost puts, 3,466,731 cuts, 9,128,498 admissions proved and 4,955,048 snapshots. `shortcuts/run` caught all 20.
