@@ -176,3 +176,10 @@ No other commit from `c689f0d` to `75c7686` loosens a rule, a limit, a timing or
 
 One limit is stated only in `docs/simulator.md`: a replaced machine that returns with its disk and witness is known to be harmless only if it is
 the only one, and no member has changed meanwhile. At `75c7686` the runbook tells how to replace a machine, but not to keep the old one away.
+
+## Once more, at 9d96876
+
+After the last change to the node, which moved three thresholds of its client threads, the second checker ran for 45 s with 3
+replicas (seed 996031) and with 5 (seed 996052), beside 20,000 puts a second. There were 63 faults and 618,728 calls. Of 207,392
+acknowledged writes, 1,547 were lost, each in an unconfirmed suffix of at most 238 ms. No promise was broken. No replica moved in
+these runs. The impostor test that the last check found narrowed is whole again.
