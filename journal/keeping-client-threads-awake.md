@@ -65,10 +65,10 @@ cores, and p99 was worse than Redis's. Three runs of 10 s each:
 | A ceiling of three threads | 0.48-0.54 | 11.4-11.5 |
 | **Share at 90%, keep while over 75%** (`9d96876`) | 0.52-0.97 | 11.5-12.0 |
 
-I had guessed that threads were too full, and they were too many. The choice has a price: in two of three runs with pulses
-of twice the rate, one second had a p99 of about 20 ms, where before none passed 0.6. We suppose that is the first pulse
-after the threads have merged, but have not traced it. Overall p99 stayed under 0.5 ms, so we took the setting under which
-every workload meets 1 ms. These thresholds come from one kind of machine, shared with the load.
+I had guessed that threads were too full, and they were too many. The choice has a price: in two of three runs with
+surges of twice the rate, one second had a p99 of about 20 ms, where before none passed 0.6. We suppose that is the
+first surge after the threads have merged, but have not traced it. Overall p99 stayed under 0.5 ms, so we took the
+setting under which every workload meets 1 ms. These thresholds come from one kind of machine, shared with the load.
 
 ## What failed
 

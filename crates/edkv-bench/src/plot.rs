@@ -67,7 +67,7 @@ impl FromStr for Point {
     }
 }
 
-/// Writes an SVG file with a mark for each of `points`, and for each title a line through the medians.
+/// Writes an SVG file with a dot for each of `points`, and for each title a line through the medians.
 pub fn plot(points: &[Point], path: &Path) -> anyhow::Result<()> {
     let mut titles: Vec<String> = Vec::new();
     for point in points {

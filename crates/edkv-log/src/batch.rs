@@ -29,15 +29,15 @@ impl Batch {
         self.push(RECORD, group, encode);
     }
 
-    /// Marks the point at which checkpoint `id` takes `group`'s state. It must come to hold all that the group's
+    /// Begins checkpoint `id`, which takes `group`'s state as of here. It must come to hold all that the group's
     /// earlier records do. A group must not use an id twice between one [`open`](crate::open) and the next.
     pub fn begin_checkpoint(&mut self, group: Group, id: u64) {
         self.push(BEGIN_CHECKPOINT, group, |bytes| bytes.extend(id.to_le_bytes()));
     }
 
     /// Puts checkpoint `id`, for which [`finish`](crate::CheckpointWriter::finish) returned `size`, in place of all
-    /// that `group` had before its mark. If the group has since been forgotten, or has finished a checkpoint with a
-    /// later mark, this only deletes the file.
+    /// that `group` had before it began. If the group has since been forgotten, or has finished a checkpoint that
+    /// began later, this only deletes the file.
     pub fn finish_checkpoint(&mut self, group: Group, id: u64, size: u64) {
         self.push(FINISH_CHECKPOINT, group, |bytes| {
             bytes.extend([id.to_le_bytes(), size.to_le_bytes()].as_flattened())

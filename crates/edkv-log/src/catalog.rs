@@ -26,11 +26,11 @@ pub(crate) struct Holdings {
     /// The first record that the checkpoint does not cover. The log must be kept from here on.
     pub(crate) first_record: Option<Position>,
     /// Checkpoints that are begun and not finished, oldest first.
-    marks: Vec<Mark>,
+    begun: Vec<Beginning>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Mark {
+struct Beginning {
     id: u64,
     position: Position,
     next_record: Option<Position>,
@@ -51,13 +51,13 @@ impl Catalog {
             Entry::Record { group, .. } => {
                 let holdings = self.groups.entry(group).or_default();
                 holdings.first_record.get_or_insert(position);
-                for mark in &mut holdings.marks {
-                    mark.next_record.get_or_insert(position);
+                for beginning in &mut holdings.begun {
+                    beginning.next_record.get_or_insert(position);
                 }
                 None
             }
             Entry::BeginCheckpoint { group, id } => {
-                self.groups.entry(group).or_default().marks.push(Mark { id, position, next_record: None });
+                self.groups.entry(group).or_default().begun.push(Beginning { id, position, next_record: None });
                 None
             }
             Entry::FinishCheckpoint { group, id, size } => {
@@ -73,7 +73,7 @@ impl Catalog {
     /// Hands the catalog to a new run. Checkpoints that were under way will never finish.
     pub(crate) fn restart(&mut self, run: u64) {
         self.run = run;
-        self.groups.values_mut().for_each(|holdings| holdings.marks.clear());
+        self.groups.values_mut().for_each(|holdings| holdings.begun.clear());
         self.groups.retain(|_, holdings| !holdings.is_empty());
     }
 
@@ -93,18 +93,18 @@ impl Holdings {
     }
 
     /// From where this group will hold the log back once the checkpoints under way are finished. They count from
-    /// their marks, so that a group that gives one up is asked again in time.
+    /// their beginnings, so that a group that gives one up is asked again in time.
     pub(crate) fn pin(&self) -> Option<Position> {
-        self.first_record.map(|first| self.marks.last().map_or(first, |mark| mark.position))
+        self.first_record.map(|first| self.begun.last().map_or(first, |beginning| beginning.position))
     }
 
     /// Returns whichever checkpoint is now of no use.
     fn finish(&mut self, finished: Checkpoint) -> Option<Checkpoint> {
-        let Some(index) = self.marks.iter().position(|mark| mark.id == finished.id) else {
+        let Some(index) = self.begun.iter().position(|beginning| beginning.id == finished.id) else {
             return Some(finished).filter(|_| self.checkpoint != Some(finished));
         };
-        self.first_record = self.marks[index].next_record;
-        self.marks.drain(..=index);
+        self.first_record = self.begun[index].next_record;
+        self.begun.drain(..=index);
         self.checkpoint.replace(finished)
     }
 }

@@ -40,8 +40,8 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// Starts the file of the checkpoint that [`Batch::begin_checkpoint`](crate::Batch::begin_checkpoint) marks. It
-    /// need not wait for the mark to be flushed.
+    /// Starts the file of the checkpoint that [`Batch::begin_checkpoint`](crate::Batch::begin_checkpoint) begins. It
+    /// need not wait for that batch to be flushed.
     pub fn create(&self, group: Group, id: u64) -> Result<CheckpointWriter> {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
         let (buffer, checksum) = header(&name);

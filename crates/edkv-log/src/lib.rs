@@ -20,9 +20,9 @@
 //! batch.record(7, |bytes| bytes.extend(b"late"));
 //! log.write([&batch])?;
 //!
-//! // Another thread writes the group's state as of the mark, and afterwards does the log's chores.
+//! // Another thread writes the group's state as of that point, and afterwards does the log's chores.
 //! let mut checkpoint = log.checkpoints().create(7, 1)?;
-//! checkpoint.write(b"all that came before the mark")?;
+//! checkpoint.write(b"all that came before")?;
 //! batch.clear();
 //! batch.finish_checkpoint(7, 1, checkpoint.finish()?);
 //! log.write([&batch])?;
@@ -33,7 +33,7 @@
 //! disk.crash();
 //! let (_log, second) = start(2)?;
 //! assert_eq!(second.incarnation, first.incarnation);
-//! assert_eq!(second.chunks(7).collect::<Result<Vec<_>, _>>()?, [b"all that came before the mark"]);
+//! assert_eq!(second.chunks(7).collect::<Result<Vec<_>, _>>()?, [b"all that came before"]);
 //! assert_eq!(second.records(7).collect::<Vec<_>>(), [b"late"]);
 //! # Ok::<(), edkv_log::Error>(())
 //! ```

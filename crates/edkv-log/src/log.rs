@@ -149,7 +149,7 @@ impl Log {
         any.then(|| Chores { disk: self.disk.clone(), spare: self.spare.clone(), order_spare, garbage })
     }
 
-    /// The groups that should begin a checkpoint now, most urgent first. A group is named until its mark is written.
+    /// The groups that should begin a checkpoint now, most urgent first. A group is named until it has begun one.
     ///
     /// If they do, the log stays near the larger of [`Options::min_log_bytes`] and the total of the checkpoints, and
     /// the work comes evenly. A group with no record since its checkpoint is never named.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::clock;
-use crate::shard::{Mark, Urgency};
+use crate::shard::{FlushToken, Urgency};
 
 /// The longest that a write waits to be sent when nobody is waiting for it.
 const SLOW_BEAT: Duration = Duration::from_millis(5);
@@ -28,11 +28,11 @@ pub(crate) struct Inbox {
     timer: Timer,
 }
 
-/// Bounded, because a shard is stirred only when its urgency rises, and has one mark in each batch.
+/// Bounded, because a shard is stirred only when its urgency rises, and has one token in each batch.
 struct News {
     /// Shards, each with the time at which to collect from it.
     stirred: Vec<(u32, Time)>,
-    flushed: Vec<(u32, Mark)>,
+    flushed: Vec<(u32, FlushToken)>,
     /// The earliest of those times.
     due: Time,
     /// When the timer will ring.
@@ -60,16 +60,16 @@ impl Inbox {
         self.wake_by(news, due);
     }
 
-    /// Passes on marks that are now on disk.
-    pub(crate) fn flushed(&self, marks: impl Iterator<Item = (u32, Mark)>) {
+    /// Passes on tokens that are now on disk.
+    pub(crate) fn flushed(&self, tokens: impl Iterator<Item = (u32, FlushToken)>) {
         let mut news = self.news.lock();
-        news.flushed.extend(marks);
+        news.flushed.extend(tokens);
         if !news.flushed.is_empty() {
             self.wake_by(news, Time::ZERO);
         }
     }
 
-    pub(crate) fn take_flushed(&self) -> Vec<(u32, Mark)> {
+    pub(crate) fn take_flushed(&self) -> Vec<(u32, FlushToken)> {
         std::mem::take(&mut self.news.lock().flushed)
     }
 

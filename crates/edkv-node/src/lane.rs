@@ -14,7 +14,7 @@ use crate::clock;
 use crate::leaders::Reign;
 use crate::node::Node;
 use crate::peers::Links;
-use crate::shard::{Mark, Output, Shard};
+use crate::shard::{FlushToken, Output, Shard};
 
 /// The most snapshots that a lane sends at once. They share its connections with everything else.
 const MAX_TRANSFERS: usize = 2;
@@ -26,7 +26,7 @@ pub(crate) struct Lane {
     links: Links,
     output: Output,
     batch: Batch,
-    marks: Vec<(u32, Mark)>,
+    tokens: Vec<(u32, FlushToken)>,
 }
 
 /// What a lane remembers of a shard between rounds.
@@ -47,7 +47,7 @@ impl Lane {
             shards: BTreeMap::new(),
             output: Output::default(),
             batch: Batch::new(),
-            marks: Vec::new(),
+            tokens: Vec::new(),
         };
         let inbox = &node.lanes[number];
         let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
@@ -60,8 +60,8 @@ impl Lane {
 
     fn read_news(&mut self) {
         let (inbox, now) = (&self.node.lanes[self.number], clock::now());
-        for (shard, mark) in inbox.take_flushed() {
-            self.node.with_shard(shard, |shard| shard.flushed(now, mark));
+        for (shard, token) in inbox.take_flushed() {
+            self.node.with_shard(shard, |shard| shard.flushed(now, token));
         }
         for (shard, due) in inbox.take_stirred() {
             let tended = self.shards.entry(shard).or_default();
@@ -87,12 +87,12 @@ impl Lane {
             tended.report(before, &self.node);
 
             let send = |to: NodeId, letter| self.links.send(to, number, letter);
-            self.marks.extend(self.output.deliver(number, &mut self.batch, send).map(|mark| (number, mark)));
+            self.tokens.extend(self.output.deliver(number, &mut self.batch, send).map(|token| (number, token)));
             self.node.log.discard(self.output.take_garbage());
             collected.is_some()
         });
         self.links.flush();
-        self.node.log.submit(&mut self.batch, &mut self.marks);
+        self.node.log.submit(&mut self.batch, &mut self.tokens);
         self.shards.values().map(|tended| tended.due).fold(self.links.review(now.time), Time::min)
     }
 }

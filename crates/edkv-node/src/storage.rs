@@ -11,7 +11,7 @@ use edkv_log::{Batch, Checkpoints, Chores, Log};
 use parking_lot::{Condvar, Mutex};
 
 use crate::node::Node;
-use crate::shard::{Mark, Shard};
+use crate::shard::{FlushToken, Shard};
 
 /// How often the log is asked which shards should be checkpointed, while it is being written to.
 const SURVEY_EVERY: Duration = Duration::from_millis(20);
@@ -32,7 +32,7 @@ pub(crate) struct LogQueue {
 #[derive(Default)]
 struct Pending {
     batch: Batch,
-    marks: Vec<(u32, Mark)>,
+    tokens: Vec<(u32, FlushToken)>,
     /// Whether the log thread has taken a batch that is not yet on disk.
     flushing: bool,
 }
@@ -52,12 +52,12 @@ impl Default for LogQueue {
 }
 
 impl LogQueue {
-    /// Takes the contents of `batch`. Each mark goes back to its shard's lane once they are on disk.
-    pub(crate) fn submit(&self, batch: &mut Batch, marks: &mut Vec<(u32, Mark)>) {
+    /// Takes the contents of `batch`. Each token goes back to its shard's lane once they are on disk.
+    pub(crate) fn submit(&self, batch: &mut Batch, tokens: &mut Vec<(u32, FlushToken)>) {
         if !batch.is_empty() {
             let mut pending = self.pending.lock();
             pending.batch.append(batch);
-            pending.marks.append(marks);
+            pending.tokens.append(tokens);
             drop(pending);
             self.changed.notify_one();
         }
@@ -80,30 +80,30 @@ impl LogQueue {
         self.jobs.send(job).expect("the queue owns its receiver");
     }
 
-    /// Waits for something to flush, and swaps it for the empty `batch` and `marks`.
-    fn take(&self, batch: &mut Batch, marks: &mut Vec<(u32, Mark)>) {
+    /// Waits for something to flush, and swaps it for the empty `batch` and `tokens`.
+    fn take(&self, batch: &mut Batch, tokens: &mut Vec<(u32, FlushToken)>) {
         let mut pending = self.pending.lock();
         pending.flushing = false;
         self.changed.wait_while(&mut pending, |pending| pending.batch.is_empty());
         pending.flushing = true;
         std::mem::swap(&mut pending.batch, batch);
-        std::mem::swap(&mut pending.marks, marks);
+        std::mem::swap(&mut pending.tokens, tokens);
     }
 }
 
-/// The log thread. It returns only if the disk fails, and no mark of that write or a later one ever comes back.
+/// The log thread. It returns only if the disk fails, and no token of that write or a later one ever comes back.
 pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> {
-    let (mut batch, mut marks) = (Batch::new(), Vec::new());
+    let (mut batch, mut tokens) = (Batch::new(), Vec::new());
     let mut surveyed = Instant::now();
     loop {
-        node.log.take(&mut batch, &mut marks);
+        node.log.take(&mut batch, &mut tokens);
         let began = Instant::now();
         log.write([&batch])?;
         node.metrics.flushes.observe(began.elapsed());
         for lane in &node.lanes {
-            lane.flushed(marks.iter().filter(|(shard, _)| std::ptr::eq(node.lane_of(*shard), lane)).copied());
+            lane.flushed(tokens.iter().filter(|(shard, _)| std::ptr::eq(node.lane_of(*shard), lane)).copied());
         }
-        marks.clear();
+        tokens.clear();
 
         if batch.len() > KEPT_BATCH_BYTES {
             batch = Batch::new();
@@ -134,7 +134,7 @@ pub(crate) fn checkpoint_for_ever(node: &Node, checkpoints: &Checkpoints) -> edk
             Job::Chores(chores) => chores.run()?,
             Job::Free(garbage) => drop(garbage),
             Job::Checkpoint => {
-                // The list may have been drawn up before the marks of the last few reached the log.
+                // The list may have been drawn up before the beginnings of the last few reached the log.
                 let mut shards = std::mem::take(&mut *node.log.in_the_way.lock());
                 shards.retain(|shard| !last.contains(shard));
                 for &shard in &shards {

@@ -54,8 +54,8 @@ impl Group {
     fn turn(&mut self, node: u32) {
         let (shard, mut output, mut letters) = (&mut self.shards[node as usize], Output::default(), Vec::new());
         shard.collect(self.now, true, &mut output);
-        if let Some(mark) = output.deliver(0, &mut Batch::new(), |to, letter| letters.push((to, letter))) {
-            shard.flushed(self.now, mark);
+        if let Some(token) = output.deliver(0, &mut Batch::new(), |to, letter| letters.push((to, letter))) {
+            shard.flushed(self.now, token);
         }
         for (to, letter) in letters {
             match &mut self.held {

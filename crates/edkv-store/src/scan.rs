@@ -1,8 +1,8 @@
 //! `SCAN` and `HSCAN`. Keys are visited in order of hash, and a cursor is a position in that order, so a key that
 //! exists throughout is found however the table changes between steps.
 //!
-//! The order depends on the seed, and a scan may outlive a leader. So half of a cursor is a mark of the seed, and a
-//! cursor with another store's mark starts again: `SCAN` may repeat keys, but may not miss them.
+//! The order depends on the seed, and a scan may outlive a leader. So half of a cursor is a fingerprint of the seed,
+//! and a cursor with another store's fingerprint starts again: `SCAN` may repeat keys, but may not miss them.
 
 use crate::commands::{self, Error, keyword};
 use crate::glob;
@@ -11,8 +11,8 @@ use crate::record::Record;
 use crate::table::Table;
 
 /// Every cursor of [`Store::scan`](crate::Store::scan) fits in this many bits.
-pub const CURSOR_BITS: u32 = MARK_BITS + POSITION_BITS;
-const MARK_BITS: u32 = 20;
+pub const CURSOR_BITS: u32 = FINGERPRINT_BITS + POSITION_BITS;
+const FINGERPRINT_BITS: u32 = 20;
 const POSITION_BITS: u32 = 20;
 /// Bounds the time of one step. `COUNT` is only a hint.
 const MAX_COUNT: usize = 1000;
@@ -65,8 +65,8 @@ impl<'a> Scan<'a> {
 
     pub(crate) fn step<'t>(&self, table: &'t Table, cursor: u64, mut found: impl FnMut(&'t Record)) -> u64 {
         let position = |slot: &Slot| slot.hash.get() >> (u64::BITS - POSITION_BITS);
-        let mark = table.hasher().hash(b"cursor") >> (u64::BITS - MARK_BITS);
-        let start = if cursor >> POSITION_BITS == mark { cursor % (1 << POSITION_BITS) } else { 0 };
+        let fingerprint = table.hasher().hash(b"cursor") >> (u64::BITS - FINGERPRINT_BITS);
+        let start = if cursor >> POSITION_BITS == fingerprint { cursor % (1 << POSITION_BITS) } else { 0 };
 
         let in_order = table.leaves_from(start << (u64::BITS - POSITION_BITS)).flat_map(|leaf| {
             let mut slots: Vec<_> = leaf.slots().filter(|slot| position(slot) >= start).collect();
@@ -77,7 +77,7 @@ impl<'a> Scan<'a> {
         for (seen, slot) in in_order.enumerate() {
             // Keys that share a position must be in one step, since no cursor lies between them.
             if seen >= self.step_size() && position(slot) != previous {
-                return mark << POSITION_BITS | position(slot);
+                return fingerprint << POSITION_BITS | position(slot);
             }
             previous = position(slot);
             let record = &slot.record;

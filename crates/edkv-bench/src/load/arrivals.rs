@@ -14,7 +14,7 @@ const CYCLE: [(Shape, f64); 5] = [
     (Shape::Steady, 1.5),
     (Shape::Burst, 1.5 + BURST_SECONDS),
     (Shape::Steady, 3.0),
-    (Shape::Pulse, 4.0),
+    (Shape::Surge, 4.0),
     (Shape::Steady, 5.0),
 ];
 
@@ -22,7 +22,7 @@ const CYCLE: [(Shape, f64); 5] = [
 enum Shape {
     Steady,
     Burst,
-    Pulse,
+    Surge,
 }
 
 struct Phase {
@@ -45,9 +45,9 @@ impl Arrivals {
     /// Arrivals for the given fraction of the workload.
     pub(crate) fn new(workload: &Workload, fraction: f64, seed: u64) -> Self {
         let phases = CYCLE.map(|(shape, ends)| {
-            let pulse = if shape == Shape::Pulse && workload.pulses { 2.0 } else { 1.0 };
+            let surge = if shape == Shape::Surge && workload.surges { 2.0 } else { 1.0 };
             let burst = if shape == Shape::Burst { f64::from(workload.burst) / BURST_SECONDS } else { 0.0 };
-            let rates = workload.steady_rates().into_iter().map(|(op, rate)| (op, rate * pulse));
+            let rates = workload.steady_rates().into_iter().map(|(op, rate)| (op, rate * surge));
             let rates = rates.chain([(Op::BurstSync, burst)]).map(|(op, rate)| (op, rate * fraction));
             let rates: Vec<_> = rates.filter(|&(_, rate)| rate > 0.0).collect();
             Phase { ends, total_rate: rates.iter().map(|(_, rate)| rate).sum(), rates }
@@ -114,9 +114,9 @@ mod tests {
     }
 
     #[test]
-    fn a_pulse_doubles_the_rate_for_a_second() {
-        assert_about("--pulses", Op::Put, 7000..8000, 150_000.0);
-        assert_about("--pulses", Op::Put, 8000..9000, 300_000.0);
+    fn a_surge_doubles_the_rate_for_a_second() {
+        assert_about("--surges", Op::Put, 7000..8000, 150_000.0);
+        assert_about("--surges", Op::Put, 8000..9000, 300_000.0);
     }
 
     #[test]

@@ -28,7 +28,7 @@ pub struct Workload {
     pub large: u32,
     /// Double every rate for one second in five
     #[arg(long)]
-    pub pulses: bool,
+    pub surges: bool,
     /// Every five seconds, this many more charges within 10 ms
     #[arg(long, default_value_t = 0, value_name = "SYNCS")]
     pub burst: u32,
@@ -94,7 +94,7 @@ impl Op {
 }
 
 impl Workload {
-    /// Requests a second of each kind, outside pulses and bursts.
+    /// Requests a second of each kind, outside surges and bursts.
     pub(crate) fn steady_rates(&self) -> [(Op, f64); 5] {
         let puts = f64::from(self.puts);
         [

@@ -33,7 +33,7 @@ use crate::Network;
 /// behind, calls should queue in the kernel.
 const MAILBOX_CAPACITY: usize = 32;
 
-/// Marks, in a thread's poll, that its mailbox has something in it.
+/// Tells a thread's poll that its mailbox has something in it.
 const MAIL: Token = Token(usize::MAX);
 
 /// What a listener of the relay stands in for.

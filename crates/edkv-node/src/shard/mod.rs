@@ -80,7 +80,7 @@ impl Letter {
 
 /// Stands for all that a shard had given to the log at some moment. It comes back through [`Shard::flushed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark {
+pub struct FlushToken {
     /// Tells this replica from one that the node held earlier.
     instance: u64,
     write: WriteId,
@@ -170,12 +170,12 @@ impl Shard {
         self.digest(now, is_routine);
     }
 
-    /// Learns that everything up to `mark` is on disk.
-    pub fn flushed(&mut self, now: Now, mark: Mark) {
-        if mark.instance == self.instance && !self.is_halted() {
+    /// Learns that everything up to `token` is on disk.
+    pub fn flushed(&mut self, now: Now, token: FlushToken) {
+        if token.instance == self.instance && !self.is_halted() {
             let is_routine = self.is_steady(now);
-            self.replica.flushed(now.time, mark.write);
-            self.parts_flushed(mark.parts);
+            self.replica.flushed(now.time, token.write);
+            self.parts_flushed(token.parts);
             self.digest(now, is_routine);
         }
     }
@@ -214,8 +214,8 @@ impl Shard {
         let wake_at = self.wake_watchers(now);
 
         let parts = self.incoming.as_ref().map(Incoming::progress);
-        let mark = Mark { instance: self.instance, write: self.last_write, parts };
-        self.output.mark = (!self.output.log.is_empty()).then_some(mark);
+        let token = FlushToken { instance: self.instance, write: self.last_write, parts };
+        self.output.token = (!self.output.log.is_empty()).then_some(token);
         std::mem::swap(&mut self.output, output);
         self.urgency = Urgency::Idle;
         due.min(wake_at)

@@ -8,13 +8,13 @@ use edkv_log::Batch;
 
 use super::records::Record;
 use super::transfer::Source;
-use super::{Letter, Mark};
+use super::{FlushToken, Letter};
 
 /// One collection from a shard. Keep it and use it again.
 #[derive(Default)]
 pub struct Output {
     pub(super) log: Vec<LogEntry>,
-    pub(super) mark: Option<Mark>,
+    pub(super) token: Option<FlushToken>,
     pub(super) messages: Vec<Message>,
     pub(super) letters: Vec<(NodeId, Letter)>,
     /// Each stands for the next part of a snapshot.
@@ -33,8 +33,13 @@ pub(super) enum LogEntry {
 
 impl Output {
     /// Wakes the clients whose wait is over, gives `send` the letters, and adds to `batch` what must be stored. If it
-    /// added anything, it returns the mark to give back once the batch is flushed.
-    pub fn deliver(&mut self, shard: u32, batch: &mut Batch, mut send: impl FnMut(NodeId, Letter)) -> Option<Mark> {
+    /// added anything, it returns the token to give back once the batch is flushed.
+    pub fn deliver(
+        &mut self,
+        shard: u32,
+        batch: &mut Batch,
+        mut send: impl FnMut(NodeId, Letter),
+    ) -> Option<FlushToken> {
         self.woken.drain(..).for_each(Waker::wake);
         self.messages.drain(..).for_each(|message| send(message.to, Letter::Raft(message)));
         let parts = self.parts.drain(..).filter_map(|source| source.next_part());
@@ -47,7 +52,7 @@ impl Output {
                 LogEntry::Forget => batch.forget(shard),
             }
         }
-        self.mark.take()
+        self.token.take()
     }
 
     /// What may take long to free, such as a store that a snapshot has replaced. Drop it where there is time.

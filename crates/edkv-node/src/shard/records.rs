@@ -131,8 +131,8 @@ impl Shard {
         Ok(shard)
     }
 
-    /// Marks the log and takes the shard's state as of that mark, at almost no cost. It cannot while a snapshot is
-    /// arriving, since the checkpoint would replace the records of its first parts.
+    /// Notes in the log that a checkpoint begins, and takes the shard's state, at almost no cost. It cannot while a
+    /// snapshot is arriving, since the checkpoint would replace the records of its first parts.
     pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
         if self.incoming.is_some() || self.is_halted() {
             return None;
@@ -145,7 +145,7 @@ impl Shard {
         Some(Checkpoint { shard: self.number, instance: self.instance, id, image, keys, size: None })
     }
 
-    /// Lets a checkpoint that has been [written](Checkpoint::write) take the place of the records before its mark.
+    /// Lets a checkpoint that has been [written](Checkpoint::write) take the place of the records before its beginning.
     pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) {
         if let Some(size) = checkpoint.size.filter(|_| checkpoint.instance == self.instance) {
             self.output.log.push(LogEntry::FinishCheckpoint { id: checkpoint.id, size });

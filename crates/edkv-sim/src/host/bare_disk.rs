@@ -18,7 +18,7 @@ pub(super) enum Record {
 #[derive(Clone, Default)]
 pub(crate) struct BareDisk {
     contents: Option<Contents>,
-    witness: Option<Mark>,
+    witness: Option<Extent>,
 }
 
 #[derive(Clone)]
@@ -26,14 +26,14 @@ struct Contents {
     stored: Stored,
     /// The state as of `stored.ledger`.
     keys: Keys,
-    mark: Mark,
+    extent: Extent,
     boot: Boot,
     is_damaged: bool,
 }
 
 /// How far a disk has got.
 #[derive(Clone, Copy, Default)]
-struct Mark {
+struct Extent {
     start: u64,
     records: u64,
 }
@@ -46,24 +46,25 @@ impl BareDisk {
         let disk = self.contents.get_or_insert_with(|| Contents {
             stored: blank,
             keys: Keys::default(),
-            mark: Mark::default(),
+            extent: Extent::default(),
             boot: fresh,
             is_damaged: false,
         });
-        let is_behind = witness.is_some_and(|seen| seen.start != disk.mark.start || seen.records > disk.mark.records);
+        let is_behind =
+            witness.is_some_and(|seen| seen.start != disk.extent.start || seen.records > disk.extent.records);
         disk.boot = match witness {
             _ if is_behind || disk.is_damaged => Boot { loss: Some(rng.u64(..)), ..fresh },
             Some(_) => Boot { seed: fresh.seed, ..disk.boot },
             None => Boot { loss: disk.boot.loss, ..fresh },
         };
-        (disk.mark.start, disk.is_damaged) = (rng.u64(..), false);
-        self.witness = Some(disk.mark);
+        (disk.extent.start, disk.is_damaged) = (rng.u64(..), false);
+        self.witness = Some(disk.extent);
         (disk.stored.clone(), disk.keys, disk.boot)
     }
 
     pub(super) fn store(&mut self, record: Record) {
         let disk = self.contents.as_mut().expect("the disk is open");
-        disk.mark.records += 1;
+        disk.extent.records += 1;
         match record {
             Record::Checkpoint(stored, keys) => (disk.stored, disk.keys) = (stored, keys),
             Record::Write(write, keys) => {
@@ -74,7 +75,7 @@ impl BareDisk {
     }
 
     pub(super) fn raise_witness(&mut self) {
-        self.witness = self.contents.as_ref().map(|disk| disk.mark);
+        self.witness = self.contents.as_ref().map(|disk| disk.extent);
     }
 }
 

@@ -9,7 +9,9 @@ use std::task::Wake;
 
 use ed_raft::{Boot, Change, Cut, History, Index, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_log::{Batch, Chores, Log, Options};
-use edkv_node::shard::{Awaited, Checkpoint, Letter, Mark, Now, Output, Question, Shard, Start, Target, Verdict, Wait};
+use edkv_node::shard::{
+    Awaited, Checkpoint, FlushToken, Letter, Now, Output, Question, Shard, Start, Target, Verdict, Wait,
+};
 use fastrand::Rng;
 
 use super::commands::{self, Connection};
@@ -30,9 +32,9 @@ pub(crate) struct Node {
     log: Log,
     output: Output,
     batch: Batch,
-    /// The marks of what is in the batch, and of what was in the last one.
-    collected: Vec<(usize, Mark)>,
-    on_disk: Vec<(usize, Mark)>,
+    /// The tokens of what is in the batch, and of what was in the last one.
+    collected: Vec<(usize, FlushToken)>,
+    on_disk: Vec<(usize, FlushToken)>,
     /// What the node's background thread has yet to do.
     checkpoint: Option<(usize, Checkpoint)>,
     chores: Vec<Chores>,
@@ -178,8 +180,8 @@ impl Host for Node {
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
             self.deadline = self.deadline.min(shard.collect(now(io), true, &mut self.output));
             let send = |to, letter| io.packets.push((to, Packet(number, letter)));
-            let mark = self.output.deliver(shard.number(), &mut self.batch, send);
-            self.collected.extend(mark.map(|mark| (number, mark)));
+            let token = self.output.deliver(shard.number(), &mut self.batch, send);
+            self.collected.extend(token.map(|token| (number, token)));
             self.output.take_garbage();
         }
         let woken: Vec<Waiter> = self.waiting.extract_if(.., |waiter| waiter.alarm.0.swap(false, Relaxed)).collect();
@@ -208,7 +210,7 @@ impl Host for Node {
     }
 
     fn flushed(&mut self, io: &mut Io<Packet>) {
-        self.on_disk.drain(..).for_each(|(number, mark)| self.shards[number].0.flushed(now(io), mark));
+        self.on_disk.drain(..).for_each(|(number, token)| self.shards[number].0.flushed(now(io), token));
     }
 
     fn replica(&self, shard: usize) -> &Replica {

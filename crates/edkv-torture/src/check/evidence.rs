@@ -133,7 +133,7 @@ impl<'a> Evidence<'a> {
         None
     }
 
-    /// Goes through one key's reads in the order in which they were sent, and marks the writes that each one missed.
+    /// Goes through one key's reads in the order in which they were sent, and notes the writes that each one missed.
     fn find_misses(&mut self, ops: &[&'a Op], mut sightings: Vec<(&'a Op, usize)>, verdicts: &mut Verdicts) {
         sightings.sort_unstable_by_key(|(op, _)| op.replied);
         let mut sightings = sightings.into_iter().peekable();

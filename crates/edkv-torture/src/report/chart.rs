@@ -36,9 +36,9 @@ pub(super) struct Chart<'a> {
     pub(super) record: &'a Record,
 }
 
-/// The values marked on the vertical axis, from the bottom to the top, evenly spaced.
+/// The values labelled on the vertical axis, from the bottom to the top, evenly spaced.
 struct Axis {
-    marks: Vec<f64>,
+    ticks: Vec<f64>,
     logarithmic: bool,
 }
 
@@ -47,17 +47,17 @@ impl Axis {
         let top = chart.series.iter().flat_map(|series| series.values.iter().flatten()).fold(4.0, |a, &b| b.max(a));
         if chart.style == Style::LogarithmicLines {
             return Self {
-                marks: (-1..=top.log10().ceil() as i32).map(|power| 10f64.powi(power)).collect(),
+                ticks: (-1..=top.log10().ceil() as i32).map(|power| 10f64.powi(power)).collect(),
                 logarithmic: true,
             };
         }
         let step = round_step(top / 4.0);
-        Self { marks: (0..=(top / step).ceil() as u32).map(|n| f64::from(n) * step).collect(), logarithmic: false }
+        Self { ticks: (0..=(top / step).ceil() as u32).map(|n| f64::from(n) * step).collect(), logarithmic: false }
     }
 
     fn y(&self, value: f64) -> f64 {
         let warp = |value: f64| if self.logarithmic { value.ln() } else { value };
-        let (bottom, top) = (warp(self.marks[0]), warp(self.marks[self.marks.len() - 1]));
+        let (bottom, top) = (warp(self.ticks[0]), warp(self.ticks[self.ticks.len() - 1]));
         HEIGHT - MARGIN - (HEIGHT - 2.0 * MARGIN) * ((warp(value) - bottom) / (top - bottom)).max(0.0)
     }
 }
@@ -90,10 +90,10 @@ impl Chart<'_> {
     }
 
     fn draw_axes(&self, axis: &Axis, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for &mark in &axis.marks {
-            let y = axis.y(mark);
+        for &tick in &axis.ticks {
+            let y = axis.y(tick);
             write!(f, r#"<path class="grid" d="M{LEFT} {y:.1}h{PLOT_WIDTH}"/>"#)?;
-            write!(f, r#"<text x="{}" y="{:.1}" text-anchor="end">{mark}</text>"#, LEFT - 6.0, y + 4.0)?;
+            write!(f, r#"<text x="{}" y="{:.1}" text-anchor="end">{tick}</text>"#, LEFT - 6.0, y + 4.0)?;
         }
         let step = round_step(self.duration() / 12.0).max(1.0);
         for second in (0..=self.duration() as usize).step_by(step as usize) {
