@@ -25,7 +25,7 @@
 //! |---|---|
 //! | [`Replica::tick`], by its [`Replica::deadline`] | [`Replica::poll_write`]: to store, in order |
 //! | [`Replica::step`] with a peer's message | [`Replica::poll_messages`]: to send, or to lose |
-//! | [`Replica::flushed`] when a write is on disk | [`Replica::apply_committed`]: for the state machine |
+//! | [`Replica::flushed`] when a write is on disk | [`Replica::unapplied`]: for the state machine |
 //! | [`Replica::propose`], [`Replica::barrier`] | [`Replica::snapshot_wanted`]: a follower needs the state |
 //!
 //! The host's duties:

@@ -148,15 +148,18 @@ impl Log {
         self.slots.range(start..end.max(start)).for_each(|slot| self.ledger.commit(&slot.entry));
     }
 
-    /// Hands newly committed data to `apply`, and then forgets what is applied and lies no later than `floor`.
-    pub(crate) fn apply(&mut self, floor: Index, mut apply: impl FnMut(Index, &Data)) {
+    pub(crate) fn unapplied(&self) -> impl Iterator<Item = (Index, &Data)> + Clone {
+        let slots = self.slots.range(self.count_to(self.applied)..self.count_to(self.commit()));
+        slots.zip(1..).filter_map(|(slot, count)| match &slot.entry.payload {
+            Payload::Data(data) => Some((self.applied + count, data)),
+            Payload::Settle { .. } | Payload::Roster(_) => None,
+        })
+    }
+
+    /// Notes that all that is committed has been applied, and forgets those entries that lie no later than `floor`.
+    pub(crate) fn note_applied(&mut self, floor: Index) {
         let most = FORGET_AT_ONCE + 2 * self.commit().since(self.applied);
-        for slot in self.slots.range(self.count_to(self.applied)..self.count_to(self.commit())) {
-            self.applied = self.applied + 1;
-            if let Payload::Data(data) = &slot.entry.payload {
-                apply(self.applied, data);
-            }
-        }
+        self.applied = self.commit();
         let forgotten = self.count_to(floor.min(self.applied).min(self.base.index + most));
         for slot in self.slots.drain(..forgotten) {
             self.base = Position { term: slot.entry.term, index: self.base.index + 1 };

@@ -36,7 +36,7 @@ pub enum RoleName {
 /// Starting, input and output.
 impl Replica {
     /// Starts a replica from what it stored, all of which must be flushed. The host's state machine must be at
-    /// `stored.ledger`; the first [`apply_committed`](Self::apply_committed) takes it on from there.
+    /// `stored.ledger`; [`unapplied`](Self::unapplied) takes it on from there.
     pub fn start(id: NodeId, config: Config, stored: Stored, boot: Boot, now: Time) -> Self {
         Self { local: Local::start(id, config, stored, boot, now), role: Role::Follower(Follower::default()) }
     }
@@ -93,14 +93,19 @@ impl Replica {
         self.as_leader().is_ok_and(|leader| !leader.has_unsent(&self.local)) && !disk.is_behind(hard, log)
     }
 
-    /// Hands each newly committed write to `apply`, in order, and frees the entries that nobody needs any more.
-    pub fn apply_committed(&mut self, apply: impl FnMut(Index, &Data)) {
+    /// The committed writes that the host has yet to apply, in order. Once it has, it calls [`applied`](Self::applied).
+    pub fn unapplied(&self) -> impl Iterator<Item = (Index, &Data)> + Clone {
+        self.local.log.unapplied()
+    }
+
+    /// Learns that every committed write has been applied, and frees the entries that nobody needs any more.
+    pub fn applied(&mut self) {
         let floor = match &self.role {
             Role::Follower(follower) => follower.floor,
             Role::Candidate(_) => Index(0),
             Role::Leader(leader) => leader.floor(&self.local),
         };
-        self.local.log.apply(floor.min(self.local.disk.flushed()), apply);
+        self.local.log.note_applied(floor.min(self.local.disk.flushed()));
     }
 
     /// Replaces the settings. The lease must stay the same.

@@ -163,6 +163,11 @@ impl Node {
         self.visit(shard, 0, visit)
     }
 
+    /// Looks at a replica, unless that would mean waiting for its lock.
+    pub(crate) fn glance_at<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
+        self.slots[shard as usize].shard.try_lock()?.as_deref().map(look)
+    }
+
     fn visit<T>(&self, shard: u32, uncounted: u64, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
         let slot = self.slots.get(shard as usize)?;
         let mut held = slot.shard.lock();

@@ -93,6 +93,11 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterat
     })
 }
 
+/// The keys that `bytes` change.
+pub(crate) fn keys(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    decode::<Change>(bytes).map(|(change, _)| change.key)
+}
+
 /// Checks that [`decode`] will reach the end of `bytes`, and of every list of fields in them.
 pub(crate) fn validate(bytes: &[u8]) -> Result<(), Malformed> {
     let fields_are_whole = |body| decode::<Field>(body).map(|(_, encoded)| encoded.len()).sum::<usize>() == body.len();

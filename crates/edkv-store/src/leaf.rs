@@ -4,10 +4,15 @@
 //! cache miss here and one in the record, and growing or splitting a leaf touches no record at all.
 
 use std::num::NonZeroU64;
-use std::sync::Arc;
 
+use triomphe::Arc;
+
+use crate::prefetch::fetch;
 use crate::record::{Record, allocation};
 use crate::table::Key;
+
+/// Most searches end within this many places.
+const USUAL_PROBES: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct Slot {
@@ -29,7 +34,7 @@ impl Leaf {
             return Self::default();
         }
         let mut shared: Arc<[_]> = std::iter::repeat_n(None, len * 8 / 5 + 1).collect();
-        let places = Arc::make_mut(&mut shared);
+        let places = own(&mut shared);
         slots.for_each(|slot| place(places, slot));
         Self { places: Some(shared), len: len as u32 }
     }
@@ -43,13 +48,30 @@ impl Leaf {
     }
 
     pub(crate) fn slots(&self) -> impl Iterator<Item = &Slot> {
-        self.places.as_deref().unwrap_or_default().iter().flatten()
+        self.places().iter().flatten()
+    }
+
+    pub(crate) fn places(&self) -> &[Option<Slot>] {
+        self.places.as_deref().unwrap_or_default()
+    }
+
+    /// Asks for the places where a search for `hash` begins, and for the count that a write must check.
+    pub(crate) fn prefetch_place(&self, hash: NonZeroU64) {
+        if let Some(places) = &self.places {
+            fetch(places.heap_ptr().cast(), 1);
+            fetch(std::ptr::from_ref(&places[home(places, hash)]).cast(), USUAL_PROBES * size_of::<Slot>());
+        }
+    }
+
+    pub(crate) fn prefetch_record(&self, hash: NonZeroU64) {
+        let slot = self.places.as_deref().and_then(|places| places[probe(places, hash, |it| it.hash == hash)].as_ref());
+        slot.inspect(|slot| slot.record.prefetch());
     }
 
     /// Takes every slot out, for the caller to build other leaves from.
     pub(crate) fn drain(&mut self) -> impl Iterator<Item = Slot> {
         self.len = 0;
-        self.places.as_mut().map(Arc::make_mut).unwrap_or_default().iter_mut().filter_map(Option::take)
+        self.places.as_mut().map(own).unwrap_or_default().iter_mut().filter_map(Option::take)
     }
 
     pub(crate) fn get(&self, key: Key) -> Option<&Record> {
@@ -60,11 +82,10 @@ impl Leaf {
     pub(crate) fn insert(&mut self, key: Key, record: Record) -> Option<Record> {
         let slot = Slot { hash: key.hash, record };
         if let Some(places) = &mut self.places {
-            // Searching first lets this cache miss overlap with the one on the counts, which `make_mut` waits for.
             let at = find(places, key);
             let has_room = (self.len as usize + 1) * 7 <= places.len() * 6;
             if places[at].is_some() || has_room {
-                let old = Arc::make_mut(places)[at].replace(slot);
+                let old = own(places)[at].replace(slot);
                 self.len += u32::from(old.is_none());
                 return old.map(|old| old.record);
             }
@@ -74,7 +95,7 @@ impl Leaf {
     }
 
     pub(crate) fn remove(&mut self, key: Key) -> Option<Record> {
-        let places = Arc::make_mut(self.places.as_mut()?);
+        let places = own(self.places.as_mut()?);
         let mut at = find(places, key);
         let old = places[at].take()?;
         self.len -= 1;
@@ -91,6 +112,15 @@ impl Leaf {
     }
 }
 
+/// The places to write to: a copy of them, if they are shared.
+fn own(places: &mut Arc<[Option<Slot>]>) -> &mut [Option<Slot>] {
+    if !places.is_unique() {
+        places.iter().flatten().for_each(|slot| slot.record.prefetch_count());
+        *places = places.iter().cloned().collect();
+    }
+    Arc::get_mut(places).expect("nothing else has the copy")
+}
+
 /// The place that holds `key`, or else the empty one where it belongs.
 fn find(places: &[Option<Slot>], key: Key) -> usize {
     probe(places, key.hash, |slot| slot.hash == key.hash && slot.record.key() == key.bytes)
@@ -102,12 +132,16 @@ fn place(places: &mut [Option<Slot>], slot: Slot) {
 }
 
 fn probe(places: &[Option<Slot>], hash: NonZeroU64, wanted: impl Fn(&Slot) -> bool) -> usize {
-    // The branches above have used the top of the hash. Scale its lower half to the number of places.
-    let mut at = ((u64::from(hash.get() as u32) * places.len() as u64) >> 32) as usize;
+    let mut at = home(places, hash);
     while places[at].as_ref().is_some_and(|slot| !wanted(slot)) {
         at = next(at, places);
     }
     at
+}
+
+/// The branches above have used the top of the hash. This scales its lower half to the number of places.
+fn home(places: &[Option<Slot>], hash: NonZeroU64) -> usize {
+    ((u64::from(hash.get() as u32) * places.len() as u64) >> 32) as usize
 }
 
 fn next(at: usize, places: &[Option<Slot>]) -> usize {

@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use crate::effect::{Change, Kind, encode};
 use crate::fields::Fields;
+use crate::prefetch::fetch;
 use crate::table::Table;
+
+/// An `Arc` keeps its two counts just before its contents.
+const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 
 /// What `bytes` take behind an `Arc`: two counts more, and about an eighth for the allocator's size classes and the
 /// gaps in its pages.
 pub(crate) const fn allocation(bytes: usize) -> usize {
-    (2 * size_of::<usize>() + bytes) * 9 / 8
+    (COUNTS_BYTES + bytes) * 9 / 8
 }
 
 const WELL_FORMED: &str = "a packed record was validated, or encoded here";
@@ -53,6 +57,19 @@ impl Record {
         match self {
             Self::Packed(bytes) => Self::pack(&Change { key, expires_at, ..unpack(bytes) }),
             Self::Large(hash) => Self::large(key, expires_at, hash.fields.clone()),
+        }
+    }
+
+    pub(crate) fn prefetch(&self) {
+        if let Self::Packed(bytes) = self {
+            fetch(bytes.as_ptr().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + bytes.len());
+        }
+    }
+
+    /// Asks only for what a clone or a drop touches.
+    pub(crate) fn prefetch_count(&self) {
+        if let Self::Packed(bytes) = self {
+            fetch(bytes.as_ptr().wrapping_sub(COUNTS_BYTES), 1);
         }
     }
 

@@ -1,26 +1,26 @@
 //! The committed state, written out as chunks. A chunk is encoded like an effect that creates some of the keys.
 
+use std::cell::LazyCell;
+
 use crate::effect::{Change, Field, encode};
 use crate::fields::as_pair;
 use crate::record::Record;
-use crate::table::Table;
+use crate::table::{Reader, Table};
 
 /// A chunk ends with the first string or field that takes it to this size.
 const CHUNK_BYTES: usize = 256 << 10;
 
-type Records = Box<dyn Iterator<Item = Record> + Send>;
-
 /// A store's committed state at one moment. It shares its memory with the store, and lets go of it as it is read.
 pub struct Snapshot {
-    records: Records,
+    records: LazyCell<Reader, Box<dyn FnOnce() -> Reader + Send>>,
     /// The large hash that the last chunk stopped in, and its remaining fields.
-    unfinished: Option<(Record, Records)>,
+    unfinished: Option<(Record, Reader)>,
 }
 
 impl Snapshot {
     /// `committed` is first called by [`Self::next_chunk`], away from the store's lock.
     pub(crate) fn new(committed: impl FnOnce() -> Table + Send + 'static) -> Self {
-        Self { records: Box::new(std::iter::once_with(committed).flat_map(Table::into_records)), unfinished: None }
+        Self { records: LazyCell::new(Box::new(|| committed().into_reader())), unfinished: None }
     }
 
     /// Replaces the contents of `chunk` with about 256 KiB for [`Store::load_chunk`](crate::Store::load_chunk).
@@ -35,10 +35,9 @@ impl Snapshot {
                 continue;
             }
             match self.records.next() {
-                Some(Record::Packed(bytes)) => chunk.extend_from_slice(&bytes),
-                Some(Record::Large(hash)) => {
-                    let fields = Box::new(hash.fields.clone().into_records());
-                    self.unfinished = Some((Record::Large(hash), fields));
+                Some(Record::Packed(bytes)) => chunk.extend_from_slice(bytes),
+                Some(record @ Record::Large(hash)) => {
+                    self.unfinished = Some((record.clone(), hash.fields.clone().into_reader()));
                 }
                 None => break,
             }
@@ -48,12 +47,12 @@ impl Snapshot {
 }
 
 /// Fills `chunk` with some of the fields of `hash`. Returns false if there were none left.
-fn write_fields(hash: &Record, fields: &mut Records, chunk: &mut Vec<u8>) -> bool {
+fn write_fields(hash: &Record, fields: &mut Reader, chunk: &mut Vec<u8>) -> bool {
     let mut body = Vec::new();
     while chunk.len() + body.len() < CHUNK_BYTES
         && let Some(field) = fields.next()
     {
-        let (name, value) = as_pair(&field);
+        let (name, value) = as_pair(field);
         encode(&Field { name, value: Some(value) }, &mut body);
     }
     if !body.is_empty() {

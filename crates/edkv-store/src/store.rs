@@ -3,8 +3,9 @@
 use edkv_wire::resp::Writer;
 
 use crate::commands::Spec;
-use crate::effect::{Change, Effect, Malformed, decode, validate};
+use crate::effect::{Change, Effect, Malformed, decode, keys, validate};
 use crate::keyspace::{Garbage, Keyspace, apply};
+use crate::prefetch::{PREFETCH_KEYS, Prefetch};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 use crate::table::Hasher;
@@ -18,7 +19,7 @@ pub struct Store {
     workspace: Workspace,
 }
 
-/// Why a committed entry could not be applied. The store is unchanged.
+/// Why a committed entry could not be applied. It changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommitError {
     /// The entry is not an effect.
@@ -95,20 +96,48 @@ impl Store {
     /// Takes the next committed effect. One that this store holds speculatively becomes permanent, and any other
     /// is applied. Indexes may have gaps, for the log's other kinds of entry.
     pub fn commit(&mut self, index: u64, effect: &Effect) -> Result<Garbage, CommitError> {
+        self.commit_all([(index, effect)].into_iter())
+    }
+
+    /// The same for several, which is much faster than one at a time.
+    pub fn commit_all<'a>(
+        &mut self,
+        mut effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
+    ) -> Result<Garbage, CommitError> {
         let mut garbage = Garbage::default();
-        match self.keyspace.oldest_speculation() {
-            Some(oldest) if oldest == index => self.keyspace.commit(index, &mut garbage),
-            Some(oldest) => return Err(CommitError::OutOfOrder { index, oldest }),
-            None => {
-                validate(effect)?;
-                for (change, encoded) in decode::<Change>(effect) {
-                    let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
-                    garbage.collect(apply(&mut self.keyspace.table, &change, record));
+        while effects.clone().next().is_some() {
+            if self.keyspace.oldest_speculation().is_none() {
+                self.keyspace.table.prefetch(effects.clone().flat_map(|(_, effect)| keys(effect)));
+            }
+            for (index, effect) in effects.by_ref().take(PREFETCH_KEYS) {
+                match self.keyspace.oldest_speculation() {
+                    Some(oldest) if oldest == index => self.keyspace.commit(index, &mut garbage),
+                    Some(oldest) => return Err(CommitError::OutOfOrder { index, oldest }),
+                    None => self.apply(effect, &mut garbage)?,
                 }
-                self.watches.notice(effect);
             }
         }
         Ok(garbage)
+    }
+
+    fn apply(&mut self, effect: &Effect, garbage: &mut Garbage) -> Result<(), Malformed> {
+        validate(effect)?;
+        for (change, encoded) in decode::<Change>(effect) {
+            let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
+            garbage.collect(apply(&mut self.keyspace.table, &change, record));
+        }
+        self.watches.notice(effect);
+        Ok(())
+    }
+
+    /// Says that `key` will soon be used. Do so for several keys, and then call [`Self::prefetch_record`] for each.
+    pub fn prefetch_place(&self, key: &[u8]) -> Prefetch {
+        self.keyspace.table.prefetch_place(key)
+    }
+
+    /// The second half of [`Self::prefetch_place`].
+    pub fn prefetch_record(&self, begun: Prefetch) {
+        self.keyspace.table.prefetch_record(begun);
     }
 
     /// Goes back to the committed state, and breaks every watch. Those entries that commit after all are then

@@ -1,25 +1,26 @@
 //! A hash table that never stalls and that can be copied for free.
 //!
-//! It is a tree over the hashes of the keys: each branch picks a child by the next four bits, from the top, and
+//! It is a tree over the hashes of the keys: each branch picks a child by the next two bits, from the top, and
 //! each leaf is a small table. Growing splits one leaf. A clone shares every node with its original, and a write
 //! copies only the shared nodes on its own path. The tree gives two more things for nothing: it is ordered by
 //! hash, so a hash is a cursor that survives any growth; and each node knows how soon a key below it may expire,
 //! so expiry needs no index of its own.
 
 use std::num::NonZeroU64;
-use std::sync::Arc;
 
 use siphasher::sip::SipHasher13;
+use triomphe::Arc;
 
 use crate::leaf::{Leaf, Slot};
 use crate::record::{Record, allocation};
 
-const BITS_PER_LEVEL: u32 = 4;
+/// Few, so that leaves are well filled just after a split, and all the branches together stay in the cache.
+const BITS_PER_LEVEL: u32 = 2;
 const FANOUT: usize = 1 << BITS_PER_LEVEL;
 /// Bounds the work of splitting a leaf, of copying a shared one, and of searching one for expired keys.
 const MAX_LEAF_RECORDS: usize = 224;
 /// Enough for a trillion keys. Leaves this deep no longer split, so no choice of keys can use up the hash.
-const MAX_DEPTH: u32 = 8;
+const MAX_DEPTH: u32 = 32 / BITS_PER_LEVEL;
 const BRANCH_MEMORY: usize = allocation(size_of::<[Node; FANOUT]>());
 const NEVER: u64 = u64::MAX;
 
@@ -109,7 +110,10 @@ impl Table {
         let expires_at = record.expires_at().unwrap_or(NEVER);
         let (mut node, mut depth) = (&mut self.root, 0);
         loop {
-            node.earliest = node.earliest.min(expires_at);
+            // A write that changed nothing would still take the line from every other core.
+            if expires_at < node.earliest {
+                node.earliest = expires_at;
+            }
             if matches!(&node.below, Below::Leaf(leaf) if leaf.len() >= MAX_LEAF_RECORDS && depth < MAX_DEPTH) {
                 node.split(depth, &mut self.memory);
             }
@@ -142,18 +146,8 @@ impl Table {
         self.leaves_from(0).flat_map(Leaf::slots).map(|slot| &slot.record)
     }
 
-    /// Like [`Self::records`], but lets go of each node once it is past.
-    pub(crate) fn into_records(self) -> impl Iterator<Item = Record> + Send {
-        let mut ahead = vec![self.root];
-        let leaves = std::iter::from_fn(move || {
-            loop {
-                match ahead.pop()?.below {
-                    Below::Leaf(leaf) => return Some(leaf),
-                    Below::Branch(children) => ahead.extend(Arc::unwrap_or_clone(children).into_iter().rev()),
-                }
-            }
-        });
-        leaves.flat_map(|leaf| leaf.slots().map(|slot| slot.record.clone()).collect::<Vec<_>>())
+    pub(crate) fn into_reader(self) -> Reader {
+        Reader { ahead: vec![self.root], leaf: Leaf::default(), at: 0 }
     }
 
     /// The first millisecond at which some record may have expired.
@@ -168,6 +162,34 @@ impl Table {
         let mut found = Vec::new();
         self.root.overdue(now_ms, limit, &mut found);
         found
+    }
+}
+
+/// Goes through a table's records, and lets go of each node once it is past.
+pub(crate) struct Reader {
+    /// The nodes after `leaf`, the next one last.
+    ahead: Vec<Node>,
+    leaf: Leaf,
+    /// The next of its places.
+    at: usize,
+}
+
+impl Reader {
+    pub(crate) fn next(&mut self) -> Option<&Record> {
+        loop {
+            let places = self.leaf.places();
+            if let Some(empty) = places[self.at..].iter().position(Option::is_some) {
+                self.at += empty + 1;
+                return self.leaf.places()[self.at - 1].as_ref().map(|slot| &slot.record);
+            }
+            match self.ahead.pop()?.below {
+                Below::Branch(children) => self.ahead.extend(Arc::unwrap_or_clone(children).into_iter().rev()),
+                Below::Leaf(leaf) => {
+                    leaf.slots().for_each(|slot| slot.record.prefetch());
+                    (self.leaf, self.at) = (leaf, 0);
+                }
+            }
+        }
     }
 }
 

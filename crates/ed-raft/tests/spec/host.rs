@@ -194,7 +194,8 @@ impl Process {
         self.replica.poll_messages(now, &mut messages);
         packets.extend(messages.into_iter().map(Packet::Message));
 
-        self.replica.apply_committed(|_, value| self.committed.push(value.clone()));
+        self.committed.extend(self.replica.unapplied().map(|(_, value)| value.clone()));
+        self.replica.applied();
         let still_leads = std::mem::replace(&mut self.leading, self.replica.leading()) == self.leading;
         self.speculative.retain(|(index, _)| still_leads && *index > self.replica.ledger().last().index);
 

@@ -10,6 +10,7 @@ mod catalog;
 mod cluster;
 mod keyed;
 mod keyspace;
+mod lookahead;
 mod placement;
 mod replies;
 mod routing;
@@ -122,8 +123,11 @@ impl<'a> Session<'a> {
         self.now = clock::now();
         self.batch.began.get_or_insert(self.now.time);
 
-        let (mut parser, mut consumed) = (self.parser.take().unwrap_or_default(), 0);
+        let (mut parser, mut consumed, mut seen) = (self.parser.take().unwrap_or_default(), 0, 0);
         while self.wants_input() {
+            if consumed >= seen {
+                seen = consumed + self.look_ahead(&input[consumed..]);
+            }
             match parser.parse(&input[consumed..]) {
                 Ok(Some(request)) => {
                     self.dispatch(&request.args.iter().collect::<SmallVec<[_; 8]>>());

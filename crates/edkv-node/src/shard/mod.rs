@@ -239,11 +239,12 @@ impl Shard {
         if std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading) {
             self.store.drop_speculation();
         }
-        self.replica.apply_committed(|index, effect| match self.store.commit(index.0, effect) {
+        match self.store.commit_all(self.replica.unapplied().map(|(index, effect)| (index.0, effect))) {
             Ok(garbage) if garbage.is_empty() => {}
             Ok(garbage) => self.output.garbage.push(Box::new(garbage)),
-            Err(error) => panic!("shard {} cannot apply entry {index}: {error}", self.number),
-        });
+            Err(error) => panic!("shard {} cannot apply a committed entry: {error}", self.number),
+        }
+        self.replica.applied();
         self.review_withholding();
     }
 

@@ -175,10 +175,11 @@ impl Bare {
     }
 
     fn apply_committed(&mut self) {
-        self.replica.apply_committed(|index, data| {
+        for (index, data) in self.replica.unapplied() {
             let (steps, now_ms): (Vec<Step>, u64) = postcard::from_bytes(data).expect("entries decode");
             self.committed.run(&steps, index, now_ms);
-        });
+        }
+        self.replica.applied();
     }
 
     fn send_snapshots(&mut self, io: &mut Io<Packet>) {
