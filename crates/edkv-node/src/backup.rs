@@ -1,8 +1,8 @@
 //! A backup file: the keys of one shard at one moment. It holds no log and no roster, so it fits any cluster with as
 //! many shards.
 //!
-//! After `MAGIC` come frames, each a length and a CRC-32 (four bytes each, little-endian) and then a `Frame` in
-//! postcard. The last counts the others, so a file that was cut short cannot pass for a smaller shard.
+//! After `MAGIC` come frames, as `framing` writes them. The last counts the others, so a file that was cut short cannot
+//! pass for a smaller shard.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use edkv_wire::{MAX_REQUEST_BYTES, Receipt};
 use serde::{Deserialize, Serialize};
 
+use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
 use crate::shard::Export;
 
 /// What the names of backup files end in.
@@ -69,9 +70,9 @@ impl Writer {
     }
 
     fn put(&mut self, frame: &Frame) -> io::Result<()> {
-        let body = postcard::to_stdvec(frame).map_err(io::Error::other)?;
-        self.file.write_all([body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes).as_flattened())?;
-        self.file.write_all(&body)
+        let mut bytes = Vec::new();
+        framing::encode(frame, &mut bytes);
+        self.file.write_all(&bytes)
     }
 }
 
@@ -124,7 +125,9 @@ impl Reader {
 
 impl<R: Read> Reader<R> {
     fn new(mut input: R) -> io::Result<Self> {
-        if read_array(&mut input)? != *MAGIC {
+        let mut magic = [0; MAGIC.len()];
+        fill(&mut input, &mut magic)?;
+        if magic != *MAGIC {
             return Err(damage("it is not a backup, or a newer edkv wrote it"));
         }
         let Frame::Label(label) = read_frame(&mut input)? else { return Err(damage("it has no label")) };
@@ -150,18 +153,17 @@ impl<R: Read> Reader<R> {
 }
 
 fn read_frame(input: &mut impl Read) -> io::Result<Frame> {
-    let (length, checksum) = (u32::from_le_bytes(read_array(input)?), u32::from_le_bytes(read_array(input)?));
-    let mut body = Vec::new();
-    input.take(u64::from(length).min(MAX_REQUEST_BYTES as u64)).read_to_end(&mut body)?;
-    if body.len() != length as usize || crc32fast::hash(&body) != checksum {
-        return Err(damage("it is damaged or cut short"));
-    }
-    postcard::from_bytes(&body).map_err(|_| damage("a frame of it makes no sense"))
+    let damaged = |bad: BadFrame| damage(&format!("it is damaged: {bad}"));
+    let mut header = [0; HEADER_BYTES];
+    fill(input, &mut header)?;
+    let header = Header::decode(header, MAX_REQUEST_BYTES).map_err(damaged)?;
+    let mut body = vec![0; header.body_bytes];
+    fill(input, &mut body)?;
+    header.decode_body(&body).map_err(damaged)
 }
 
-fn read_array<const N: usize>(input: &mut impl Read) -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    input.read_exact(&mut bytes).map(|()| bytes).map_err(|error| match error.kind() {
+fn fill(input: &mut impl Read, bytes: &mut [u8]) -> io::Result<()> {
+    input.read_exact(bytes).map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => damage("it is cut short"),
         _ => error,
     })

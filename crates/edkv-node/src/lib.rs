@@ -25,6 +25,7 @@ mod clients;
 mod clock;
 mod crew;
 mod door;
+mod framing;
 mod http;
 mod inbox;
 mod inspect;
@@ -43,6 +44,7 @@ mod storage;
 mod threads;
 
 pub use charter::Origin;
+pub use framing::BadFrame;
 pub use inspect::{Inspection, inspect};
 pub use security::Security;
 pub use serve::{Error, Options, serve};

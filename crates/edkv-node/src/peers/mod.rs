@@ -11,7 +11,7 @@ mod links;
 mod listen;
 mod opening;
 
-pub use self::frame::{BadFrame, Frame};
+pub use self::frame::Frame;
 pub(crate) use self::gossip::gossip;
 pub(crate) use self::handshake::{Caller, answer, inquire};
 pub(crate) use self::links::Links;
