@@ -17,6 +17,12 @@ use self::client::Batching;
 use self::plain::Plain;
 use crate::load::{Key, Load};
 
+/// The most threads that are started unasked.
+const MAX_DEFAULT_GENERATORS: usize = 10;
+/// One thread could send Kestrel's load through `edkv-client`, but on one connection to each node, which would flatter
+/// the servers. So such a load is spread over this many.
+const SEVERAL_CLIENTS: usize = 4;
+
 /// A way to talk to the servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -35,12 +41,14 @@ impl DriverKind {
         }
     }
 
-    /// The requests a second that one thread sends with time to spare.
-    pub(crate) fn easy_rate(self) -> f64 {
-        match self {
-            DriverKind::Client => 80_000.0,
-            DriverKind::Plain => 40_000.0,
-        }
+    /// How many threads send `rate` requests a second with time to spare.
+    pub(crate) fn generators_for(self, rate: f64) -> usize {
+        let taking = |each: f64| (rate / each).ceil() as usize;
+        let needed = match self {
+            DriverKind::Client => taking(450_000.0).max(taking(80_000.0).min(SEVERAL_CLIENTS)),
+            DriverKind::Plain => taking(40_000.0),
+        };
+        needed.clamp(1, MAX_DEFAULT_GENERATORS)
     }
 }
 
@@ -70,7 +78,7 @@ impl From<&ErrorReply> for Miss {
     }
 }
 
-/// Every request's task is as large as the largest future here, so all but the leanest are boxed.
+/// Every request takes as much memory as the largest future here, so all but the leanest are boxed.
 pub(crate) enum Driver {
     Client(Batching),
     Plain(Box<Plain>),

@@ -1,4 +1,4 @@
-//! One thread of load. It starts each request when it is due, whatever became of the earlier ones.
+//! One thread of load: its connections, and what it does for each request so that the answer can be checked.
 
 use std::collections::HashSet;
 use std::rc::Rc;
@@ -7,46 +7,27 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use parking_lot::Mutex;
-use tokio::task::{JoinSet, spawn_local};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Load;
-use super::arrivals::Arrivals;
 use super::keys::Key;
 use super::ledger::{OpenGet, Wrong};
-use super::pacer::Pacer;
 use super::value::Stamp;
 use super::workload::Op;
-use crate::driver::{Driver, Miss};
+use crate::driver::{Driver, DriverKind, Miss};
 use crate::report::Tally;
 
-/// Beyond this many unanswered requests in one thread, new ones are counted as misses without being sent.
-const MAX_IN_FLIGHT: usize = 100_000;
-
-/// A thread that has fallen behind starts this many requests and then sees to its answers. Starting all that is due
-/// would push them out of the processor's cache, and leave it slower and further behind.
-const MAX_STARTS_PER_TURN: usize = 256;
-
 /// How many puts one thread keeps in flight while it writes every key once.
-const PRELOAD_IN_FLIGHT: usize = 128;
+const PRELOAD_IN_FLIGHT: usize = 256;
 /// How long one of those may keep failing.
 const PRELOAD_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// Each request in flight holds one reference to its generator.
 pub(crate) struct Generator {
-    load: Arc<Load>,
-    index: usize,
+    pub(super) load: Arc<Load>,
+    pub(super) index: usize,
     driver: Driver,
-}
-
-struct Request {
-    op: Op,
-    key: usize,
-    /// When it should have been sent. Its latency counts from here.
-    due: Instant,
-    /// The second of the measurement that it belongs to; none during the warm-up.
-    second: Option<u32>,
 }
 
 impl Generator {
@@ -100,54 +81,22 @@ impl Generator {
         Ok(())
     }
 
-    /// Sends this thread's share of the traffic, whose warm-up begins at `start`, and waits for the last answer.
-    pub(crate) async fn run(self: Rc<Self>, start: Instant) -> anyhow::Result<()> {
-        let Load { workload, keys, .. } = &*self.load;
-        let mut random = fastrand::Rng::with_seed(self.load.seed(self.index));
-        let arrivals = Arrivals::new(workload, keys.share / self.load.generators() as f64, random.u64(..));
-        let pacer = Pacer::new()?;
-        let (mut now, mut starts) = (Instant::now(), 0);
-        for (offset, op) in arrivals {
-            let due = start + offset;
-            // What was due at the last wake-up is started in one turn, so it can share packets.
-            if due > now || starts == MAX_STARTS_PER_TURN {
-                pacer.wait_until(due).await?;
-                (now, starts) = (Instant::now(), 0);
-            }
-            let key = keys.pick(matches!(op, Op::LargePut | Op::LargeGet), &mut random);
-            let request = Request { op, key, due, second: (offset.as_secs() as u32).checked_sub(workload.warm_up) };
-            let lateness = now.saturating_duration_since(due);
-            if lateness > workload.timeout {
-                self.record(&request, lateness, Err(Miss::refused("the generator fell behind")));
-            } else if Rc::strong_count(&self) > MAX_IN_FLIGHT {
-                self.record(&request, lateness, Err(Miss::refused("too many in flight")));
-            } else {
-                starts += 1;
-                spawn_local(self.clone().perform(request, start));
-            }
-        }
-        while Rc::strong_count(&self) > 1 {
-            sleep(RETRY_PAUSE).await;
-        }
-        Ok(())
+    /// Whether such requests are answered in the order of their sending, within a shard.
+    pub(super) fn keeps_order(&self, op: Op) -> bool {
+        let waits = match op {
+            Op::Put | Op::LargePut => self.load.workload.durable,
+            Op::Get | Op::LargeGet => false,
+            Op::Sync | Op::BurstSync => true,
+        };
+        self.load.driver == DriverKind::Client && !waits
     }
 
-    async fn perform(self: Rc<Self>, request: Request, start: Instant) {
-        let Load { workload, keys, gaps, .. } = &*self.load;
-        let key = &keys.all[request.key];
-        let lateness = request.due.elapsed();
-        let outcome = match request.op {
-            Op::Put | Op::LargePut => self.put(key, workload.durable).await,
+    pub(super) async fn perform(&self, op: Op, key: &Key) -> Result<(), Miss> {
+        match op {
+            Op::Put | Op::LargePut => self.put(key, self.load.workload.durable).await,
             Op::Get | Op::LargeGet => self.get(key, false).await,
             Op::Sync | Op::BurstSync => self.get(key, true).await,
-        };
-        let took = request.due.elapsed();
-        let latency = if took > workload.timeout { Err(Miss::unknown("timed out")) } else { outcome.map(|()| took) };
-        if let Ok(latency) = latency {
-            let since_start = request.due - start + latency;
-            gaps[usize::from(key.shard)].answered(since_start.saturating_sub(workload.warm_up_time()));
         }
-        self.record(&request, lateness, latency);
     }
 
     async fn put(&self, key: &Key, durable: bool) -> Result<(), Miss> {
@@ -182,13 +131,7 @@ impl Generator {
         }
     }
 
-    fn record(&self, request: &Request, lateness: Duration, latency: Result<Duration, Miss>) {
-        let Some(second) = request.second else { return };
-        let cross_zone = self.load.keys.all[request.key].cross_zone;
-        self.tally().lock().record(request.op, cross_zone, second, lateness, latency.map_err(|miss| miss.reason));
-    }
-
-    fn tally(&self) -> &Mutex<Tally> {
+    pub(super) fn tally(&self) -> &Mutex<Tally> {
         &self.load.tallies[self.index]
     }
 }

@@ -43,6 +43,8 @@ impl FromStr for Part {
 /// Names are made as they are needed, on the stack.
 type Name = SmallVec<[u8; 32]>;
 
+/// Each has a cache line to itself, so one read fetches all of it, and the hot ones are not fought over together.
+#[repr(align(64))]
 pub(crate) struct Key {
     pub(crate) number: u32,
     pub(crate) shard: u16,

@@ -8,7 +8,10 @@ mod gaps;
 mod generator;
 mod keys;
 mod ledger;
+mod open_loop;
 mod pacer;
+mod queues;
+mod schedule;
 pub(crate) mod value;
 mod workload;
 
@@ -33,9 +36,6 @@ use crate::layout::Layout;
 use crate::report::Tally;
 use crate::{Options, Target};
 
-/// The most threads that are started unasked.
-const MAX_DEFAULT_GENERATORS: usize = 10;
-
 /// Who sends the workload, and from where.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Clients")]
@@ -52,6 +52,9 @@ pub struct Clients {
     /// Give each of the --generators a core of its own, and keep the servers off those
     #[arg(long, requires = "generators")]
     pub pin: bool,
+    /// The least time between two turns of a generator. What falls due in between waits, and the wait is counted
+    #[arg(long, default_value = "100us", value_parser = humantime::parse_duration)]
+    pub turn: Duration,
     /// The zone that the clients are in [default: each in its shard's home zone]
     #[arg(long)]
     pub zone: Option<String>,
@@ -103,8 +106,7 @@ impl Load {
         let keys = Keys::new(workload, clients, &layout)?;
         let driver = if target == Target::Redis { DriverKind::Plain } else { clients.driver };
         let rate = workload.steady_rates().iter().map(|(_, rate)| rate).sum::<f64>() * keys.share;
-        let needed = ((rate / driver.easy_rate()).ceil() as usize).clamp(1, MAX_DEFAULT_GENERATORS);
-        let generators = clients.generators.map_or(needed, usize::from);
+        let generators = clients.generators.map_or(driver.generators_for(rate), usize::from);
         Ok(Arc::new(Self {
             target,
             driver,
@@ -140,7 +142,7 @@ impl Load {
     pub(crate) fn send(self: &Arc<Self>, start: Instant) -> anyhow::Result<()> {
         self.on_each_generator(|generator| async move {
             // As a task it queues behind the requests that it started. The runtime's main future would jump that queue.
-            tokio::task::spawn_local(generator.run(start)).await?
+            tokio::task::spawn_local(open_loop::run(generator, start)).await?
         })
     }
 

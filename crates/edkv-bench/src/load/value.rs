@@ -3,9 +3,10 @@
 //! A value is a [`Stamp`] followed by noise. The stamp fixes the length and every byte of the noise, so no two puts
 //! carry the same data, nothing compresses, and a value that was cut short, spliced or misfiled does not decode.
 
-use bytes::{Buf, BufMut};
+use bytes::Buf;
 
 const STAMP_BYTES: usize = 12;
+const WORD_BYTES: usize = 8;
 pub(crate) const LARGE_BYTES: usize = 64 * 1024;
 
 /// The mean length of a small value, for a server that only pretends to hold them.
@@ -23,14 +24,12 @@ impl Stamp {
     pub(crate) fn encode(self, large: bool) -> Vec<u8> {
         let mut noise = self.noise();
         let length = length(&mut noise, large);
-        let mut value = Vec::with_capacity(length);
-        for field in [self.run, self.key, self.version] {
-            value.put_u32_le(field);
+        let mut value = Vec::with_capacity(length + WORD_BYTES);
+        value.extend_from_slice([self.run, self.key, self.version].map(u32::to_le_bytes).as_flattened());
+        while value.len() < length {
+            value.extend_from_slice(&word(&mut noise));
         }
-        value.resize(length, 0);
-        for chunk in value[STAMP_BYTES..].chunks_mut(8) {
-            chunk.copy_from_slice(&noise.u64(..).to_le_bytes()[..chunk.len()]);
-        }
+        value.truncate(length);
         value
     }
 
@@ -39,8 +38,10 @@ impl Stamp {
         let (mut head, rest) = value.split_at_checked(STAMP_BYTES)?;
         let stamp = Self { run: head.get_u32_le(), key: head.get_u32_le(), version: head.get_u32_le() };
         let mut noise = stamp.noise();
+        let (words, tail) = rest.as_chunks();
         let whole = value.len() == length(&mut noise, large)
-            && rest.chunks(8).all(|chunk| noise.u64(..).to_le_bytes().starts_with(chunk));
+            && words.iter().all(|&got| got == word(&mut noise))
+            && word(&mut noise).starts_with(tail);
         whole.then_some(stamp)
     }
 
@@ -48,6 +49,10 @@ impl Stamp {
         let seed = u64::from(self.key) << 32 | u64::from(self.version);
         fastrand::Rng::with_seed(seed ^ fastrand::Rng::with_seed(self.run.into()).u64(..))
     }
+}
+
+fn word(noise: &mut fastrand::Rng) -> [u8; WORD_BYTES] {
+    noise.u64(..).to_le_bytes()
 }
 
 /// Most values are a bare location; some add the state of a trip; a few add its route.

@@ -1,0 +1,64 @@
+//! One generator's requests, drawn a little ahead of their time.
+//!
+//! Millions of keys fit in no cache, and waiting for one key's ledger takes longer than all the rest of a request. But
+//! an open loop knows its future. So requests are drawn many at a time, and their keys are then read in a loop that
+//! does nothing else, in which the processor fetches them side by side.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::time::Duration;
+
+use super::Load;
+use super::arrivals::Arrivals;
+use super::keys::Keys;
+use super::workload::Op;
+
+/// Enough to keep the memory busy, and few enough that drawing them makes no request late.
+const DRAWN_AT_ONCE: usize = 64;
+
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    pub(super) op: Op,
+    /// Its position in [`Keys::all`].
+    pub(super) key: usize,
+    /// When it should be sent, since the start of the run. Its latency counts from here.
+    pub(super) due: Duration,
+}
+
+pub(super) struct Schedule<'a> {
+    keys: &'a Keys,
+    arrivals: Arrivals,
+    random: fastrand::Rng,
+    drawn: VecDeque<Request>,
+}
+
+impl<'a> Schedule<'a> {
+    pub(super) fn new(load: &'a Load, generator: usize) -> Self {
+        let mut random = fastrand::Rng::with_seed(load.seed(generator));
+        let arrivals = Arrivals::new(&load.workload, load.keys.share / load.generators() as f64, random.u64(..));
+        Self { keys: &load.keys, arrivals, random, drawn: VecDeque::new() }
+    }
+
+    /// When the next request is due, if there is one.
+    pub(super) fn next_due(&mut self) -> Option<Duration> {
+        if self.drawn.is_empty() {
+            self.draw();
+        }
+        self.drawn.front().map(|request| request.due)
+    }
+
+    /// Takes the next request, if it is due by `now`.
+    pub(super) fn take_due(&mut self, now: Duration) -> Option<Request> {
+        self.next_due().filter(|&due| due <= now).and_then(|_| self.drawn.pop_front())
+    }
+
+    fn draw(&mut self) {
+        for (due, op) in self.arrivals.by_ref().take(DRAWN_AT_ONCE) {
+            let key = self.keys.pick(matches!(op, Op::LargePut | Op::LargeGet), &mut self.random);
+            self.drawn.push_back(Request { op, key, due });
+        }
+        for request in &self.drawn {
+            black_box(self.keys.all[request.key].number);
+        }
+    }
+}
