@@ -5,8 +5,8 @@
 //! time is assumed.
 
 use std::fmt;
-use std::fs::File;
-use std::io::{BufReader, BufWriter, Read, Write};
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -234,8 +234,7 @@ impl Record {
     /// Reads what [`Record::save`] wrote.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let read = || {
-            let mut bytes = Vec::new();
-            BufReader::new(File::open(path)?).read_to_end(&mut bytes)?;
+            let bytes = fs::read(path)?;
             ensure!(bytes.starts_with(MAGIC), "it is not a record, or another version of edkv wrote it");
             postcard::from_bytes(&bytes[MAGIC.len()..]).context("it is damaged or incomplete")
         };

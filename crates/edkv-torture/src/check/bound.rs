@@ -18,6 +18,7 @@ fn beyond_window(record: &Record, time: Nanos, later: &Op) -> bool {
 /// A lost write never committed. So for as long as it lived, the window was at least as old as it, and once that
 /// age had passed the shard should have taken no further write.
 pub(super) fn check_window(record: &Record, writes: &[Write], lives: &[Life], verdicts: &mut Verdicts) {
+    // Of the writes in effect by any given time, and of those in each epoch, we need the one that was sent last.
     let mut by_effect: Vec<&Write> = writes.iter().collect();
     by_effect.sort_unstable_by_key(|write| write.in_effect());
     let mut last_sent_so_far: Vec<&Op> = Vec::with_capacity(writes.len());

@@ -1,7 +1,7 @@
 //! Judges a record against each promise.
 //!
 //! A store that may lose puts cannot be judged by searching for a linearization: no ordinary one exists. So the
-//! checker reasons as a detective does, shard by shard. First `evidence` works out from the reads alone which
+//! checker reasons from evidence, shard by shard. First `evidence` works out from the reads alone which
 //! writes were lost, and by when. Then `suffix` works out how long each write must have lived. Each rule then looks
 //! for a few operations that no correct store could have answered as this one did, and those are its counterexample.
 //!

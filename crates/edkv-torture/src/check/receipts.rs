@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 
-use super::evidence::Evidence;
+use super::evidence::{Evidence, Write};
 use super::{Claim, Verdicts};
 use crate::record::{Call, Op, Outcome, Place};
 
@@ -30,24 +30,38 @@ fn find_regress<R: Ord + Copy>(mut ranked: Vec<(&Op, R)>, regresses: fn(R, R) ->
 
     let mut highest: Option<(&Op, R)> = None;
     ranked.into_iter().find_map(|(op, rank)| {
-        while let Some(ended) = by_reply.next_if(|(ended, _)| ended.replied < op.sent) {
-            highest = highest.filter(|highest| highest.1 >= ended.1).or(Some(ended));
+        while let Some((ended, ended_rank)) = by_reply.next_if(|(ended, _)| ended.replied < op.sent) {
+            highest = highest.filter(|&(_, highest)| highest >= ended_rank).or(Some((ended, ended_rank)));
         }
-        highest.filter(|highest| regresses(highest.1, rank)).map(|highest| (highest.0, op))
+        let (earlier, earlier_rank) = highest?;
+        regresses(earlier_rank, rank).then_some((earlier, op))
     })
 }
 
+/// For each epoch that some `LOST` named: the first such answer, and the last index that it said survived.
+type Cuts<'a> = HashMap<u64, (&'a Op, u64)>;
+
 pub(super) fn check_fates(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdicts) {
     let cuts = announced_cuts(ops, verdicts);
-    let cut_of = |place: Place| cuts.get(&place.epoch).map(|&(cut, last)| (cut, place.index <= last));
+    check_answered_fates(ops, evidence, &cuts, verdicts);
+    check_cuts(evidence, &cuts, verdicts);
+}
 
+/// The answer that said where `write`'s epoch was cut, and whether by that answer the write survived.
+fn cut_of<'a>(write: &Write, cuts: &Cuts<'a>) -> Option<(&'a Op, bool)> {
+    let place = write.op.place()?;
+    cuts.get(&place.epoch).map(|&(cut, last)| (cut, place.index <= last))
+}
+
+/// Each answer to `ED.FATE` must agree with the reads, and with what was said of the put's epoch.
+fn check_answered_fates(ops: &[Op], evidence: &Evidence, cuts: &Cuts, verdicts: &mut Verdicts) {
     for op in ops {
         if let (Call::Sync(_) | Call::Fate(_), Outcome::Rejected) = (op.call, op.outcome) {
             verdicts.refute(Claim::FatesAreTrue, &[("The store disowned a receipt that it had issued", op)]);
         }
         let Call::Fate(put) = op.call else { continue };
         let Some(write) = evidence.write(put) else { continue };
-        let cut = write.op.place().and_then(cut_of);
+        let cut = cut_of(write, cuts);
         let objection = match op.outcome {
             Outcome::Done(..) => write.missed_by.or(cut.filter(|&(_, survived)| !survived).map(|(cut, _)| cut)),
             Outcome::Lost(_) if write.last_sighting.sent > op.replied => Some(write.last_sighting),
@@ -60,10 +74,12 @@ pub(super) fn check_fates(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdic
             verdicts.refute(Claim::FatesAreTrue, &steps);
         }
     }
+}
 
-    // A cut is a verdict on every write of its epoch at once.
+/// A cut is a verdict on every write of its epoch at once.
+fn check_cuts(evidence: &Evidence, cuts: &Cuts, verdicts: &mut Verdicts) {
     for write in &evidence.writes {
-        let Some((cut, survived)) = write.op.place().and_then(cut_of) else { continue };
+        let Some((cut, survived)) = cut_of(write, cuts) else { continue };
         let seen_since = Some(write.last_sighting).filter(|sighting| sighting.sent > cut.replied);
         if let Some(read) = if survived { write.missed_by } else { seen_since } {
             let steps = [("A write", write.op), ("Where its epoch was cut", cut), ("This read says otherwise", read)];
@@ -72,8 +88,8 @@ pub(super) fn check_fates(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdic
     }
 }
 
-/// For each epoch that some `LOST` named: the first such answer, and the last index that it said survived.
-fn announced_cuts<'a>(ops: &'a [Op], verdicts: &mut Verdicts) -> HashMap<u64, (&'a Op, u64)> {
+/// All answers about one epoch must cut it at the same index.
+fn announced_cuts<'a>(ops: &'a [Op], verdicts: &mut Verdicts) -> Cuts<'a> {
     let mut cuts = HashMap::new();
     for op in ops {
         let Outcome::Lost(Place { epoch, index }) = op.outcome else { continue };

@@ -43,13 +43,12 @@ pub(super) fn lives(writes: &[Write]) -> Vec<Life> {
             }
         }
         let life = &mut lives[position];
-        let mut longer = write.epoch().and_then(|epoch| later_in_epoch.get(&epoch)).map_or(*life, |l| *l.max(life));
-        loop {
+        if let Some(in_epoch) = write.epoch().and_then(|epoch| later_in_epoch.get(&epoch)) {
+            *life = (*life).max(*in_epoch);
+        }
+        // A longer life takes in more of the later writes, and one of those may prolong it again.
+        while let Some(longer) = Some(later.in_effect_before(life.until)).filter(|longer| longer.until > life.until) {
             *life = longer;
-            longer = later.in_effect_before(life.until);
-            if longer.until <= life.until {
-                break;
-            }
         }
     }
     lives

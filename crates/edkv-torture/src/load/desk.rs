@@ -1,4 +1,4 @@
-//! One thread's clerk: it makes up calls, times them, and writes them down.
+//! Each thread of the load has a desk, through which its clients make up calls, time them, and write them down.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -30,7 +30,7 @@ pub(super) struct Desk {
 
 /// An operation whose clock is running. It must be taken before the request is made, and given to [`Desk::close`].
 #[must_use]
-pub(super) struct Ticket {
+pub(super) struct OpenOp {
     pub(super) shard: u32,
     pub(super) op: Op,
 }
@@ -48,19 +48,19 @@ impl Desk {
         self.shared.keys.pick_shard(self.seat.zone)
     }
 
-    pub(super) fn open(&self, caller: Caller, shard: u32, call: Call) -> Ticket {
+    pub(super) fn open(&self, caller: Caller, shard: u32, call: Call) -> OpenOp {
         self.open_with(caller, shard, |_| call)
     }
 
     /// For a call that depends on its own id.
-    pub(super) fn open_with(&self, caller: Caller, shard: u32, call: impl FnOnce(OpId) -> Call) -> Ticket {
+    pub(super) fn open_with(&self, caller: Caller, shard: u32, call: impl FnOnce(OpId) -> Call) -> OpenOp {
         let id = self.shared.next_id.fetch_add(1, Ordering::Relaxed);
         let sent = self.shared.now();
-        Ticket { shard, op: Op { id, caller, sent, replied: sent, call: call(id), outcome: Outcome::Unknown } }
+        OpenOp { shard, op: Op { id, caller, sent, replied: sent, call: call(id), outcome: Outcome::Unknown } }
     }
 
     /// A write from the usual mix. Half are of fresh keys, so that no loss can hide behind a later put.
-    pub(super) fn open_write(&self, caller: Caller, shard: u32) -> Ticket {
+    pub(super) fn open_write(&self, caller: Caller, shard: u32) -> OpenOp {
         let keys = &self.shared.keys;
         self.open_with(caller, shard, |id| match fastrand::u16(..1000) {
             0..2 => Call::DurablePut(Key::Trip(id)),
@@ -72,7 +72,7 @@ impl Desk {
     }
 
     /// A get from the usual mix.
-    pub(super) fn open_read(&self, caller: Caller, shard: u32) -> Ticket {
+    pub(super) fn open_read(&self, caller: Caller, shard: u32) -> OpenOp {
         let Shared { keys, board, .. } = &*self.shared;
         let key = match fastrand::u8(..100) {
             0..55 => board.pick_recent(shard).map(|put| Key::Trip(put.id)),
@@ -84,7 +84,7 @@ impl Desk {
     }
 
     /// Stops an operation's clock, and writes it down.
-    pub(super) fn close(&self, Ticket { shard, op }: Ticket, heard: Heard) {
+    pub(super) fn close(&self, OpenOp { shard, op }: OpenOp, heard: Heard) {
         let outcome = match heard {
             Ok((found, receipt)) => {
                 Outcome::Done(found, receipt.map(|Receipt { epoch, index, .. }| Place { epoch, index }))

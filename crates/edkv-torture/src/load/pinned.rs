@@ -19,7 +19,7 @@ use tokio::time::{interval, sleep, timeout};
 
 use super::RETRY_PAUSE;
 use super::board::Answered;
-use super::desk::{Desk, Heard, Ticket, error_reply, found_by_delete};
+use super::desk::{Desk, Heard, OpenOp, error_reply, found_by_delete};
 use crate::record::{Call, Caller, Found, Outcome, nanos};
 
 /// The time between two calls on one connection.
@@ -31,8 +31,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Replies come in order, so calls that wait for a quorum have a connection of their own.
 #[derive(Clone, Copy)]
-enum Lane {
+enum Calls {
+    /// Writes and reads.
     Prompt,
+    /// Syncs.
     Waiting,
 }
 
@@ -51,23 +53,23 @@ pub(super) fn start(desk: &Rc<Desk>) {
         let caller = Caller::Pinned(*number as u16);
         let pinned =
             Rc::new(Pinned { desk: desk.clone(), caller, address: client.clone(), latest: RefCell::default() });
-        spawn_local(pinned.clone().keep_calling(Lane::Prompt));
-        spawn_local(pinned.keep_calling(Lane::Waiting));
+        spawn_local(pinned.clone().keep_calling(Calls::Prompt));
+        spawn_local(pinned.keep_calling(Calls::Waiting));
     }
 }
 
 impl Pinned {
-    async fn keep_calling(self: Rc<Self>, lane: Lane) {
+    async fn keep_calling(self: Rc<Self>, calls: Calls) {
         while !self.desk.shared.is_stopped() {
             let mut unanswered = VecDeque::new();
             // However the connection ends, the record's account of it is the same: these calls have no verdict.
-            let _ = self.converse(lane, &mut unanswered).await;
-            unanswered.into_iter().for_each(|ticket| self.desk.close(ticket, Err(Outcome::Unknown)));
+            let _ = self.converse(calls, &mut unanswered).await;
+            unanswered.into_iter().for_each(|open| self.desk.close(open, Err(Outcome::Unknown)));
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    async fn converse(&self, lane: Lane, unanswered: &mut VecDeque<Ticket>) -> io::Result<()> {
+    async fn converse(&self, calls: Calls, unanswered: &mut VecDeque<OpenOp>) -> io::Result<()> {
         let shared = &self.desk.shared;
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
         stream.set_nodelay(true)?;
@@ -75,16 +77,17 @@ impl Pinned {
         let (mut inbox, mut outbox) = (Vec::new(), Vec::new());
         encode_request(&mut outbox, &["ED.HOLD", "0"]);
         let mut greeted = false;
-        let mut ticks = interval(if matches!(lane, Lane::Prompt) { PROMPT_GAP } else { WAITING_GAP });
+        let mut ticks = interval(if matches!(calls, Calls::Prompt) { PROMPT_GAP } else { WAITING_GAP });
 
         while !shared.is_stopped() {
             tokio::select! {
-                _ = ticks.tick() => unanswered.extend(self.call(lane, &mut outbox)),
+                _ = ticks.tick() => unanswered.extend(self.call(calls, &mut outbox)),
                 written = writer.write(&outbox), if !outbox.is_empty() => drop(outbox.drain(..written?)),
                 read = reader.read_buf(&mut inbox) => if read? == 0 { break },
             }
             while let Some((reply, length)) = Reply::parse(&inbox).map_err(io::Error::other)? {
                 inbox.drain(..length);
+                // The first reply is to `ED.HOLD`.
                 if std::mem::replace(&mut greeted, true) {
                     self.conclude(unanswered.pop_front().ok_or(io::ErrorKind::InvalidData)?, &reply);
                 }
@@ -97,33 +100,33 @@ impl Pinned {
     }
 
     /// Makes up a call, and puts its request in `outbox`.
-    fn call(&self, lane: Lane, outbox: &mut Vec<u8>) -> Option<Ticket> {
+    fn call(&self, calls: Calls, outbox: &mut Vec<u8>) -> Option<OpenOp> {
         let (desk, keys, shard) = (&self.desk, &self.desk.shared.keys, self.desk.pick_shard());
-        if let Lane::Waiting = lane {
+        if let Calls::Waiting = calls {
             let start = *self.latest.borrow().get(&shard)?;
             encode_request(outbox, &["ED.SYNC", keys.tag(shard), &start.receipt.to_string()]);
             return Some(desk.open(self.caller, shard, Call::Sync(Some(start.id))));
         }
-        let mut ticket =
+        let mut open =
             if fastrand::bool() { desk.open_write(self.caller, shard) } else { desk.open_read(self.caller, shard) };
-        match ticket.op.call {
+        match open.op.call {
             Call::Put(key) | Call::DurablePut(key) => {
-                ticket.op.call = Call::Put(key); // A durable one would hold up this lane.
-                encode_request(outbox, &[&b"ED.SET"[..], keys.name(shard, key).as_bytes(), &keys.value(ticket.op.id)]);
+                open.op.call = Call::Put(key); // A durable one would hold up this connection.
+                encode_request(outbox, &[&b"ED.SET"[..], keys.name(shard, key).as_bytes(), &keys.value(open.op.id)]);
             }
             Call::Delete(key) => encode_request(outbox, &["ED.DEL", &keys.name(shard, key)]),
             Call::Get(key) => encode_request(outbox, &["ED.GET", &keys.name(shard, key)]),
             Call::Mark | Call::Sync(_) | Call::Fate(_) => unreachable!("the usual mix has only writes and reads"),
         }
-        Some(ticket)
+        Some(open)
     }
 
-    fn conclude(&self, ticket: Ticket, reply: &Reply) {
-        let heard = self.understand(ticket.op.call, reply);
+    fn conclude(&self, open: OpenOp, reply: &Reply) {
+        let heard = self.understand(open.op.call, reply);
         if let Ok((_, Some(receipt))) = heard {
-            self.latest.borrow_mut().insert(ticket.shard, Answered { id: ticket.op.id, receipt });
+            self.latest.borrow_mut().insert(open.shard, Answered { id: open.op.id, receipt });
         }
-        self.desk.close(ticket, heard);
+        self.desk.close(open, heard);
     }
 
     fn understand(&self, call: Call, reply: &Reply) -> Heard {

@@ -66,9 +66,9 @@ impl Pile {
         let Self { desk, client, shard, .. } = &*self;
         while self.last_answer.get().elapsed() < desk.shared.workload.patience {
             let Some((key, place)) = self.keys.borrow_mut().pop() else { return };
-            let ticket = desk.open(Caller::ReadBack, *shard, Call::Get(key));
+            let open = desk.open(Caller::ReadBack, *shard, Call::Get(key));
             let answer = desk.heard_value(client.get(desk.shared.keys.name(*shard, key)).await);
-            desk.close(ticket, answer);
+            desk.close(open, answer);
             let Ok(answer) = answer else {
                 self.keys.borrow_mut().push((key, place));
                 tokio::time::sleep(RETRY_PAUSE).await;

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::RETRY_PAUSE;
 use super::board::Answered;
-use super::desk::{Desk, Heard, Ticket, failure, found_by_delete, heard, loss};
+use super::desk::{Desk, Heard, OpenOp, failure, found_by_delete, heard, loss};
 use crate::record::{Call, Caller, Found, Key, Outcome};
 
 /// The puts a second that a quiet shard gets: fewer than one in each default window.
@@ -39,15 +39,15 @@ pub(super) async fn start(desk: &Rc<Desk>) -> Result<()> {
         for &shard in quiet {
             let tracker = tracker.clone();
             desk.repeat(QUIET_PUTS, move |desk| {
-                let ticket = desk.open_with(Caller::Tracker(zone), shard, |id| Call::Put(Key::Trip(id)));
-                spawn_local(track(desk.clone(), tracker.clone(), ticket));
+                let open = desk.open_with(Caller::Tracker(zone), shard, |id| Call::Put(Key::Trip(id)));
+                spawn_local(track(desk.clone(), tracker.clone(), open));
             });
         }
     }
     desk.repeat(puts, move |desk| {
         let caller = Caller::Tracker(zone);
-        for ticket in [desk.open_write(caller, desk.pick_shard()), desk.open_read(caller, desk.pick_shard())] {
-            spawn_local(track(desk.clone(), tracker.clone(), ticket));
+        for open in [desk.open_write(caller, desk.pick_shard()), desk.open_read(caller, desk.pick_shard())] {
+            spawn_local(track(desk.clone(), tracker.clone(), open));
         }
     });
     desk.repeat(charges, move |desk| _ = spawn_local(charge(desk.clone(), billing.scope())));
@@ -56,18 +56,18 @@ pub(super) async fn start(desk: &Rc<Desk>) -> Result<()> {
 }
 
 /// Makes one of the tracker's calls.
-async fn track(desk: Rc<Desk>, client: Client, ticket: Ticket) {
+async fn track(desk: Rc<Desk>, client: Client, open: OpenOp) {
     let keys = &desk.shared.keys;
-    let name = |key| keys.name(ticket.shard, key);
-    let put = |key, durable| client.put_with(name(key), keys.value(ticket.op.id), Put { durable, ..Put::default() });
-    let answer = match ticket.op.call {
+    let name = |key| keys.name(open.shard, key);
+    let put = |key, durable| client.put_with(name(key), keys.value(open.op.id), Put { durable, ..Put::default() });
+    let answer = match open.op.call {
         Call::Put(key) => heard(put(key, false).await, |()| Found::Unasked),
         Call::DurablePut(key) => heard(put(key, true).await, |()| Found::Unasked),
         Call::Delete(key) => heard(client.del(name(key)).await, found_by_delete),
         Call::Get(key) => desk.heard_value(client.get(name(key)).await),
         Call::Mark | Call::Sync(_) | Call::Fate(_) => unreachable!("the tracker only writes and reads"),
     };
-    desk.close(ticket, answer);
+    desk.close(open, answer);
 }
 
 /// Reads a trip that another client wrote, and syncs. A successful sync is a charge.
@@ -117,12 +117,12 @@ async fn follow_up(desk: Rc<Desk>, client: Client) {
 }
 
 pub(super) async fn ask_fate(desk: &Desk, client: &Client, caller: Caller, put: Answered) {
-    let ticket = desk.open(caller, put.receipt.shard, Call::Fate(put.id));
+    let open = desk.open(caller, put.receipt.shard, Call::Fate(put.id));
     let answer = client.fate(put.receipt).await.map_err(failure).and_then(|fate| match fate.value {
         Fate::Durable => Ok((Found::Unasked, None)),
         Fate::Lost(cut) => Err(loss(cut)),
     });
-    desk.close(ticket, answer);
+    desk.close(open, answer);
 }
 
 async fn synced(scope: &Scope) -> Heard {

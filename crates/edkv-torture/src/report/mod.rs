@@ -71,7 +71,7 @@ impl Report {
     }
 
     /// The longest span of acknowledgements that one failure erased from one shard.
-    pub fn longest_loss(&self) -> Nanos {
+    fn longest_loss(&self) -> Nanos {
         self.findings.losses.iter().map(Loss::span).max().unwrap_or(0)
     }
 

@@ -101,7 +101,7 @@ impl<'a> Stage<'a> {
     pub(super) fn hold_through_failover(&mut self, what: String, stranded: Stranded, away: &[&Node]) -> Result<()> {
         let others: Vec<&Node> = self.nodes().iter().filter(|node| !ids(away).contains(&node.id())).collect();
         let (shards, beat) = (self.cluster.file().shards as usize, self.beat);
-        let serving = |node: &&Node| Ok(node.status()?.replicas.iter().filter(|replica| replica.serving).count());
+        let serving = |node: &&Node| Ok(node.serving()?.len());
         let hold = || {
             wait_for("the other nodes to serve every shard", || {
                 let served = others.iter().map(serving).sum::<Result<usize>>()?;
@@ -139,20 +139,20 @@ impl<'a> Stage<'a> {
         self.recover()
     }
 
-    /// Ends every cut, starts every node that is down, and lets the cluster work for a beat once it is whole.
+    /// Ends every cut, starts every node that is down, and lets the cluster work for a beat once it is ready.
     pub(super) fn recover(&self) -> Result<()> {
         self.cluster.heal();
         self.nodes().iter().try_for_each(Node::start)?;
-        self.wait_until_whole()
+        self.wait_until_ready()
     }
 
     /// The same for a fault that should have ended no process.
     pub(super) fn heal(&self) -> Result<()> {
         self.cluster.heal();
-        self.wait_until_whole()
+        self.wait_until_ready()
     }
 
-    fn wait_until_whole(&self) -> Result<()> {
+    fn wait_until_ready(&self) -> Result<()> {
         self.cluster.wait_ready()?;
         thread::sleep(self.beat);
         self.cluster.check_none_exited()

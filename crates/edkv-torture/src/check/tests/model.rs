@@ -1,5 +1,5 @@
 //! Random histories from a toy store, whose operations overlap and whose replies go missing. With no flaw the checker
-//! must accept them all; with one, it must reject most.
+//! must accept them all; with one, it must reject at least a tenth, and no fewer when it is shown the receipts.
 
 use fastrand::Rng;
 
@@ -63,7 +63,7 @@ impl Store {
         self.done(Found::Unasked)
     }
 
-    /// Commits everything, unless `from`'s epoch was cut and `is_lost` minds where.
+    /// Commits everything, unless `from`'s epoch was cut at an index for which `is_lost` holds.
     fn settle(&mut self, from: Place, is_lost: impl Fn(u64) -> bool) -> Outcome {
         match self.cuts.get(from.epoch as usize) {
             Some(&index) if is_lost(index) && self.flaw != Flaw::HidesCuts => Outcome::Lost(Place { index, ..from }),
@@ -107,17 +107,13 @@ fn history(seed: u64, flaw: Flaw) -> Record {
         let now = 1_000 + Nanos::from(id) * 10;
         let (call, outcome) = store.step(id, now, &record.shards[0]);
         let (sent, replied) = (now - rng.u64(..blur), now + rng.u64(..blur));
+        let op = Op { id, caller: Caller::Billing(0), sent, replied, call, outcome };
         let op = match rng.u8(..100) {
-            0 => Op {
-                id,
-                caller: Caller::Billing(0),
-                sent: now - 900,
-                replied: now - 800,
-                call,
-                outcome: Outcome::Unknown,
-            },
-            1 => Op { id, caller: Caller::Billing(0), sent, replied: now + 3_000, call, outcome },
-            _ => Op { id, caller: Caller::Billing(0), sent, replied, call, outcome },
+            // The client gave up long before the call took effect.
+            0 => Op { sent: now - 900, replied: now - 800, outcome: Outcome::Unknown, ..op },
+            // The reply was very late.
+            1 => Op { replied: now + 3_000, ..op },
+            _ => op,
         };
         record.shards[0].push(op);
     }
