@@ -64,6 +64,7 @@ pub fn inspect(disk: &dyn Disk) -> Result<Report> {
 pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
     let survey = Survey::take(&*disk, None)?;
     let report = report(&survey);
+    // Without an owner file nobody knows the incarnation, so take one that no replica will have stored.
     let (incarnation, loss, finding) = (report.incarnation.unwrap_or(u64::MAX), report.loss, report.damage.join("; "));
     Ok((report, Recovered { incarnation, loss, finding, disk, survey }))
 }

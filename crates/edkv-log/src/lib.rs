@@ -46,6 +46,7 @@ mod catalog;
 mod checkpoint;
 mod chores;
 mod disk;
+mod draft;
 mod envelope;
 mod error;
 mod inspect;

@@ -128,6 +128,7 @@ impl Verdict {
     }
 }
 
+/// Step 1: makes all that was found durable, and deletes the drafts that a crash left.
 fn flush_all(disk: &dyn Disk, survey: &Survey) -> io::Result<()> {
     // After a failed flush, Linux may still show bytes that it will never save, unless they are written again. Only
     // the last frame can be like that, because a failed flush is the last thing that a log does.
@@ -145,6 +146,7 @@ fn flush_all(disk: &dyn Disk, survey: &Survey) -> io::Result<()> {
     disk.sync()
 }
 
+/// Step 3: begins a new segment, with a copy of every record that is kept if this is a repair.
 fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, stamp: u64) -> io::Result<Head> {
     let number = survey.segments.last().map_or(0, |segment| segment.number) + 1;
     let (draft, segment) = Writer::create(disk, &file.owner, number, stamp, None)?;
@@ -173,7 +175,7 @@ fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, st
     Ok(head)
 }
 
-/// Gets rid of the files that `head` does not need, and returns the segments that it does.
+/// Step 4: gets rid of the files that `head` does not need, and returns the segments that it does.
 fn clear_out(disk: &dyn Disk, survey: &Survey, head: &Head, set: Option<u32>) -> io::Result<VecDeque<Closed>> {
     let first_record = head.catalog.first_record().filter(|_| set.is_none());
     let closed: VecDeque<_> = (survey.segments.iter())

@@ -4,7 +4,8 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Disk, Draft};
+use crate::disk::Disk;
+use crate::draft::Draft;
 use crate::envelope::{self, Magic};
 use crate::name::Name;
 use crate::witness::Testimony;

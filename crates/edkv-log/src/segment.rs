@@ -15,13 +15,21 @@ use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Entries;
-use crate::disk::{Disk, Draft, File};
+use crate::disk::{Disk, File};
+use crate::draft::Draft;
 use crate::envelope::{self, Magic, take_u32, take_u64};
 use crate::name::Name;
 use crate::{Owner, Position, Result};
 
 const MAGIC: &Magic = b"edkv-log";
+
+// Where the fields of a frame's header lie. The checksum covers all that follows it.
+const STAMP: Range<usize> = 0..8;
 const CHECKSUM: Range<usize> = 8..12;
+const PREVIOUS_CHECKSUM: Range<usize> = 12..16;
+const POSITION: Range<usize> = 16..24;
+const LENGTH: Range<usize> = 24..32;
+const SEALED: usize = 32;
 const FRAME_HEADER: usize = 33;
 
 /// After a larger frame, the buffer gives its memory back.
@@ -97,11 +105,11 @@ impl Writer {
     pub(crate) fn append(&mut self, frame: &mut FrameBuffer, after: Link, sealed: bool) -> io::Result<Link> {
         let length = frame.entries().len() as u64;
         let bytes = &mut frame.0;
-        bytes[..8].copy_from_slice(&self.stamp.to_le_bytes());
-        bytes[12..16].copy_from_slice(&after.checksum.to_le_bytes());
-        bytes[16..24].copy_from_slice(&after.position.to_le_bytes());
-        bytes[24..32].copy_from_slice(&length.to_le_bytes());
-        bytes[32] = sealed.into();
+        bytes[STAMP].copy_from_slice(&self.stamp.to_le_bytes());
+        bytes[PREVIOUS_CHECKSUM].copy_from_slice(&after.checksum.to_le_bytes());
+        bytes[POSITION].copy_from_slice(&after.position.to_le_bytes());
+        bytes[LENGTH].copy_from_slice(&length.to_le_bytes());
+        bytes[SEALED] = sealed.into();
         let checksum = crc32fast::hash(&bytes[CHECKSUM.end..]);
         bytes[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
 

@@ -37,8 +37,15 @@ struct Record {
     offset: usize,
 }
 
-/// Frames that join, each with the index of its segment.
-struct Chain(Vec<(usize, Frame)>);
+/// One or more frames that join.
+struct Chain(Vec<Located>);
+
+#[derive(Clone)]
+struct Located {
+    /// The index of the frame's segment in [`Survey::segments`].
+    segment: usize,
+    frame: Frame,
+}
 
 impl Survey {
     /// Reads the directory, which must belong to `expected` if that is given.
@@ -112,6 +119,7 @@ impl Survey {
         }
     }
 
+    /// Starts from the last copy of the catalog. A later chain has no copy, and so cannot be read.
     fn rebuild_catalog(&mut self, chains: &[Chain]) {
         let latest = chains.iter().enumerate().rev().find_map(|(index, chain)| {
             let catalog = (0..chain.0.len()).rev().find_map(|frame| chain.catalog_from(frame, &self.segments))?;
@@ -135,49 +143,52 @@ impl Survey {
         Ok(())
     }
 
+    /// Gives each group its records, from its first to the end of the chain that holds that one.
     fn find_records(&mut self, chains: &[Chain]) {
-        let home = |first| chains.iter().rposition(|chain| chain.positions().contains(&first));
+        let chain_at = |first| chains.iter().rposition(|chain| chain.positions().contains(&first));
         for (index, chain) in chains.iter().enumerate() {
-            let at_home = |(&group, holdings): (&Group, &Holdings)| {
-                Some((group, holdings.first_record.filter(|&first| home(first) == Some(index))?))
+            let begins_here = |(&group, holdings): (&Group, &Holdings)| {
+                Some((group, holdings.first_record.filter(|&first| chain_at(first) == Some(index))?))
             };
-            let firsts = self.catalog.groups.iter().filter_map(at_home).collect();
+            let firsts = self.catalog.groups.iter().filter_map(begins_here).collect();
             self.records.extend(chain.records(firsts, &self.segments));
         }
-        let mut cut_short = Vec::new();
+        let mut incomplete = Vec::new();
         for (group, holdings) in &mut self.catalog.groups {
             let Some(first) = holdings.first_record else { continue };
             if !self.records.contains_key(group) {
                 holdings.first_record = None;
-                cut_short.push(group);
-            } else if home(first) != Some(chains.len() - 1) {
-                cut_short.push(group);
+                incomplete.push(group);
+            } else if chain_at(first) != Some(chains.len() - 1) {
+                incomplete.push(group);
             }
         }
-        if !cut_short.is_empty() {
-            self.damage.push(format!("a part of the log that groups {cut_short:?} need is missing or damaged"));
+        if !incomplete.is_empty() {
+            self.damage.push(format!("a part of the log that groups {incomplete:?} need is missing or damaged"));
         }
     }
 }
 
 fn chains(segments: &[Segment]) -> Vec<Chain> {
-    let frames = |(index, segment): (usize, &Segment)| segment.frames.clone().into_iter().map(move |f| (index, f));
-    let frames: Vec<_> = segments.iter().enumerate().flat_map(frames).collect();
-    frames.chunk_by(|(_, before), (_, after)| before.end == after.start).map(|chain| Chain(chain.to_vec())).collect()
+    let mut frames = Vec::new();
+    for (index, segment) in segments.iter().enumerate() {
+        frames.extend(segment.frames.iter().map(|frame| Located { segment: index, frame: frame.clone() }));
+    }
+    frames.chunk_by(|before, after| before.frame.end == after.frame.start).map(|chain| Chain(chain.to_vec())).collect()
 }
 
 impl Chain {
     fn positions(&self) -> Range<Position> {
-        self.0[0].1.start.position..self.0[self.0.len() - 1].1.end.position
+        self.0[0].frame.start.position..self.0[self.0.len() - 1].frame.end.position
     }
 
     fn first_segment(&self, segments: &[Segment]) -> Name {
-        Name::Segment(segments[self.0[0].0].number)
+        Name::Segment(segments[self.0[0].segment].number)
     }
 
     /// The catalog as of the chain's end, if the frame at `start` begins with a copy.
     fn catalog_from(&self, start: usize, segments: &[Segment]) -> Option<Catalog> {
-        let mut entries = self.0[start..].iter().flat_map(|(segment, frame)| segments[*segment].entries(frame));
+        let mut entries = self.0[start..].iter().flat_map(|at| segments[at.segment].entries(&at.frame));
         let (_, Entry::Catalog(encoded)) = entries.next()? else { return None };
         let mut catalog = Catalog::decode(encoded)?;
         for (position, entry) in entries {
@@ -189,7 +200,7 @@ impl Chain {
     /// The records of each group in `firsts`, from the position given there.
     fn records(&self, firsts: BTreeMap<Group, Position>, segments: &[Segment]) -> BTreeMap<Group, Vec<Record>> {
         let mut found: BTreeMap<_, _> = firsts.into_iter().map(|(group, first)| (group, (first, Vec::new()))).collect();
-        for (index, frame) in &self.0 {
+        for Located { segment: index, frame } in &self.0 {
             let segment = &segments[*index];
             for (position, entry) in segment.entries(frame) {
                 if let Entry::Record { group, bytes } = entry

@@ -59,8 +59,8 @@ impl Witness {
     /// What was last noted since the machine booted, unless it is gone or damaged.
     pub(crate) fn testimony(&self) -> Option<Testimony> {
         let present = self.0.as_ref().ok()?;
-        let ((boot, testimony), _): ((String, _), _) =
-            envelope::unwrap(MAGIC, &present.file.read_all().ok()?).ok()??;
+        let bytes = present.file.read_all().ok()?;
+        let ((boot, testimony), _) = envelope::unwrap::<(String, Testimony)>(MAGIC, &bytes).ok()??;
         (boot == present.boot).then_some(testimony)
     }
 
