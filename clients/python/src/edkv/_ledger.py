@@ -72,7 +72,7 @@ class Ledger:
 
     def synced(self, origin: Receipt, planned_at: int, following: Receipt) -> None:
         """A sync from `origin` has succeeded, and returned `following`."""
-        self._judge(lambda moment, receipt: (receipt.shard == origin.shard and moment <= planned_at) or None)
+        self._judge(lambda moment, receipt: True if receipt.shard == origin.shard and moment <= planned_at else None)
         start = self.starts.get(origin.shard)
         if start is None:
             return
@@ -102,12 +102,13 @@ class Ledger:
         self._judge(lambda _, receipt: survived if receipt == judged else None)
 
     def _judge(self, verdict: Callable[[int, Receipt], bool | None]) -> None:
+        """Asks `verdict` whether each undecided operation survived. It answers None for one that it cannot tell."""
         for position, (moment, operation) in enumerate(list(self._operations)):
             if operation.survived is None and (survived := verdict(moment, operation.receipt)) is not None:
                 self._operations[position] = (moment, replace(operation, survived=survived))
 
     def forget_through(self, planned_at: int) -> None:
-        """A whole sync has succeeded."""
+        """A sync that was planned at `planned_at` has succeeded on every shard."""
         while self._operations and self._operations[0][0] <= planned_at:
             self._operations.popleft()
         if self._truncated_at <= planned_at:

@@ -17,12 +17,12 @@ MAX_IDLE_PER_NODE = 64
 Args = Sequence[bytes | str | int]
 
 
-class NotSent(Exception):
-    """No connection could be made, so the node never saw the request."""
+class NotApplied(Exception):
+    """The request certainly had no effect: no connection could be made, or the node refused it."""
 
 
 class Unanswered(Exception):
-    """The node may have seen the request."""
+    """The request may have had its effect: no reply came, or one that gives no verdict."""
 
 
 class Pool:
@@ -40,7 +40,7 @@ class Pool:
         try:
             connection = self._reuse(address) or self._dial(address, give_up)
         except redis.RedisError as error:
-            raise NotSent(f"{address}: {error}") from error
+            raise NotApplied(f"{address}: {error}") from error
         try:
             reply = self._exchange(connection, args, give_up)
         except redis.ResponseError as error:

@@ -11,7 +11,7 @@ from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
 from redis.exceptions import MovedError
 
 from ._errors import Error, Lost, Rejected, Unavailable, Unknown
-from ._pool import Args, NotSent, Pool, Unanswered
+from ._pool import Args, NotApplied, Pool, Unanswered
 from ._types import Loss, Receipt
 
 RETRY_PAUSE = 0.005
@@ -48,7 +48,7 @@ class Router:
             try:
                 self._shards = self._describe(seed, give_up=lambda _: False)
                 return
-            except (NotSent, Unanswered) as error:
+            except (NotApplied, Unanswered) as error:
                 failures.append(str(error))
         raise Unavailable(f"cannot reach the cluster: {'; '.join(failures)}")
 
@@ -71,9 +71,9 @@ class Router:
                 if writes:
                     raise Unknown(f"a write to shard {shard} may or may not have been applied: {error}") from error
                 trouble: Exception = error
-            except NotSent as error:
+            except NotApplied as error:
                 trouble = error
-            # The first redirection is followed at once. Anything else calls for patience, and a second opinion.
+            # The first redirection is followed at once. Otherwise, wait a little and ask another node who leads.
             if not first or self._shards[shard].leader == leader:
                 time.sleep(RETRY_PAUSE)
                 self._survey(shard, leader)
@@ -82,9 +82,9 @@ class Router:
                 raise Unavailable(f"shard {shard} is unavailable, and nothing was changed: {trouble}") from trouble
 
     def _attempt(self, shard: int, leader: str | None, args: Args) -> Any:
-        """Raises `NotSent` for a refusal too, and `Unanswered` for a reply that gives no verdict."""
+        """Sends the command once."""
         if leader is None:
-            raise NotSent("it has no leader")
+            raise NotApplied("it has no leader")
 
         def deposed(silence: float) -> bool:
             self._survey(shard, leader)
@@ -104,11 +104,11 @@ class Router:
         patience = DEPOSED_PATIENCE * self._suspect_after
         try:
             described = self._describe(self._dial(random.choice(others)), give_up=lambda silence: silence > patience)
-        except (NotSent, Unanswered):
+        except (NotApplied, Unanswered):
             return
         for number, (known, heard) in enumerate(zip(self._shards, described)):
-            is_lead = number == shard and known.leader == doubted and heard.leader not in (doubted, None)
-            if heard.epoch > known.epoch or is_lead:
+            names_another = number == shard and known.leader == doubted and heard.leader not in (doubted, None)
+            if heard.epoch > known.epoch or names_another:
                 self._shards[number] = heard
 
     def _describe(self, address: str, give_up: Callable[[float], bool]) -> list[Shard]:
@@ -128,10 +128,10 @@ class Router:
         ]
 
 
-def _classify(error: redis.ResponseError) -> NotSent | Unanswered | Error:
+def _classify(error: redis.ResponseError) -> NotApplied | Unanswered | Error:
     match error.status_code:
         case "MOVED" | "TRYAGAIN" | "CLUSTERDOWN":
-            return NotSent(f"the node said {error.status_code} {error}")
+            return NotApplied(f"the node said {error.status_code} {error}")
         case "TIMEOUT" | "UNKNOWN":
             return Unanswered(f"the node said {error}")
         case "LOST":

@@ -8,12 +8,12 @@ use crate::transaction::Transaction;
 
 /// One of the four ways to give a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Clock {
+pub(super) struct TimeFormat {
     unit_ms: i64,
     from_now: bool,
 }
 
-impl Clock {
+impl TimeFormat {
     pub(super) const SECONDS: Self = Self { unit_ms: 1000, from_now: true };
     pub(super) const MILLISECONDS: Self = Self { unit_ms: 1, from_now: true };
     const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
@@ -58,25 +58,25 @@ pub(super) fn set_expiry(transaction: &mut Transaction, key: &[u8], expires_at: 
 }
 
 pub(super) fn expire(call: Call) -> Result {
-    expire_by(call, Clock::SECONDS)
+    expire_by(call, TimeFormat::SECONDS)
 }
 
 pub(super) fn pexpire(call: Call) -> Result {
-    expire_by(call, Clock::MILLISECONDS)
+    expire_by(call, TimeFormat::MILLISECONDS)
 }
 
 pub(super) fn expireat(call: Call) -> Result {
-    expire_by(call, Clock::UNIX_SECONDS)
+    expire_by(call, TimeFormat::UNIX_SECONDS)
 }
 
 pub(super) fn pexpireat(call: Call) -> Result {
-    expire_by(call, Clock::UNIX_MILLISECONDS)
+    expire_by(call, TimeFormat::UNIX_MILLISECONDS)
 }
 
-fn expire_by(call: Call, clock: Clock) -> Result {
+fn expire_by(call: Call, format: TimeFormat) -> Result {
     let key = call.args[0];
     let conditions = Conditions::parse(&call.args[2..])?;
-    let new = clock.deadline(integer(call.args[1])?, &call)?.max(0) as u64;
+    let new = format.deadline(integer(call.args[1])?, &call)?.max(0) as u64;
     let allowed = call.transaction.get(key)?.is_some_and(|record| conditions.allow(record.expires_at(), new));
     if allowed {
         set_expiry(call.transaction, key, Some(new))?;
@@ -96,23 +96,23 @@ pub(super) fn persist(call: Call) -> Result {
 }
 
 pub(super) fn ttl(call: Call) -> Result {
-    tell_expiry(call, Clock::SECONDS)
+    tell_expiry(call, TimeFormat::SECONDS)
 }
 
 pub(super) fn pttl(call: Call) -> Result {
-    tell_expiry(call, Clock::MILLISECONDS)
+    tell_expiry(call, TimeFormat::MILLISECONDS)
 }
 
 pub(super) fn expiretime(call: Call) -> Result {
-    tell_expiry(call, Clock::UNIX_SECONDS)
+    tell_expiry(call, TimeFormat::UNIX_SECONDS)
 }
 
 pub(super) fn pexpiretime(call: Call) -> Result {
-    tell_expiry(call, Clock::UNIX_MILLISECONDS)
+    tell_expiry(call, TimeFormat::UNIX_MILLISECONDS)
 }
 
-fn tell_expiry(call: Call, clock: Clock) -> Result {
-    let (origin, unit) = (clock.origin(&call), clock.unit_ms as u64);
+fn tell_expiry(call: Call, format: TimeFormat) -> Result {
+    let (origin, unit) = (format.origin(&call), format.unit_ms as u64);
     call.out.int(match call.transaction.get(call.args[0])?.map(Record::expires_at) {
         None => -2,
         Some(None) => -1,

@@ -5,8 +5,7 @@ use edkv_wire::resp::Writer;
 use super::{Call, Error, Result, counters, expiry, hashes, keys, ranges, strings};
 use crate::transaction::Transaction;
 
-/// One data command. Positions and counts include the command's name, as
-/// they do in the reply to `COMMAND`.
+/// One data command. Positions and counts include the command's name, as they do in the reply to `COMMAND`.
 #[derive(Debug)]
 pub struct Spec {
     /// In lower case.

@@ -1,7 +1,7 @@
 //! Getting and setting whole strings.
 
 use super::arguments::{keyword, pairs};
-use super::expiry::{Clock, set_expiry};
+use super::expiry::{TimeFormat, set_expiry};
 use super::{Call, Error, Result, bulk_or_nil};
 use crate::effect::Change;
 use crate::record::{Record, Value};
@@ -47,8 +47,8 @@ pub(super) fn getex(mut call: Call) -> Result {
     let (Some(_), old) = string(call.transaction, key)? else { return get(call) };
     let new = match lifetime {
         None => old,
-        Some(Lifetime::Flag) => None,
-        Some(Lifetime::Until(clock, time)) => Some(clock.positive_deadline(time, &call)?),
+        Some(Lifetime::Untimed) => None,
+        Some(Lifetime::Until(format, time)) => Some(format.positive_deadline(time, &call)?),
     };
     reply_with_string(&mut call)?;
     if matches!(lifetime, Some(Lifetime::Until(..))) || new != old {
@@ -74,8 +74,8 @@ pub(super) fn set(mut call: Call) -> Result {
     let Options { only_if_exists, get, lifetime } = Options::parse(&call.args[2..], "keepttl")?;
     let expires_at = match lifetime {
         None => None,
-        Some(Lifetime::Flag) => call.transaction.get(key)?.and_then(Record::expires_at),
-        Some(Lifetime::Until(clock, time)) => Some(clock.positive_deadline(time, &call)?),
+        Some(Lifetime::Untimed) => call.transaction.get(key)?.and_then(Record::expires_at),
+        Some(Lifetime::Until(format, time)) => Some(format.positive_deadline(time, &call)?),
     };
     let allowed = match only_if_exists {
         Some(wanted) => call.transaction.get(key)?.is_some() == wanted,
@@ -93,15 +93,15 @@ pub(super) fn set(mut call: Call) -> Result {
 }
 
 pub(super) fn setex(call: Call) -> Result {
-    set_expiring(call, Clock::SECONDS)
+    set_expiring(call, TimeFormat::SECONDS)
 }
 
 pub(super) fn psetex(call: Call) -> Result {
-    set_expiring(call, Clock::MILLISECONDS)
+    set_expiring(call, TimeFormat::MILLISECONDS)
 }
 
-fn set_expiring(call: Call, clock: Clock) -> Result {
-    let expires_at = clock.positive_deadline(call.args[1], &call)?;
+fn set_expiring(call: Call, format: TimeFormat) -> Result {
+    let expires_at = format.positive_deadline(call.args[1], &call)?;
     call.transaction.write(Change::string(call.args[0], call.args[2], Some(expires_at)))?;
     call.out.ok();
     Ok(())
@@ -143,13 +143,13 @@ struct Options<'a> {
 #[derive(Clone, Copy)]
 enum Lifetime<'a> {
     /// The command's own option that takes no time: `KEEPTTL` or `PERSIST`.
-    Flag,
-    Until(Clock, &'a [u8]),
+    Untimed,
+    Until(TimeFormat, &'a [u8]),
 }
 
 impl<'a> Options<'a> {
-    /// An option may be repeated, but not contradicted.
-    fn parse(args: &[&'a [u8]], lifetime_flag: &str) -> Result<Self> {
+    /// An option may be repeated, but not contradicted. `untimed` is the name that [`Lifetime::Untimed`] has here.
+    fn parse(args: &[&'a [u8]], untimed: &str) -> Result<Self> {
         let mut options = Self::default();
         let mut args = args.iter();
         while let Some(option) = args.next() {
@@ -157,13 +157,13 @@ impl<'a> Options<'a> {
                 ("nx", _) if options.only_if_exists != Some(true) => options.only_if_exists = Some(false),
                 ("xx", _) if options.only_if_exists != Some(false) => options.only_if_exists = Some(true),
                 ("get", _) => options.get = true,
-                (name, None | Some(Lifetime::Flag)) if name == lifetime_flag => options.lifetime = Some(Lifetime::Flag),
+                (name, None | Some(Lifetime::Untimed)) if name == untimed => options.lifetime = Some(Lifetime::Untimed),
                 (name, earlier) => {
-                    let (clock, time) = Clock::of_option(name).zip(args.next()).ok_or(Error::SYNTAX)?;
-                    if earlier.is_some_and(|earlier| !matches!(earlier, Lifetime::Until(same, _) if same == clock)) {
+                    let (format, time) = TimeFormat::of_option(name).zip(args.next()).ok_or(Error::SYNTAX)?;
+                    if earlier.is_some_and(|earlier| !matches!(earlier, Lifetime::Until(same, _) if same == format)) {
                         return Err(Error::SYNTAX);
                     }
-                    options.lifetime = Some(Lifetime::Until(clock, time));
+                    options.lifetime = Some(Lifetime::Until(format, time));
                 }
             }
         }
