@@ -32,7 +32,7 @@ thing to undo at a truncation and one thing to keep in a snapshot.
 All the groups on a node share a disk and a witness, so they could have shared an incarnation. But a replica can be
 removed from a node, have its log deleted, and be added there again while the node runs on. Replaying the log, it
 would come to the old admission of its own incarnation, take itself for proved, and count with a log that it had
-forgotten. So the node supplies only the evidence (`Boot::run`), and each replica draws its own name.
+forgotten. So the node supplies only the evidence (`Boot::disk_incarnation`), and each replica draws its own name.
 
 ## What holds it
 

@@ -51,6 +51,7 @@ impl Candidate {
         self.has_served |= voter.history.is_some();
     }
 
+    /// Whether a quorum has voted for it. If only lost disks keep it from leading, it notes that for its host.
     pub(crate) fn has_won(&self, local: &mut Local) -> bool {
         if !local.disk.has_completed(self.own_vote) {
             return false;
@@ -61,8 +62,8 @@ impl Candidate {
             return false;
         }
 
-        // When all agree, whoever holds a durable entry has had a veto. But if half of the disks are known to have lost
-        // their data, nobody may be left to use it. Empty disks are innocent only in a group that has never served.
+        // A vote by all is safe because whoever holds a durable entry could have refused. But if half of the disks have
+        // lost their data, nobody may hold that entry any more. An empty disk counts as lost once the group has served.
         let statuses = roster.voters().filter_map(|member| vote_of(member.id)).map(|standing| standing.status);
         let is_loss =
             |status: &Status| if self.has_served { status.has_forgotten() } else { *status == Status::Damaged };

@@ -78,7 +78,7 @@ impl Disk {
         }
     }
 
-    /// The log was cut back to `last`. Writes under way hold entries that are no longer the log's, so their
+    /// The log was truncated to `last`. Writes under way hold entries that are no longer the log's, so their
     /// completions, however late, must not vouch for the entries that take their places.
     pub(crate) fn truncate(&mut self, last: Index) {
         self.truncated |= last < self.written;

@@ -56,9 +56,8 @@ impl Entry {
 
 /// Serde would otherwise treat data as a sequence, a byte at a time.
 mod as_bytes {
-    use std::fmt;
+    use std::borrow::Cow;
 
-    use serde::de::{Error, Visitor};
     use serde::{Deserializer, Serializer};
 
     use super::Data;
@@ -68,20 +67,6 @@ mod as_bytes {
     }
 
     pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Data, D::Error> {
-        deserializer.deserialize_bytes(Bytes)
-    }
-
-    struct Bytes;
-
-    impl Visitor<'_> for Bytes {
-        type Value = Data;
-
-        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            f.write_str("bytes")
-        }
-
-        fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Data, E> {
-            Ok(bytes.into())
-        }
+        serde_bytes::deserialize::<Cow<[u8]>, D>(deserializer).map(Data::from)
     }
 }

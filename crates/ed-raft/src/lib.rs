@@ -41,7 +41,7 @@
 //!
 //! let (me, mut now) = (NodeId(0), Time::ZERO);
 //! let mut disk = Stored::founding([me]);
-//! let boot = Boot { run: 1, loss: None, seed: 7 };
+//! let boot = Boot { disk_incarnation: 1, loss: None, seed: 7 };
 //! let mut replica = Replica::start(me, Config::default(), disk.clone(), boot, now);
 //! let mut collect = |replica: &mut Replica, now| {
 //!     replica.poll_messages(now, &mut Vec::new());

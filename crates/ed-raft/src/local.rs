@@ -1,6 +1,5 @@
 //! The state that a replica has in every role: its log, its disk, its promises and its outbox.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::disk::Disk;
@@ -35,7 +34,7 @@ pub(crate) struct Local {
     /// The loss that its disk still records, until this write is there.
     ending_loss: Option<(Status, WriteId)>,
     /// Messages, each with the write that must be on disk before it goes.
-    outbox: VecDeque<(WriteId, Message)>,
+    outbox: Vec<(WriteId, Message)>,
     seed: u64,
 }
 
@@ -65,7 +64,7 @@ impl Local {
             promise: (Term(0), Time::ZERO),
             starting_until: now + config.lease,
             ending_loss: None,
-            outbox: VecDeque::new(),
+            outbox: Vec::new(),
             seed: rng.u64(..),
             config,
         };
@@ -77,7 +76,8 @@ impl Local {
         self.hard.term
     }
 
-    /// It owns up to a loss for as long as a crash would bring that back, since others count the losses.
+    /// What it says of itself. It goes on reporting a loss of data until its disk no longer records one: others count
+    /// the replicas that have lost data, and a crash before then would make it one of them again.
     pub(crate) fn standing(&self) -> Standing {
         match self.ending_loss {
             Some((status, write)) if !self.disk.has_completed(write) => Standing { status, ..self.hard.standing },
@@ -89,7 +89,8 @@ impl Local {
         (self.hard.term, self.hard.vote) = (term, None);
     }
 
-    /// Its promises stand, because the old history's leader may still be counting on them.
+    /// See [`Replica::refound`](crate::Replica::refound). Its promises still bind it, because the old history's leader
+    /// may be counting on them.
     pub(crate) fn refound(&mut self, now: Time, term: Term) -> History {
         let first = Position { term: term.max(self.term().next()), index: self.log.last().index.max(Index(1)) + 1 };
         let history = History(self.random());
@@ -176,8 +177,8 @@ impl Local {
 
     // Standing.
 
-    /// Notes that its leader knows of no commit. If that leader has met this very incarnation, as a late message from
-    /// long ago would not have, then there was nothing to forget.
+    /// Called when its leader knows of no commit. The group is then new, and an empty disk has lost nothing. But the
+    /// word of that may be a late message from long ago, so it counts only if the log admits this very incarnation.
     ///
     /// At any other time only proof ends a known loss: entries may be unflushed, or come from a deposed leader.
     pub(crate) fn join_founding(&mut self) {
@@ -237,17 +238,13 @@ impl Local {
             _ => WriteId(0),
         };
         if self.outbox.len() < MAX_OUTBOX {
-            self.outbox.push_back((needs, self.message(to, body)));
+            self.outbox.push((needs, self.message(to, body)));
         }
     }
 
     /// Moves the queued messages that no longer wait for the disk to `out`.
     pub(crate) fn drain_outbox(&mut self, out: &mut Vec<Message>) {
-        for _ in 0..self.outbox.len() {
-            match self.outbox.pop_front() {
-                Some((needs, message)) if self.disk.has_completed(needs) => out.push(message),
-                waiting => self.outbox.extend(waiting),
-            }
-        }
+        let ready = self.outbox.extract_if(.., |(needs, _)| self.disk.has_completed(*needs));
+        out.extend(ready.map(|(_, message)| message));
     }
 }

@@ -12,7 +12,8 @@ use std::collections::VecDeque;
 
 use crate::{Data, Entry, History, Index, Ledger, Payload, Position, Roster, Stored, Term};
 
-/// The most entries forgotten in one call beyond twice those just applied, so that no call takes long.
+/// One call forgets at most twice the entries that it applies, and this many more. So a backlog shrinks, but no call
+/// takes long.
 const FORGET_AT_ONCE: u64 = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -108,14 +109,13 @@ impl Log {
 
     /// The size of the entries after `after` and up to `through`, as far as they are in memory.
     pub(crate) fn bytes(&self, after: Index, through: Index) -> u64 {
-        let total = |index| self.slot(index).map_or(self.base_bytes, |slot| slot.bytes);
-        total(through).saturating_sub(total(after.min(through)))
+        self.total_at(through).saturating_sub(self.total_at(after.min(through)))
     }
 
     /// The entries after `after` and up to `through`: as many as fit in `max_bytes`, but at least one.
     pub(crate) fn batch(&self, after: Index, through: Index, max_bytes: u64) -> Vec<Entry> {
         let (start, end) = (self.count_to(after), self.count_to(through.max(after)));
-        let limit = self.slot(after).map_or(self.base_bytes, |slot| slot.bytes).saturating_add(max_bytes);
+        let limit = self.total_at(after).saturating_add(max_bytes);
         let fitting = match self.slot(through) {
             Some(slot) if slot.bytes > limit => self.slots.partition_point(|slot| slot.bytes <= limit),
             _ => end,
@@ -167,6 +167,11 @@ impl Log {
     /// How many entries in memory lie at or before `index`.
     fn count_to(&self, index: Index) -> usize {
         index.since(self.base.index) as usize
+    }
+
+    /// The running total of sizes at `index`, or at the base if that entry is not in memory.
+    fn total_at(&self, index: Index) -> u64 {
+        self.slot(index).map_or(self.base_bytes, |slot| slot.bytes)
     }
 
     fn slot(&self, index: Index) -> Option<&Slot> {

@@ -116,7 +116,7 @@ pub struct Answer {
 pub enum Phase {
     /// It has been running for less than a lease, and cannot vote yet.
     Starting,
-    /// Neither of the others.
+    /// It can vote, and could take over.
     Running,
     /// Its host is about to stop it.
     Retiring,
@@ -134,7 +134,7 @@ pub enum Outcome {
     },
     /// The follower lacks the previous entry. The logs cannot be the same beyond this one of its own.
     Missing(Position),
-    /// It was only a [pulse](Body::Pulse).
+    /// The answer to a [pulse](Body::Pulse): the follower is there, and says nothing of its log.
     Present,
 }
 

@@ -10,7 +10,7 @@ use crate::{Entry, Incarnation, Index, Ledger, NodeId, Release, Roster, Standing
 pub struct Boot {
     /// Names an unbroken life of the disk. It may be the same as at the last start **only** if the disk provably holds
     /// everything that was ever reported flushed. Otherwise it is a new random number, and the replica is unproved.
-    pub run: u64,
+    pub disk_incarnation: u64,
     /// Names the latest occasion on which this disk was *known* to have lost data, however long ago.
     pub loss: Option<u64>,
     /// The source of all the replica's randomness. It must be new at every start.
@@ -28,24 +28,25 @@ pub struct HardState {
     pub release: Option<Release>,
     /// Its incarnation and status.
     pub standing: Standing,
-    /// The [`Boot::run`] in which it took that incarnation.
-    pub run: u64,
+    /// The [`Boot::disk_incarnation`] under which it took its own.
+    pub disk_incarnation: u64,
     /// The [`Boot::loss`] that its status already allows for.
     pub loss: Option<u64>,
 }
 
 impl HardState {
-    /// The state in which to start. A run that matches preserves the standing, and never improves it.
+    /// The state in which to start. While the disk's incarnation lasts, the standing stays as it was.
     pub(crate) fn at_start(stored: Option<Self>, boot: Boot, fresh: Incarnation) -> Self {
         let status = match stored {
-            Some(stored) if stored.run == boot.run => return stored,
+            Some(stored) if stored.disk_incarnation == boot.disk_incarnation => return stored,
             _ if boot.loss.is_some() && boot.loss != stored.and_then(|stored| stored.loss) => Status::Damaged,
             Some(stored) if stored.standing.status.has_forgotten() => stored.standing.status,
             Some(_) => Status::Unproved,
             None => Status::Empty,
         };
         let (term, vote, release) = stored.map(|stored| (stored.term, stored.vote, stored.release)).unwrap_or_default();
-        Self { term, vote, release, standing: Standing { incarnation: fresh, status }, run: boot.run, loss: boot.loss }
+        let standing = Standing { incarnation: fresh, status };
+        Self { term, vote, release, standing, disk_incarnation: boot.disk_incarnation, loss: boot.loss }
     }
 }
 

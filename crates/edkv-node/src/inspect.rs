@@ -46,7 +46,7 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
 
     let (mut replicas, mut unreadable, mut exported) = (Vec::new(), Vec::new(), Vec::new());
     for group in log.groups() {
-        let boot = Boot { run: log.incarnation, loss: log.loss, seed: clock::entropy() };
+        let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: clock::entropy() };
         let (node, founders, config) = (node.unwrap_or_default(), Vec::new(), Config::default());
         match Shard::recover(Start { shard: group, node, founders, config, boot }, Some(&log), clock::now) {
             Err(error) => unreadable.push(format!("shard {group}: {error}")),

@@ -34,7 +34,7 @@ impl Steward {
     pub(crate) fn new(node: Arc<Node>, data: PathBuf, log: &Recovered) -> io::Result<Self> {
         let charter = Charter::new(&node.cluster, &node.placement());
         charter.save(&data)?;
-        let boot = Boot { run: log.incarnation, loss: log.loss, seed: 0 };
+        let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
         Ok(Self { node, data, boot, saved: charter.placement.version })
     }
 

@@ -26,7 +26,7 @@ impl Group {
         let now = Now { time: Time::ZERO, unix_ms: 0 };
         let start = |node: u32| {
             let founders = ids(if node < 3 { &[0, 1, 2] } else { &[] });
-            let boot = Boot { run: 1, loss: None, seed: seed + u64::from(node) };
+            let boot = Boot { disk_incarnation: 1, loss: None, seed: seed + u64::from(node) };
             let start = Start { shard: 0, node: NodeId(node), founders, config: Config::default(), boot };
             let mut shard = Shard::recover(start, None, || now).unwrap();
             shard.set_home(NodeId(0));

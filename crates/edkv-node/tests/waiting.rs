@@ -19,7 +19,7 @@ impl Wake for Alarm {
 
 #[test]
 fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
-    let (node, boot) = (NodeId(0), Boot { run: 1, loss: None, seed: 1 });
+    let (node, boot) = (NodeId(0), Boot { disk_incarnation: 1, loss: None, seed: 1 });
     let start = Start { shard: 0, node, founders: vec![node], config: Config::default(), boot };
     let mut now = Now { time: Time::ZERO, unix_ms: 0 };
     let mut shard = Shard::recover(start, None, || now).unwrap();

@@ -29,7 +29,13 @@ impl Dice for Rng {
     fn weighted<T: Copy>(&mut self, options: &[(T, u32)]) -> Option<T> {
         let total: u32 = options.iter().map(|&(_, weight)| weight).sum();
         let mut left = self.u32(..total.max(1));
-        options.iter().find(|&&(_, weight)| left.checked_sub(weight).map(|rest| left = rest).is_none()).map(|o| o.0)
+        for &(option, weight) in options {
+            if left < weight {
+                return Some(option);
+            }
+            left -= weight;
+        }
+        None
     }
 
     fn up_to(&mut self, most: Duration) -> Duration {

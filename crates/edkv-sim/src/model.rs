@@ -22,15 +22,15 @@ pub(crate) enum Step {
     /// Comes first. The other steps happen only if the key is watched and has not changed since.
     IfUnchanged(u8),
     /// Counts the keys and scans them. Its results are the count, and a bit for each key found. It comes alone.
-    Survey,
+    CountAndScan,
 }
 
 impl Step {
     pub(crate) fn key(self) -> u8 {
         match self {
             Self::Get(key) | Self::Type(key) | Self::Delete(key) | Self::Watch(key) | Self::IfUnchanged(key) => key,
-            Self::Survey => 0,
             Self::Set(key, _) | Self::Add(key, _) | Self::Expire(key, _) => key,
+            Self::CountAndScan => 0,
         }
     }
 }
@@ -73,7 +73,7 @@ pub(crate) struct Outcome {
     pub(crate) wrote: bool,
     /// The last entry that the results depend on.
     pub(crate) rests_on: Index,
-    /// Of a survey: a bit for each key that has expired, but whose delete may not have been logged yet.
+    /// Of [`Step::CountAndScan`]: a bit for each key that has expired, but whose delete may not have been logged yet.
     lingering: i64,
 }
 
@@ -92,8 +92,8 @@ impl Outcome {
 impl Keys {
     /// Runs `steps` as the entry at `index`.
     pub(crate) fn run(&mut self, steps: &[Step], index: Index, now_ms: u64) -> Outcome {
-        if steps == [Step::Survey] {
-            return self.survey(now_ms);
+        if steps == [Step::CountAndScan] {
+            return self.count_and_scan(now_ms);
         }
         let mut outcome = Outcome { results: Vec::new(), wrote: false, rests_on: Index(0), lingering: 0 };
         for &step in steps {
@@ -112,7 +112,7 @@ impl Keys {
         outcome
     }
 
-    fn survey(&self, now_ms: u64) -> Outcome {
+    fn count_and_scan(&self, now_ms: u64) -> Outcome {
         let those = |expired: bool| -> i64 {
             let is_one = |key: &Key| key.value.is_some() && key.has_expired(now_ms) == expired;
             (0..).zip(&self.0).map(|(place, key)| i64::from(is_one(key)) << place).sum()
@@ -150,7 +150,7 @@ impl Key {
         match step {
             Step::Get(_) => (self.value, false),
             Step::Type(_) => (existed.then_some(1), false),
-            Step::Survey => unreachable!("it is about no one key"),
+            Step::CountAndScan => unreachable!("it is about no one key"),
             Step::Watch(_) => {
                 self.is_watched = true;
                 (self.value, false)

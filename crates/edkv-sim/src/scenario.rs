@@ -54,7 +54,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub(crate) fn draw(rng: &mut Rng, most_shards: usize, can_move: bool) -> Self {
+    pub(crate) fn draw(rng: &mut Rng, max_shards: usize, can_move: bool) -> Self {
         let founders = rng.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5]);
         let config = draw_config(rng);
         let lease = config.lease;
@@ -66,7 +66,7 @@ impl Scenario {
             fewest_voters: if changes_members && rng.percent(30) { rng.u32(1..=founders) } else { founders },
             moves: can_move && changes_members && rng.bool(),
             salvage: false,
-            shards: rng.u32(1..=most_shards as u32) as usize,
+            shards: rng.u32(1..=max_shards as u32) as usize,
             length: lease * rng.u32(15..60),
             wild_clocks: rng.percent(20),
             latency: rng.scaled(lease / 16, 5),

@@ -22,11 +22,13 @@ pub fn sweep(target: Target, seeds: Range<u64>, threads: Option<usize>, seek: Op
     let (next, end) = (AtomicU64::new(seeds.start), AtomicU64::new(seeds.end));
     let sweep = Mutex::new(Sweep::default());
     let work = || {
-        while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|&seed| seed < end.load(Relaxed)) {
+        let unclaimed = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        for seed in unclaimed.take_while(|&seed| seed < end.load(Relaxed)) {
             let report = crate::run(target, seed, false);
             let mut sweep = sweep.lock().expect("no thread panics while it holds the lock");
             sweep.tally.merge(&report.tally);
             let fails = report.violations.iter().any(|violation| seek.is_none_or(|rule| rule == violation.rule));
+            // A failure lowers the end, so that only earlier seeds go on.
             if fails && seed < end.fetch_min(seed, Relaxed) {
                 sweep.failure = Some(report);
             }

@@ -46,9 +46,9 @@ impl Leader {
         self.followers.iter_mut().for_each(|(&id, progress)| progress.congested = is_congested(id));
     }
 
-    pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, from: Header, answer: Answer) {
-        let Some(progress) = self.followers.get_mut(&from.from) else { return };
-        let incarnation = from.standing.incarnation;
+    pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, sender: Header, answer: Answer) {
+        let Some(progress) = self.followers.get_mut(&sender.from) else { return };
+        let incarnation = sender.standing.incarnation;
         if progress.standing.is_none_or(|known| known.incarnation != incarnation) {
             if answer.stamp.round <= progress.met_in_round {
                 return;
@@ -60,7 +60,7 @@ impl Leader {
             progress.met_in_round = self.round;
         }
         if Some(answer.stamp) >= progress.answered {
-            progress.standing = Some(from.standing);
+            progress.standing = Some(sender.standing);
             progress.answered = Some(answer.stamp);
             progress.phase = answer.phase;
         }
@@ -72,7 +72,7 @@ impl Leader {
             Outcome::Missing(theirs) => progress.on_missing(&local.log, theirs, answer.stamp.round, self.round),
             Outcome::Present => {}
         }
-        self.admit(local, from.from, incarnation);
+        self.admit(local, sender.from, incarnation);
         self.advance_commit(local);
         self.confirm(local, Stamp { round: self.round, sent: now });
     }

@@ -13,7 +13,7 @@ const STEP: Duration = Duration::from_millis(1);
 /// Time for many campaigns. A replica that has not won by then never will.
 const ELECTION_LIMIT: Duration = Duration::from_secs(10);
 /// Far more than any one instant of a script needs.
-const MOST_PACKETS: usize = 10_000;
+const MAX_PACKETS: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Group {
@@ -32,7 +32,7 @@ pub(crate) struct Group {
     pub(crate) ignores_syncs: bool,
     /// The lines that the script has yet to print.
     pub(crate) story: Vec<String>,
-    /// The term that each host was last told to lead.
+    /// The term that each host leads, as far as the story has told.
     leading: BTreeMap<NodeId, Term>,
     hosts_made: u64,
 }
@@ -98,7 +98,7 @@ impl Group {
 
     /// Does everything that can be done without time passing.
     pub(crate) fn come_to_rest(&mut self) {
-        for _ in 0..MOST_PACKETS {
+        for _ in 0..MAX_PACKETS {
             for (_, host) in self.hosts.iter_mut().filter(|(id, _)| !self.paused.contains_key(id)) {
                 host.collect().into_iter().for_each(|packet| self.network.send(packet));
             }

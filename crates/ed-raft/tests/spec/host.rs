@@ -40,8 +40,8 @@ pub(crate) struct Host {
     blank: Stored,
     /// While set, writes complete only through [`Host::flush_one`].
     pub(crate) stalled: bool,
-    /// What the witness says: see [`Boot::run`].
-    pub(crate) run: u64,
+    /// What the witness says: see [`Boot::disk_incarnation`].
+    pub(crate) disk_incarnation: u64,
     loss: Option<u64>,
     /// The source of numbers that no host has used yet.
     serial: u64,
@@ -71,7 +71,7 @@ impl Host {
             disk,
             blank,
             stalled: false,
-            run: serial,
+            disk_incarnation: serial,
             loss: None,
             serial,
             process: None,
@@ -90,7 +90,7 @@ impl Host {
     // Faults.
 
     pub(crate) fn start(&mut self) {
-        let boot = Boot { run: self.run, loss: self.loss, seed: self.fresh() };
+        let boot = Boot { disk_incarnation: self.disk_incarnation, loss: self.loss, seed: self.fresh() };
         let replica = Replica::start(self.id, self.config.clone(), self.disk.stored.clone(), boot, self.clock);
         let committed = self.disk.snapshot.clone();
         self.process =
@@ -104,7 +104,7 @@ impl Host {
     /// Crashes, and loses the witness.
     pub(crate) fn power_off(&mut self) {
         self.crash();
-        self.run = self.fresh();
+        self.disk_incarnation = self.fresh();
     }
 
     pub(crate) fn wipe(&mut self) {

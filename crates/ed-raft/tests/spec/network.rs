@@ -7,7 +7,7 @@ use ed_raft::{Body, NodeId};
 use crate::host::Packet;
 
 /// The names by which a script can pick packets.
-pub(crate) const KINDS: [&str; 12] = [
+const KINDS: [&str; 12] = [
     "messages",
     "entries",
     "heartbeats",
@@ -18,7 +18,7 @@ pub(crate) const KINDS: [&str; 12] = [
     "pre-votes",
     "votes",
     "releases",
-    "rebukes",
+    "outdated",
     "snapshots",
 ];
 
@@ -63,6 +63,11 @@ impl Filter {
     }
 }
 
+/// Refuses a misspelt name, which would pick no packet and so pass for a network that holds none.
+pub(crate) fn kind_named(name: &str) -> &'static str {
+    KINDS.into_iter().find(|known| *known == name).unwrap_or_else(|| panic!("{name} is no kind of packet"))
+}
+
 pub(crate) fn is_a(kind: &str, packet: &Packet) -> bool {
     kind == "messages" || kind == kind_of(packet)
 }
@@ -79,6 +84,6 @@ fn kind_of(packet: &Packet) -> &'static str {
         Body::Vote { pre: true, .. } => "pre-votes",
         Body::Vote { pre: false, .. } => "votes",
         Body::Release { .. } => "releases",
-        Body::Outdated => "rebukes",
+        Body::Outdated => "outdated",
     }
 }

@@ -14,7 +14,7 @@ use goldenscript::{Command, Context, Runner};
 
 use crate::group::{Group, WaitingSync};
 use crate::host::Process;
-use crate::network::{Filter, KINDS, is_a};
+use crate::network::{Filter, is_a, kind_named};
 use crate::show;
 
 impl Runner for Group {
@@ -122,7 +122,10 @@ impl Group {
             ["deliver", kind, "from", from, "to", to @ ..] => filters(kind, from, to).for_each(|f| network.deliver(f)),
             // Nothing more is lost or held. What is held already stays so.
             ["heal"] => (network.losing, network.holding) = Default::default(),
-            ["held", kind] => self.story.extend(network.held.iter().filter(|p| is_a(kind, p)).map(show::packet)),
+            ["held", kind] => {
+                let kind = kind_named(kind);
+                self.story.extend(network.held.iter().filter(|packet| is_a(kind, packet)).map(show::packet));
+            }
             _ => return false,
         }
         true
@@ -153,7 +156,7 @@ impl Group {
                 let saved = group.saved[&id].clone();
                 let host = group.host(id);
                 host.crash();
-                (host.disk, host.run) = (saved.disk, saved.run);
+                (host.disk, host.disk_incarnation) = (saved.disk, saved.disk_incarnation);
             },
             _ => return false,
         };
@@ -218,7 +221,7 @@ fn ids(names: &[&str]) -> impl Iterator<Item = NodeId> {
 }
 
 fn filters(kind: &str, from: &str, to: &[&str]) -> impl Iterator<Item = Filter> {
-    let kind = KINDS.into_iter().find(|known| *known == kind).expect("a kind of packet");
+    let kind = kind_named(kind);
     ids(to).map(move |to| Filter { kind, link: (id(from), to) })
 }
 

@@ -7,7 +7,7 @@ mod promises;
 use std::fmt;
 
 pub(crate) use invariants::Invariants;
-pub(crate) use promises::{Answer, Call, check_promises};
+pub(crate) use promises::{Answer, Call, Transcript, check_promises};
 
 /// Something that must hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -61,7 +61,13 @@ pub(crate) struct Violations(pub(crate) Vec<Violation>);
 
 impl Violations {
     pub(crate) fn require(&mut self, holds: bool, rule: Rule, detail: impl FnOnce() -> String) {
-        if !holds && self.0.iter().all(|violation| violation.rule != rule) {
+        if !holds {
+            self.report(rule, detail);
+        }
+    }
+
+    pub(crate) fn report(&mut self, rule: Rule, detail: impl FnOnce() -> String) {
+        if self.0.iter().all(|violation| violation.rule != rule) {
             self.0.push(Violation { rule, detail: detail() });
         }
     }

@@ -49,11 +49,19 @@ struct Checker<'a> {
     tally: &'a mut Tally,
 }
 
-/// `answers` are in the order in which they were given. `origin` is what the history began with, and `truth` is the
-/// last word on what it committed.
+/// One history of one shard, as it is known when the run is over.
+pub(crate) struct Transcript<'a> {
+    pub(crate) calls: &'a [Call],
+    /// In the order in which they were given.
+    pub(crate) answers: &'a [Answer],
+    /// The keys that the history began with.
+    pub(crate) origin: Keys,
+    /// The last word on what it committed.
+    pub(crate) truth: &'a Ledger,
+}
+
 pub(crate) fn check_promises(
-    (calls, answers): (&[Call], &[Answer]),
-    (origin, truth): (Keys, &Ledger),
+    Transcript { calls, answers, origin, truth }: Transcript,
     scenario: &Scenario,
     violations: &mut Violations,
     tally: &mut Tally,
@@ -116,7 +124,7 @@ impl Checker<'_> {
     /// Once a later epoch has answered, a put that it lacks is lost, and must not be read again.
     fn check_order(&mut self, call: usize, steps: &[Step], receipt: Receipt, latest: Term) {
         let reappeared =
-            receipt.epoch < latest && matches!(steps, [Step::Get(_) | Step::Survey]) && !self.survived(receipt);
+            receipt.epoch < latest && matches!(steps, [Step::Get(_) | Step::CountAndScan]) && !self.survived(receipt);
         self.violations.require(!reappeared, Rule::History, || {
             format!("request {call} read a lost put, with {}, after epoch {latest} had answered", Words(&receipt))
         });
@@ -143,21 +151,15 @@ impl Checker<'_> {
             return self.require_verdict(answer, first_cut.map(Reply::Lost));
         }
         self.tally.count(Count::Syncs);
-        let covered = earlier.iter().chain([answer]).filter_map(|earlier| match earlier.reply {
+        let mut covered = earlier.iter().chain([answer]).filter_map(|earlier| match earlier.reply {
             Reply::Ran(_, receipt) | Reply::Synced(receipt) if receipt.epoch >= from => Some(receipt),
             _ => None,
         });
-        let mut covered = covered.map(|receipt| (receipt, self.survived(receipt)));
-        if let Some((receipt, survived)) =
-            covered.find(|&(receipt, survived)| !survived || receipt.index > answer.committed)
-        {
-            let state = if survived { "was not durable yet" } else { "is lost" };
-            self.violations.require(false, Rule::Sync, || {
-                format!(
-                    "request {}, a sync from epoch {from}, succeeded over {}, which {state}",
-                    answer.call,
-                    Words(&receipt)
-                )
+        if let Some(receipt) = covered.find(|&receipt| !self.survived(receipt) || receipt.index > answer.committed) {
+            let state = if self.survived(receipt) { "was not durable yet" } else { "is lost" };
+            let (call, receipt) = (answer.call, Words(&receipt));
+            self.violations.report(Rule::Sync, || {
+                format!("request {call}, a sync from epoch {from}, succeeded over {receipt}, which {state}")
             });
         }
     }
@@ -182,11 +184,12 @@ impl Checker<'_> {
 
     fn survived(&self, receipt: Receipt) -> bool {
         Some(receipt.history) == self.truth.history()
-            && self.end_of(receipt.epoch).is_some_and(|end| receipt.index <= end.0)
+            && self.end_of(receipt.epoch).is_some_and(|(last, _)| receipt.index <= last)
     }
 
     fn cut_of(&self, epoch: Term) -> Option<Cut> {
-        self.end_of(epoch).filter(|end| end.1 == Some(Ending::Cut)).map(|(last, _)| Cut { epoch, last })
+        let (last, ending) = self.end_of(epoch)?;
+        (ending == Some(Ending::Cut)).then_some(Cut { epoch, last })
     }
 
     fn end_of(&self, epoch: Term) -> Option<(Index, Option<Ending>)> {

@@ -45,7 +45,7 @@ pub(crate) enum Packet {
 impl Host for Bare {
     type Disk = BareDisk;
     type Packet = Packet;
-    const MOST_SHARDS: usize = 1;
+    const MAX_SHARDS: usize = 1;
 
     fn start(id: NodeId, scenario: &Scenario, founds: &[bool], disk: &mut BareDisk, io: &mut Io<Packet>) -> Self {
         let blank = if founds[0] { Stored::founding(scenario.founders()) } else { Stored::default() };

@@ -41,7 +41,7 @@ struct Extent {
 impl BareDisk {
     /// Judges the disk against its witness. A blank disk holds `blank`.
     pub(super) fn open(&mut self, blank: Stored, rng: &mut Rng) -> (Stored, Keys, Boot) {
-        let fresh = Boot { run: rng.u64(..), loss: None, seed: rng.u64(..) };
+        let fresh = Boot { disk_incarnation: rng.u64(..), loss: None, seed: rng.u64(..) };
         let witness = self.witness.filter(|_| self.contents.is_some());
         let disk = self.contents.get_or_insert_with(|| Contents {
             stored: blank,

@@ -23,8 +23,8 @@ impl Connection {
         now: Now,
         steps: &[Step],
     ) -> Result<(Vec<Option<i64>>, Receipt), Refusal> {
-        if steps == [Step::Survey] {
-            return survey(shard, now);
+        if steps == [Step::CountAndScan] {
+            return count_and_scan(shard, now);
         }
         let watch = &mut self.0[usize::from(steps[0].key())];
         let is_unchanged = watch.as_ref().is_some_and(|watch| shard.store().is_unchanged(watch, now.unix_ms));
@@ -48,7 +48,7 @@ impl Connection {
 }
 
 /// `DBSIZE`, and then `SCAN` in the smallest steps.
-fn survey(shard: &Shard, now: Now) -> Result<(Vec<Option<i64>>, Receipt), Refusal> {
+fn count_and_scan(shard: &Shard, now: Now) -> Result<(Vec<Option<i64>>, Receipt), Refusal> {
     let (count, scan) = (shard.count(now)?, Scan { pattern: None, type_name: None, count: 1 });
     let (mut cursor, mut found) = (0, 0);
     loop {
@@ -88,7 +88,7 @@ fn perform(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<
         (Step::Get(key) | Step::Watch(key), false) => call(&format!("GET k{key}")),
         (Step::Get(key) | Step::Watch(key), true) => call(&format!("HGET k{key} f")),
         (Step::Type(key), _) => call(&format!("TYPE k{key}")),
-        (Step::Survey, _) => unreachable!("it is no part of a transaction"),
+        (Step::CountAndScan, _) => unreachable!("it is no part of a transaction"),
         (Step::Set(key, value), false) => call(&format!("SET k{key} {value}")),
         (Step::Set(key, value), true) => {
             call(&format!("HSET k{key} f {value}"));

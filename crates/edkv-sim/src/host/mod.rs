@@ -26,7 +26,7 @@ pub(crate) trait Host: Sized {
     /// What hosts send each other.
     type Packet: Clone + Display;
     /// The most shards that it can hold.
-    const MOST_SHARDS: usize;
+    const MAX_SHARDS: usize;
     /// Whether it changes a shard's members by itself, when it is given a target.
     const CAN_MOVE: bool = false;
 

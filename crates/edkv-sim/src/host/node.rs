@@ -54,22 +54,24 @@ struct Waiter {
     alarm: Arc<Alarm>,
 }
 
+/// Set when the shard wakes a [`Waiter`].
 #[derive(Default)]
 struct Alarm(AtomicBool);
 
+/// A letter, with the number of its shard.
 #[derive(Clone)]
 pub(crate) struct Packet(usize, Letter);
 
 impl Host for Node {
     type Disk = NodeDisk;
     type Packet = Packet;
-    const MOST_SHARDS: usize = 3;
+    const MAX_SHARDS: usize = 3;
     const CAN_MOVE: bool = true;
 
     fn start(id: NodeId, scenario: &Scenario, founds: &[bool], disk: &mut NodeDisk, io: &mut Io<Packet>) -> Self {
         let segment_bytes = io.rng.pick(&[1 << 10, 8 << 10]);
         let (log, recovered) = disk.open(id, Options { segment_bytes, min_log_bytes: 2 * segment_bytes }, &mut io.rng);
-        let boot = Boot { run: recovered.incarnation, loss: recovered.loss, seed: 0 };
+        let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let recover = |shard| {
             let start = Start {
                 shard,
@@ -118,18 +120,18 @@ impl Host for Node {
 
     fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Packet>) {
         let (shard, connection) = &mut self.shards[ticket.shard];
-        let stamp = |receipt| stamp(ticket.shard, receipt);
+        let to_wire = |receipt| to_wire(ticket.shard, receipt);
         let question = match request {
             Request::Run(steps) => {
                 return match connection.run(shard, now(io), steps) {
-                    Ok((results, receipt)) => io.replies.push((ticket, Reply::Ran(results, unstamp(receipt)))),
+                    Ok((results, receipt)) => io.replies.push((ticket, Reply::Ran(results, from_wire(receipt)))),
                     Err(Refusal::WindowFull) => io.tally.count(Count::WindowRefusals),
                     Err(_) => {}
                 };
             }
-            Request::Sync(from) => Question::Sync(from.map(stamp)),
-            Request::Fate(receipt) if self.has_one_history && io.rng.bool() => Question::Durable(stamp(*receipt)),
-            Request::Fate(receipt) => Question::Fate(stamp(*receipt)),
+            Request::Sync(from) => Question::Sync(from.map(to_wire)),
+            Request::Fate(receipt) if self.has_one_history && io.rng.bool() => Question::Durable(to_wire(*receipt)),
+            Request::Fate(receipt) => Question::Fate(to_wire(*receipt)),
         };
         let until = io.now + shard.replica().config().lease * PATIENCE;
         let is_sync = matches!(question, Question::Sync(_));
@@ -266,18 +268,18 @@ fn now(io: &Io<Packet>) -> Now {
 
 fn reply(verdict: Verdict, is_sync: bool) -> Reply {
     match verdict {
-        Verdict::Durable(receipt) if is_sync => Reply::Synced(unstamp(receipt)),
+        Verdict::Durable(receipt) if is_sync => Reply::Synced(from_wire(receipt)),
         Verdict::Durable(_) => Reply::Durable,
         Verdict::Lost(loss) => Reply::Lost(Cut { epoch: Term(loss.epoch), last: Index(loss.last_index) }),
         Verdict::NeverIssued => Reply::NeverIssued,
     }
 }
 
-fn stamp(shard: usize, Receipt { history, epoch, index }: Receipt) -> edkv_wire::Receipt {
+fn to_wire(shard: usize, Receipt { history, epoch, index }: Receipt) -> edkv_wire::Receipt {
     edkv_wire::Receipt { history: history.0, shard: shard as u32, epoch: epoch.0, index: index.0 }
 }
 
-fn unstamp(edkv_wire::Receipt { history, epoch, index, .. }: edkv_wire::Receipt) -> Receipt {
+fn from_wire(edkv_wire::Receipt { history, epoch, index, .. }: edkv_wire::Receipt) -> Receipt {
     Receipt { history: History(history), epoch: Term(epoch), index: Index(index) }
 }
 

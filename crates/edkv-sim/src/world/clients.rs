@@ -9,9 +9,9 @@ use crate::dice::Dice;
 use crate::host::{Host, Ticket};
 use crate::model::{KEYS, Reply, Request, Step};
 
-/// All that is known of one shard.
+/// All that has been seen of one shard.
 #[derive(Default)]
-pub(super) struct Shard {
+pub(super) struct ShardRecord {
     pub(super) invariants: Invariants,
     pub(super) calls: Vec<Call>,
     pub(super) answers: Vec<Answer>,
@@ -19,7 +19,7 @@ pub(super) struct Shard {
     pub(super) receipts: Vec<Receipt>,
 }
 
-impl Shard {
+impl ShardRecord {
     pub(super) fn note_call(&mut self, shard: usize, request: Request, now: Time) -> (Ticket, &Request) {
         let number = self.calls.len();
         self.calls.push(Call { request, arrived: now, answers_before: self.answers.len() });
@@ -50,7 +50,8 @@ impl<H: Host> World<H> {
     fn is_turned_away(&self, id: NodeId, shard: usize, request: &Request) -> bool {
         let latest = self.shards[shard].invariants.durable().last().term;
         let is_deposed = self.replica(id, shard).is_some_and(|replica| replica.term() < latest);
-        let writes = matches!(request, Request::Run(steps) if !matches!(steps[..], [Step::Get(_) | Step::Survey]));
+        let writes =
+            matches!(request, Request::Run(steps) if !matches!(steps[..], [Step::Get(_) | Step::CountAndScan]));
         self.scenario.puts_find_the_leader && writes && (is_deposed || self.is_cut_off(id))
     }
 
@@ -64,7 +65,7 @@ impl<H: Host> World<H> {
             (45..49, _) => Request::Run(vec![Step::Watch(key)]),
             (49..53, _) => Request::Run(vec![Step::IfUnchanged(key), self.draw_step()]),
             (53..56, _) => Request::Run((1..4).map(|key| Step::Set(key, self.io.rng.i64(1..1_000_000))).collect()),
-            (56..59, _) => Request::Run(vec![Step::Survey]),
+            (56..59, _) => Request::Run(vec![Step::CountAndScan]),
             _ => Request::Run(vec![self.draw_step()]),
         }
     }

@@ -10,9 +10,9 @@ pub(super) const WILD_RATES: [u64; 6] = [1, 50, 300, TRUE_RATE, 3_000, 10_000];
 
 #[derive(Clone, Copy)]
 pub(super) struct Clock {
-    /// At this true time,
+    /// The true time at which it was last set.
     set_at: Time,
-    /// it read this.
+    /// What it read then.
     set_to: Time,
     rate: u64,
 }

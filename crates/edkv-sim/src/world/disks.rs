@@ -12,12 +12,12 @@ use crate::host::{Disk, Host};
 
 /// How a machine has lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Loss {
-    /// It can tell.
-    Plain,
-    /// It may take it for a reboot.
+pub(super) enum DataLoss {
+    /// The machine can tell that it has.
+    Evident,
+    /// The machine may take the loss for a reboot.
     Hidden,
-    /// It is a replaced machine that has come back, and takes it for a restart.
+    /// The machine was replaced, has come back, and believes that it only restarted.
     Stray,
 }
 
@@ -30,7 +30,7 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn has_stray(&self) -> bool {
-        self.machines.iter().any(|machine| machine.loss == Some(Loss::Stray))
+        self.machines.iter().any(|machine| machine.loss == Some(DataLoss::Stray))
     }
 
     fn may_lose_data(&self, id: NodeId) -> bool {
@@ -57,15 +57,15 @@ impl<H: Host> World<H> {
         let (count, loss) = match (fault, &machine.backup) {
             (Fault::DamagedDisk, _) => {
                 machine.disk.damage(must_show, &mut io.rng);
-                (Count::DamagedDisks, if must_show { Loss::Plain } else { Loss::Hidden })
+                (Count::DamagedDisks, if must_show { DataLoss::Evident } else { DataLoss::Hidden })
             }
             (Fault::OldDisk, Some(backup)) => {
                 machine.disk.restore(backup.back_up());
-                (Count::OldDisks, Loss::Hidden)
+                (Count::OldDisks, DataLoss::Hidden)
             }
             _ => {
                 machine.disk.restore(H::Disk::default());
-                (Count::EmptyDisks, Loss::Plain)
+                (Count::EmptyDisks, DataLoss::Evident)
             }
         };
         io.tally.count(count);
@@ -84,15 +84,15 @@ impl<H: Host> World<H> {
         self.forget_moves(id);
         let returning = self.replaced.take().map(|(_, disk)| disk);
         let (count, loss) = match returning {
-            Some(_) => (Count::Returns, Loss::Stray),
-            None => (Count::EmptyDisks, Loss::Plain),
+            Some(_) => (Count::Returns, DataLoss::Stray),
+            None => (Count::EmptyDisks, DataLoss::Evident),
         };
-        trace!(self, "  n{id} is {}", if loss == Loss::Stray { "the old machine again" } else { "a new machine" });
+        trace!(self, "  n{id} is {}", if loss == DataLoss::Stray { "the old machine again" } else { "a new machine" });
         self.io.tally.count(count);
         let machine = self.machine(id);
         (machine.loss, machine.is_veteran) = (Some(loss), false);
         let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
-        self.replaced = (loss == Loss::Plain && !self.scenario.moves).then_some((id, leaving));
+        self.replaced = (loss == DataLoss::Evident && !self.scenario.moves).then_some((id, leaving));
     }
 
     /// The worst moment for a disaster is while a leader has not noticed its successor: all who know may forget.
@@ -108,10 +108,10 @@ impl<H: Host> World<H> {
         self.replica(id, shard).and_then(|replica| replica.leading()).is_some_and(|term| term < latest)
     }
 
-    /// Takes the count of plain losses to a majority. The one that is furthest behind is spared, and shows that the
-    /// group has served: without that, this would be a new group.
+    /// Spoils disks, in ways that show, until a majority have lost data. The one that is furthest behind is spared,
+    /// and shows that the group has served: without that, this would be a new group.
     pub(super) fn disaster(&mut self, shard: usize) {
-        let has_hidden_loss = self.machines.iter().any(|machine| machine.loss > Some(Loss::Plain));
+        let has_hidden_loss = self.machines.iter().any(|machine| machine.loss > Some(DataLoss::Evident));
         if self.had_disaster || has_hidden_loss || self.scenario.machines != self.scenario.founders {
             return;
         }

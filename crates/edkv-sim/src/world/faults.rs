@@ -26,6 +26,7 @@ pub(crate) enum Fault {
     Stall,
     Pause,
     SlowDisk,
+    /// Changes the rate of the victim's clock. A wild clock may jump too.
     Drift,
     /// An orderly stop, with a limit on the time it may take, and a restart.
     Stop,
@@ -100,6 +101,7 @@ impl<H: Host> World<H> {
 
     fn partition(&mut self, fault: Fault, victim: NodeId, until: Time) {
         self.io.tally.count(Count::Partitions);
+        // A bit for each machine. In a split, each joins the victim with a chance of one in four.
         let side = (1 << victim.0) | if fault == Fault::Split { self.io.rng.u32(..) & self.io.rng.u32(..) } else { 0 };
         let is_inside = |id: NodeId| side >> id.0 & 1 == 1;
         let (outward, inward) = self.io.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
@@ -109,9 +111,8 @@ impl<H: Host> World<H> {
                 if is_partial && self.io.rng.bool() {
                     continue;
                 }
-                for (from, to) in
-                    outward.then_some((inside, outside)).into_iter().chain(inward.then_some((outside, inside)))
-                {
+                let directions = [outward.then_some((inside, outside)), inward.then_some((outside, inside))];
+                for (from, to) in directions.into_iter().flatten() {
                     trace!(self, "  n{from} cannot reach n{to}");
                     let link = self.link(from, to);
                     let end = if fault == Fault::Stall { &mut link.stalled_until } else { &mut link.cut_until };

@@ -45,7 +45,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Lets time pass until `is_done`, which must be within the limit.
+    /// Lets time pass until `is_done`. If that takes more than [`PATIENCE`], the shard has failed at its `task`.
     pub(super) fn demand(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
         let limit = self.agenda.now + self.scenario.config.lease * PATIENCE;
         while self.agenda.now < limit {
@@ -56,7 +56,7 @@ impl<H: Host> World<H> {
         }
         let replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
         let replicas: String = replicas.map(|replica| format!("\n  n{}: {}", replica.id(), Words(replica))).collect();
-        self.violations.require(false, Rule::Progress, || format!("shard {shard} did not {task}:{replicas}"));
+        self.violations.report(Rule::Progress, || format!("shard {shard} did not {task}:{replicas}"));
     }
 
     /// Cuts off, for good, as many voters as the shard can do without.
@@ -82,7 +82,7 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn has_recovered(&mut self, shard: usize) -> bool {
-        if !self.is_whole(shard) || !self.is_in_place(shard) {
+        if !self.is_caught_up(shard) || !self.is_in_place(shard) {
             return false;
         }
         self.compare_members(shard);
@@ -90,7 +90,7 @@ impl<H: Host> World<H> {
     }
 
     /// Whether every member is proved, and has committed all that anybody has.
-    fn is_whole(&self, shard: usize) -> bool {
+    fn is_caught_up(&self, shard: usize) -> bool {
         let durable = self.shards[shard].invariants.durable();
         durable.history().is_some()
             && durable.roster().members().iter().all(|member| {

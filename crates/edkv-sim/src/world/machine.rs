@@ -5,7 +5,7 @@ use std::time::Duration;
 use ed_raft::{Change, NodeId, Time};
 
 use super::clock::{Clock, HONEST_RATES};
-use super::disks::Loss;
+use super::disks::DataLoss;
 use super::watch::Seen;
 use super::{Event, Moment, Words, World, trace};
 use crate::Count;
@@ -24,7 +24,7 @@ pub(super) struct Machine<H: Host> {
     /// Until then, its flushes are slow.
     pub(super) slow_until: Time,
     /// How it has lost data, if it has not been proved since.
-    pub(super) loss: Option<Loss>,
+    pub(super) loss: Option<DataLoss>,
     /// Whether it has flushed since it was first proved, so that its disk shows that the group has served.
     pub(super) is_veteran: bool,
 }

@@ -23,7 +23,7 @@ use ed_raft::{NodeId, Replica, Time};
 use fastrand::Rng;
 
 use self::agenda::Agenda;
-use self::clients::Shard;
+use self::clients::ShardRecord;
 use self::clock::{Clock, TRUE_RATE};
 pub(crate) use self::faults::Fault;
 use self::machine::{Input, Machine};
@@ -31,7 +31,7 @@ use self::moves::Placements;
 use self::network::Link;
 pub(crate) use self::watch::Moment;
 pub(crate) use self::words::Words;
-use crate::check::{Rule, Violation, Violations, check_promises};
+use crate::check::{Rule, Transcript, Violation, Violations, check_promises};
 use crate::dice::Dice;
 use crate::host::{Host, Io};
 use crate::model::Keys;
@@ -57,13 +57,14 @@ pub(crate) struct World<H: Host> {
     io: Io<H::Packet>,
     machines: Vec<Machine<H>>,
     links: Vec<Link>,
-    shards: Vec<Shard>,
+    shards: Vec<ShardRecord>,
     placements: Vec<Placements>,
     /// A process that will pause for so long, just before it next sends something.
     pause_before_sending: Option<(NodeId, Duration)>,
     /// The disk and witness of a machine that was replaced, and may come back.
     replaced: Option<(NodeId, H::Disk)>,
     had_disaster: bool,
+    /// How many times a [`Moment`] has brought on faults.
     ambushes: u32,
     is_healed: bool,
     is_traced: bool,
@@ -93,13 +94,13 @@ enum Event<P> {
     /// A fault, and perhaps its victim.
     Fault(Option<NodeId>),
     /// A fault at no particular moment, which plans the next.
-    Misfortune,
+    RandomFault,
 }
 
 impl<H: Host> World<H> {
     pub(crate) fn new(seed: u64, is_traced: bool, adapt: fn(Scenario) -> Scenario) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let scenario = adapt(Scenario::draw(&mut rng, H::MOST_SHARDS, H::CAN_MOVE));
+        let scenario = adapt(Scenario::draw(&mut rng, H::MAX_SHARDS, H::CAN_MOVE));
         let (packets, replies) = (Vec::new(), Vec::new());
         Self {
             agenda: Agenda::new(),
@@ -109,7 +110,7 @@ impl<H: Host> World<H> {
                 .map(|_| Machine::new(Clock::new(Time::ZERO, Time::ZERO, TRUE_RATE)))
                 .collect(),
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
-            shards: (0..scenario.shards).map(|_| Shard::default()).collect(),
+            shards: (0..scenario.shards).map(|_| ShardRecord::default()).collect(),
             placements: (0..scenario.shards)
                 .map(|_| Placements::founding(scenario.founders(), scenario.machines))
                 .collect(),
@@ -125,20 +126,20 @@ impl<H: Host> World<H> {
     }
 
     pub(crate) fn run(mut self) -> (Vec<Violation>, Tally) {
-        self.survive(|world| {
+        self.play(|world| {
             world.begin();
             world.run_for(world.scenario.length);
             world.heal();
         });
-        for shard in &self.shards {
-            let (ends, scenario) = ((Keys::default(), shard.invariants.durable()), &self.scenario);
-            check_promises((&shard.calls, &shard.answers), ends, scenario, &mut self.violations, &mut self.io.tally);
+        for ShardRecord { calls, answers, invariants, .. } in &self.shards {
+            let transcript = Transcript { calls, answers, origin: Keys::default(), truth: invariants.durable() };
+            check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.tally);
         }
         (self.violations.0, self.io.tally)
     }
 
     /// Plays `story`, and takes a panic in it for a violation.
-    fn survive(&mut self, story: impl FnOnce(&mut Self)) {
+    fn play(&mut self, story: impl FnOnce(&mut Self)) {
         trace!(self, "{:?}", self.scenario);
         self.io.tally.count(Count::Seeds);
         if self.scenario.wild_clocks {
@@ -146,7 +147,7 @@ impl<H: Host> World<H> {
         }
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| story(self))) {
             let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-            self.violations.require(false, Rule::NoPanic, || words.unwrap_or("a panic").to_owned());
+            self.violations.report(Rule::NoPanic, || words.unwrap_or("a panic").to_owned());
         }
     }
 
@@ -162,7 +163,7 @@ impl<H: Host> World<H> {
         }
         // A founding needs every member, so most runs leave it alone: there would be little else in them.
         let calm = if self.io.rng.percent(20) { Duration::ZERO } else { self.scenario.config.lease * 3 };
-        self.agenda.plan(Time::ZERO + calm, Event::Misfortune);
+        self.agenda.plan(Time::ZERO + calm, Event::RandomFault);
     }
 
     fn run_for(&mut self, span: Duration) {
@@ -185,17 +186,17 @@ impl<H: Host> World<H> {
             Event::Start(id) => self.start(id),
             Event::Stop(id) => self.crash(id),
             Event::Client => self.on_client(),
-            Event::Fault(_) | Event::Misfortune | Event::ChangeMembers(_) | Event::Disaster(_) if self.is_healed => {}
+            Event::Fault(_) | Event::RandomFault | Event::ChangeMembers(_) | Event::Disaster(_) if self.is_healed => {}
             Event::Disaster(shard) => self.disaster(shard),
             Event::ReviewMoves => self.review_moves(),
             Event::ChangeMembers(shard) if self.scenario.moves => self.begin_move(shard),
             Event::ChangeMembers(shard) => self.change_members(shard),
             Event::Fault(victim) => self.strike(victim),
-            Event::Misfortune => {
+            Event::RandomFault => {
                 let (id, gap) = (self.any_machine(), self.io.rng.up_to(self.scenario.fault_gap));
                 self.back_up(id);
                 self.strike(None);
-                self.agenda.plan(self.agenda.now + gap, Event::Misfortune);
+                self.agenda.plan(self.agenda.now + gap, Event::RandomFault);
             }
         }
     }

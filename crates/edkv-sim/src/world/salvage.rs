@@ -11,7 +11,7 @@ use ed_raft::{History, NodeId, Position, Term};
 use edkv_node::shard::{Now, RestoreError, Shard};
 
 use super::{Event, World, trace};
-use crate::check::{Answer, Call, Rule, Violation, check_promises};
+use crate::check::{Answer, Call, Rule, Transcript, Violation, check_promises};
 use crate::dice::Dice;
 use crate::host::{Host, Node, chunks_of, values_in};
 use crate::model::{Keys, Reply, Request, Step};
@@ -32,7 +32,7 @@ struct Operator {
 impl World<Node> {
     pub(crate) fn run_salvage(mut self) -> (Vec<Violation>, Tally) {
         let mut operator = Operator::default();
-        self.survive(|world| world.salvage(&mut operator));
+        self.play(|world| world.salvage(&mut operator));
         if let Some(history) = self.shards[0].invariants.durable().history() {
             self.check_last_history(history, operator.origins.get(&history).map_or(&[], Vec::as_slice));
         }
@@ -76,7 +76,7 @@ impl World<Node> {
         self.io.tally.count(Count::Backups);
     }
 
-    /// Time passes between the steps, so a crash or a snapshot may cut it short.
+    /// Time passes between the steps, so a crash or a snapshot may interrupt it.
     fn restore(&mut self, operator: &mut Operator, id: NodeId) {
         let Some(transfer) = self.operate(id, |shard, now| shard.begin_restore(now).ok()) else { return };
         for chunk in &operator.backup {
@@ -146,11 +146,14 @@ impl World<Node> {
         });
     }
 
+    /// Once `history` has served, no call may be confirmed by another or about another. Then the promises are checked
+    /// on the answers that belong to it, as if there had been no others.
     fn check_last_history(&mut self, history: History, origin: &[Option<i64>]) {
         let shard = std::mem::take(&mut self.shards[0]);
         let is_ours = |answer: &Answer| matches!(answer.reply, Reply::Ran(_, receipt) if receipt.history == history);
         let Some(first) = shard.answers.iter().position(is_ours) else { return };
 
+        // `kept_before[n]` is how many of the first `n` answers are kept.
         let (mut kept, mut kept_before) = (Vec::new(), Vec::new());
         for answer in shard.answers {
             kept_before.push(kept.len());
@@ -172,7 +175,8 @@ impl World<Node> {
         let renumber =
             |call: Call| Call { answers_before: *kept_before.get(call.answers_before).unwrap_or(&0), ..call };
         let calls: Vec<Call> = shard.calls.into_iter().map(renumber).collect();
-        let ends = (Keys::holding(origin), shard.invariants.durable());
-        check_promises((&calls, &kept), ends, &self.scenario, &mut self.violations, &mut self.io.tally);
+        let (origin, truth) = (Keys::holding(origin), shard.invariants.durable());
+        let transcript = Transcript { calls: &calls, answers: &kept, origin, truth };
+        check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.tally);
     }
 }

@@ -22,10 +22,10 @@ pub(crate) enum Moment {
     Released,
     /// It leads, and has appended a roster.
     ChangedRoster,
-    /// Its log was cut back.
+    /// Its log has become shorter.
     Truncated,
-    /// Its status has changed.
-    Recovered,
+    /// It has been proved, or has ended a loss of data.
+    ChangedStatus,
     /// It has told a client that something is durable.
     Confirmed,
 }
@@ -72,7 +72,7 @@ impl Seen {
             RoleName::Candidate if is_new_role => Some(Moment::Campaigned),
             RoleName::Follower if self.term > before.term => Some(Moment::Voted),
             _ if self.is_changing_roster && !before.is_changing_roster => Some(Moment::ChangedRoster),
-            _ if self.status != before.status => Some(Moment::Recovered),
+            _ if self.status != before.status => Some(Moment::ChangedStatus),
             _ if self.last < before.last => Some(Moment::Truncated),
             _ => None,
         }

@@ -9,10 +9,14 @@ mod world;
 
 use std::collections::BTreeSet;
 
+use ed_raft::Stored;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use self::record::Fact;
-use self::world::{Budget, Move, Neglect, World};
+use self::record::Fact::{
+    self, FalseSync, LaterEpochServed, PutLost, Served, SyncFailed, SyncSucceeded, WrongFate, WrongGet,
+};
+use self::world::{Budget, MEMBERS, Move, Neglect, World};
+use crate::group::Group;
 
 /// Each search runs beside the others.
 const THREADS: usize = 4;
@@ -23,15 +27,13 @@ const NOTHING: Budget =
 const ELECTION: Budget = Budget { puts: 1, lapses: 1, ticks: 1, ..NOTHING };
 const HANDOVER: Budget = Budget { puts: 1, handovers: 1, ..NOTHING };
 
+/// What the stories of a failover should come to.
+const A_LOSS: &[Fact] = &[Served, LaterEpochServed, PutLost];
+const A_LOSS_AND_BOTH_VERDICTS: &[Fact] = &[Served, LaterEpochServed, PutLost, SyncSucceeded, SyncFailed];
+
 #[test]
 fn a_failover_with_a_sync() {
-    Search::established(Budget { syncs: 1, ..ELECTION }).finds(&[
-        "Served",
-        "LaterEpochServed",
-        "PutLost",
-        "SyncSucceeded",
-        "SyncFailed",
-    ]);
+    Search::established(Budget { syncs: 1, ..ELECTION }).finds(A_LOSS_AND_BOTH_VERDICTS);
 }
 
 #[test]
@@ -39,93 +41,69 @@ fn a_failover_with_one_more_fault() {
     for budget in
         [Budget { losses: 1, ..ELECTION }, Budget { stalls: 1, ..ELECTION }, Budget { restarts: 1, ..ELECTION }]
     {
-        Search::established(budget).finds(&["Served", "LaterEpochServed", "PutLost"]);
+        Search::established(budget).finds(A_LOSS);
     }
 }
 
 #[test]
 fn a_failover_with_an_old_or_empty_disk() {
-    Search::established(Budget { bad_disks: 1, ..ELECTION }).finds(&["Served", "LaterEpochServed", "PutLost"]);
+    Search::established(Budget { bad_disks: 1, ..ELECTION }).finds(A_LOSS);
 }
 
 #[test]
 fn a_handover_loses_nothing_even_if_messages_are_lost() {
-    Search::established(Budget { losses: 1, ..HANDOVER }).finds(&["Served", "LaterEpochServed"]);
+    Search::established(Budget { losses: 1, ..HANDOVER }).finds(&[Served, LaterEpochServed]);
 }
 
 #[test]
 fn a_founding_with_a_restart() {
-    Search::new(World::new(false, Budget { restarts: 1, ..ELECTION })).finds(&["Served"]);
+    Search::founding(Budget { restarts: 1, ..ELECTION }).finds(&[Served]);
 }
 
 #[test]
 fn a_stopped_clock_breaks_gets_but_neither_sync_nor_fate() {
-    Search::neglecting(Neglect::Clock, Budget { syncs: 1, ..ELECTION }).finds(&[
-        "WrongGet",
-        "Served",
-        "LaterEpochServed",
-        "PutLost",
-        "SyncSucceeded",
-        "SyncFailed",
-    ]);
+    Search::neglecting(Neglect::Clock, Budget { syncs: 1, ..ELECTION })
+        .finds(&[&[WrongGet], A_LOSS_AND_BOTH_VERDICTS].concat());
 }
 
 #[test]
 fn trusting_an_old_disk_is_caught() {
-    Search::neglecting(Neglect::Witness, Budget { bad_disks: 1, ..ELECTION }).catches("WrongFate");
+    Search::neglecting(Neglect::Witness, Budget { bad_disks: 1, ..ELECTION }).catches(WrongFate);
 }
 
 #[test]
 fn a_sync_without_a_barrier_is_caught() {
-    Search::neglecting(Neglect::Barrier, Budget { puts: 1, syncs: 1, ..NOTHING }).catches("FalseSync");
+    Search::neglecting(Neglect::Barrier, Budget { puts: 1, syncs: 1, ..NOTHING }).catches(FalseSync);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn larger_a_failover_with_two_puts_and_a_sync() {
-    Search::established(Budget { puts: 2, syncs: 1, ..ELECTION }).finds(&[
-        "Served",
-        "LaterEpochServed",
-        "PutLost",
-        "SyncSucceeded",
-        "SyncFailed",
-    ]);
+    Search::established(Budget { puts: 2, syncs: 1, ..ELECTION }).finds(A_LOSS_AND_BOTH_VERDICTS);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn larger_a_failover_with_two_candidates_and_a_restart() {
-    Search::established(Budget { ticks: 2, restarts: 1, ..ELECTION }).finds(&["Served", "LaterEpochServed", "PutLost"]);
+    Search::established(Budget { ticks: 2, restarts: 1, ..ELECTION }).finds(A_LOSS);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn larger_a_failover_with_a_bad_disk_and_a_restart() {
-    Search::established(Budget { bad_disks: 1, restarts: 1, ..ELECTION }).finds(&[
-        "Served",
-        "LaterEpochServed",
-        "PutLost",
-    ]);
+    Search::established(Budget { bad_disks: 1, restarts: 1, ..ELECTION }).finds(A_LOSS);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn larger_a_failover_with_a_slow_disk_a_restart_and_a_loss() {
-    Search::established(Budget { stalls: 1, restarts: 1, losses: 1, ..ELECTION }).finds(&[
-        "Served",
-        "LaterEpochServed",
-        "PutLost",
-    ]);
+    Search::established(Budget { stalls: 1, restarts: 1, losses: 1, ..ELECTION }).finds(A_LOSS);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn larger_a_handover_with_a_sync_and_a_restart() {
-    Search::established(Budget { syncs: 1, restarts: 1, ..HANDOVER }).finds(&[
-        "Served",
-        "LaterEpochServed",
-        "SyncSucceeded",
-    ]);
+    Search::established(Budget { syncs: 1, restarts: 1, ..HANDOVER }).finds(&[Served, LaterEpochServed, SyncSucceeded]);
 }
 
 struct Search {
@@ -134,12 +112,16 @@ struct Search {
 }
 
 impl Search {
-    fn new(start: World) -> Self {
-        Self { start, neglect: None }
+    /// From a group that has yet to be founded.
+    fn founding(budget: Budget) -> Self {
+        let found =
+            |group: &mut Group| MEMBERS.into_iter().for_each(|id| group.add_host(id, Stored::founding(MEMBERS)));
+        Self { start: World::new(budget, found), neglect: None }
     }
 
+    /// From a group whose first member serves.
     fn established(budget: Budget) -> Self {
-        Self::new(World::new(true, budget))
+        Self { start: World::new(budget, |group| group.establish(&MEMBERS)), neglect: None }
     }
 
     fn neglecting(neglect: Neglect, budget: Budget) -> Self {
@@ -147,8 +129,8 @@ impl Search {
     }
 
     /// Tries every story. Some story must show each of these facts, and none any other.
-    fn finds(self, expected: &[&'static str]) {
-        let expected: BTreeSet<_> = expected.iter().copied().collect();
+    fn finds(self, expected: &[Fact]) {
+        let expected: BTreeSet<_> = expected.iter().map(|fact| fact.name()).collect();
         let others = self.properties().iter().map(|fact| fact.name).filter(|name| !expected.contains(name)).collect();
         let checker = self.checker().threads(THREADS).finish_when(HasDiscoveries::AnyOf(others)).spawn_dfs().join();
         let found = checker.discoveries();
@@ -161,7 +143,8 @@ impl Search {
     }
 
     /// Some story must show this fact.
-    fn catches(self, fact: &'static str) {
+    fn catches(self, fact: Fact) {
+        let fact = fact.name();
         let checker = self.checker().finish_when(HasDiscoveries::AnyOf([fact].into())).spawn_bfs().join();
         println!("{fact} after {:?}", checker.assert_any_discovery(fact).into_actions());
     }
@@ -186,22 +169,6 @@ impl Model for Search {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        macro_rules! facts {
-            ($($fact:ident),*) => {
-                vec![$(Property::sometimes(stringify!($fact), |_, world: &World| world.record.has(Fact::$fact))),*]
-            };
-        }
-        facts!(
-            TwoLeadersInATerm,
-            DurablePutReplaced,
-            WrongGet,
-            WrongFate,
-            FalseSync,
-            Served,
-            LaterEpochServed,
-            PutLost,
-            SyncSucceeded,
-            SyncFailed
-        )
+        Fact::properties()
     }
 }

@@ -4,12 +4,36 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ed_raft::{Barrier, Data, Fate, NodeId, Passage, Receipt, Term};
+use stateright::Property;
 
+use super::Search;
+use super::world::World;
 use crate::host::{Host, Process};
 
-/// Something that has happened in a story. The first five must never.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Fact {
+/// The checker wants a name and a plain function for each thing that it is to look for.
+macro_rules! facts {
+    ($($(#[$doc:meta])* $fact:ident,)*) => {
+        /// Something that has happened in a story. The first five must never.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub(super) enum Fact {
+            $($(#[$doc])* $fact,)*
+        }
+
+        impl Fact {
+            pub(super) fn name(self) -> &'static str {
+                match self {
+                    $(Self::$fact => stringify!($fact),)*
+                }
+            }
+
+            pub(super) fn properties() -> Vec<Property<Search>> {
+                vec![$(Property::sometimes(Self::$fact.name(), |_, world: &World| world.record.has(Self::$fact)),)*]
+            }
+        }
+    };
+}
+
+facts! {
     TwoLeadersInATerm,
     DurablePutReplaced,
     /// Gets showed other than one history, which grows within an epoch and loses at most a suffix between two.
@@ -52,7 +76,7 @@ struct WaitingSync {
 }
 
 impl Record {
-    pub(super) fn has(&self, fact: Fact) -> bool {
+    fn has(&self, fact: Fact) -> bool {
         self.facts.contains(&fact)
     }
 
@@ -69,12 +93,12 @@ impl Record {
         }
     }
 
-    pub(super) fn answer_syncs(&mut self, host: &Host, at_once: bool) {
+    pub(super) fn answer_syncs(&mut self, host: &Host, skips_barrier: bool) {
         let Some(Process { replica, committed, .. }) = &host.process else { return };
         self.syncs.retain(|sync| {
             let fact = match replica.passage(sync.barrier) {
                 _ if sync.at != host.id => return true,
-                Passage::Waiting if !at_once => return true,
+                Passage::Waiting if !skips_barrier => return true,
                 Passage::Void => return false,
                 _ if replica.ledger().sync(None).is_err() => Fact::SyncFailed,
                 _ if self.puts[..sync.puts].iter().all(|put| committed.contains(&put.value)) => Fact::SyncSucceeded,

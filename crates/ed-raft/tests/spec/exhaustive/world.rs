@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Replica, Stored};
+use ed_raft::{NodeId, Replica};
 
 use super::record::Record;
 use crate::group::Group;
@@ -74,16 +74,11 @@ pub(super) struct World {
 }
 
 impl World {
-    /// A group whose first member serves, or one that has yet to be founded.
-    pub(super) fn new(established: bool, left: Budget) -> Self {
+    pub(super) fn new(left: Budget, start: impl FnOnce(&mut Group)) -> Self {
         let mut group = Group::default();
         // The search picks the moments, so the replicas need not.
         group.config.spread = Duration::ZERO;
-        if established {
-            group.establish(&MEMBERS);
-        } else {
-            MEMBERS.into_iter().for_each(|id| group.add_host(id, Stored::founding(MEMBERS)));
-        }
+        start(&mut group);
         let hosts = group.hosts.into_values().map(Arc::new).collect();
         Self { hosts, links: BTreeMap::new(), left, record: Record::default() }
     }
