@@ -115,6 +115,15 @@ impl Keyspace {
         self.undo_log.push_back(Speculation { index, undo });
     }
 
+    /// Asks for what committing the oldest `count` changes will free.
+    pub(crate) fn prefetch_undos(&self, count: usize) {
+        for speculation in self.undo_log.iter().take(count) {
+            if let Undo::Created { record, .. } | Undo::Displaced { record, .. } = &speculation.undo {
+                record.prefetch_count();
+            }
+        }
+    }
+
     /// Makes the oldest speculative entry, `index`, permanent.
     pub(crate) fn commit(&mut self, index: u64, garbage: &mut Garbage) {
         while let Some(Speculation { undo, .. }) = self.undo_log.pop_front_if(|oldest| oldest.index == index) {

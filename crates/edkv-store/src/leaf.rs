@@ -58,8 +58,8 @@ impl Leaf {
     /// Asks for the places where a search for `hash` begins, and for the count that a write must check.
     pub(crate) fn prefetch_place(&self, hash: NonZeroU64) {
         if let Some(places) = &self.places {
-            fetch(places.heap_ptr().cast(), 1);
-            fetch(std::ptr::from_ref(&places[home(places, hash)]).cast(), USUAL_PROBES * size_of::<Slot>());
+            fetch(places.heap_ptr(), 1);
+            fetch(&places[home(places, hash)], USUAL_PROBES * size_of::<Slot>());
         }
     }
 

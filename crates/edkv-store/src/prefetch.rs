@@ -1,12 +1,14 @@
 //! Asking for memory before it is needed.
 //!
-//! Once the keys outgrow the processor's caches, finding one is mostly waiting: for its place in a leaf, and then for
-//! its record. Those two waits cannot overlap, but the waits of different keys can. So whoever knows several of the
-//! next keys asks for all their places, then for all their records, and only then starts on the first.
+//! Once the keys outgrow the processor's caches, finding one is mostly waiting: for each branch, for its place in a
+//! leaf, and then for its record. Those waits cannot overlap, but the waits of different keys can. So whoever knows
+//! several of the next keys takes one step towards each in turn, until all of them have arrived.
 //!
 //! None of this changes anything, or need be right.
 
 use std::num::NonZeroU64;
+
+use smallvec::SmallVec;
 
 use crate::table::Table;
 
@@ -16,31 +18,26 @@ const LINE_BYTES: usize = 64;
 /// The processor follows a longer record by itself.
 const MAX_LINES: usize = 5;
 
-/// A key whose place has been asked for, and whose record is next.
+/// A key on its way into the cache.
 #[derive(Clone, Copy, Debug)]
-pub struct Prefetch(NonZeroU64);
+pub struct Prefetch {
+    pub(crate) hash: NonZeroU64,
+    /// How many steps from the root have been asked for.
+    pub(crate) steps: u32,
+}
 
-impl Table {
-    pub(crate) fn prefetch_place(&self, key: &[u8]) -> Prefetch {
-        let hash = self.key(key).hash;
-        self.leaf(hash.get()).0.prefetch_place(hash);
-        Prefetch(hash)
-    }
-
-    pub(crate) fn prefetch_record(&self, Prefetch(hash): Prefetch) {
-        self.leaf(hash.get()).0.prefetch_record(hash);
-    }
-
-    /// Both steps, for the first [`PREFETCH_KEYS`] of `keys`.
-    pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        let mut begun = [None; PREFETCH_KEYS];
-        begun.iter_mut().zip(keys).for_each(|(begun, key)| *begun = Some(self.prefetch_place(key)));
-        begun.into_iter().map_while(|begun| begun).for_each(|begun| self.prefetch_record(begun));
+/// Takes every step for the first [`PREFETCH_KEYS`] of `keys`.
+pub(crate) fn prefetch_all<'a>(table: &Table, keys: impl Iterator<Item = &'a [u8]>) {
+    let mut underway: SmallVec<[_; PREFETCH_KEYS]> =
+        keys.take(PREFETCH_KEYS).map(|key| Prefetch { hash: table.key(key).hash, steps: 0 }).collect();
+    while !underway.is_empty() {
+        underway.retain(|prefetch| table.prefetch(prefetch));
     }
 }
 
 /// Asks for the `len` bytes from `start`, or for the first few lines of them.
-pub(crate) fn fetch(start: *const u8, len: usize) {
+pub(crate) fn fetch<T>(start: *const T, len: usize) {
+    let start = start.cast::<u8>();
     let lines = (start.addr() % LINE_BYTES + len).div_ceil(LINE_BYTES).min(MAX_LINES);
     (0..lines).for_each(|line| branches::prefetch_read_data::<u8, 0>(start.wrapping_add(line * LINE_BYTES)));
 }

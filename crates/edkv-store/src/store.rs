@@ -5,7 +5,7 @@ use edkv_wire::resp::Writer;
 use crate::commands::Spec;
 use crate::effect::{Change, Effect, Malformed, decode, keys, validate};
 use crate::keyspace::{Garbage, Keyspace, apply};
-use crate::prefetch::{PREFETCH_KEYS, Prefetch};
+use crate::prefetch::{PREFETCH_KEYS, Prefetch, prefetch_all};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 use crate::table::Hasher;
@@ -106,8 +106,9 @@ impl Store {
     ) -> Result<Garbage, CommitError> {
         let mut garbage = Garbage::default();
         while effects.clone().next().is_some() {
-            if self.keyspace.oldest_speculation().is_none() {
-                self.keyspace.table.prefetch(effects.clone().flat_map(|(_, effect)| keys(effect)));
+            match self.keyspace.oldest_speculation() {
+                Some(_) => self.keyspace.prefetch_undos(effects.clone().take(PREFETCH_KEYS).count()),
+                None => prefetch_all(&self.keyspace.table, effects.clone().flat_map(|(_, effect)| keys(effect))),
             }
             for (index, effect) in effects.by_ref().take(PREFETCH_KEYS) {
                 match self.keyspace.oldest_speculation() {
@@ -130,14 +131,16 @@ impl Store {
         Ok(())
     }
 
-    /// Says that `key` will soon be used. Do so for several keys, and then call [`Self::prefetch_record`] for each.
-    pub fn prefetch_place(&self, key: &[u8]) -> Prefetch {
-        self.keyspace.table.prefetch_place(key)
+    /// Says that `key` will soon be used. Do so for several keys, and then take turns to [`Self::prefetch`] them.
+    pub fn expect(&self, key: &[u8]) -> Prefetch {
+        let mut prefetch = Prefetch { hash: self.keyspace.table.key(key).hash, steps: 0 };
+        self.prefetch(&mut prefetch);
+        prefetch
     }
 
-    /// The second half of [`Self::prefetch_place`].
-    pub fn prefetch_record(&self, begun: Prefetch) {
-        self.keyspace.table.prefetch_record(begun);
+    /// Brings a key one step nearer, without waiting. Returns whether there are more steps.
+    pub fn prefetch(&self, prefetch: &mut Prefetch) -> bool {
+        self.keyspace.table.prefetch(prefetch)
     }
 
     /// Goes back to the committed state, and breaks every watch. Those entries that commit after all are then

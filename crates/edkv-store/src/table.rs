@@ -1,6 +1,6 @@
 //! A hash table that never stalls and that can be copied for free.
 //!
-//! It is a tree over the hashes of the keys: each branch picks a child by the next two bits, from the top, and
+//! It is a tree over the hashes of the keys: each branch picks a child by the next four bits, from the top, and
 //! each leaf is a small table. Growing splits one leaf. A clone shares every node with its original, and a write
 //! copies only the shared nodes on its own path. The tree gives two more things for nothing: it is ordered by
 //! hash, so a hash is a cursor that survives any growth; and each node knows how soon a key below it may expire,
@@ -12,15 +12,15 @@ use siphasher::sip::SipHasher13;
 use triomphe::Arc;
 
 use crate::leaf::{Leaf, Slot};
+use crate::prefetch::{Prefetch, fetch};
 use crate::record::{Record, allocation};
 
-/// Few, so that leaves are well filled just after a split, and all the branches together stay in the cache.
-const BITS_PER_LEVEL: u32 = 2;
+const BITS_PER_LEVEL: u32 = 4;
 const FANOUT: usize = 1 << BITS_PER_LEVEL;
 /// Bounds the work of splitting a leaf, of copying a shared one, and of searching one for expired keys.
 const MAX_LEAF_RECORDS: usize = 224;
 /// Enough for a trillion keys. Leaves this deep no longer split, so no choice of keys can use up the hash.
-const MAX_DEPTH: u32 = 32 / BITS_PER_LEVEL;
+const MAX_DEPTH: u32 = 8;
 const BRANCH_MEMORY: usize = allocation(size_of::<[Node; FANOUT]>());
 const NEVER: u64 = u64::MAX;
 
@@ -132,6 +132,32 @@ impl Table {
             match &node.below {
                 Below::Leaf(leaf) => return (leaf, (hash | u64::MAX >> (depth * BITS_PER_LEVEL)).checked_add(1)),
                 Below::Branch(children) => node = &children[child(hash, depth)],
+            }
+            depth += 1;
+        }
+    }
+
+    /// Follows the steps that `prefetch` has asked for, and asks for the next. Returns whether there are more.
+    pub(crate) fn prefetch(&self, prefetch: &mut Prefetch) -> bool {
+        let Prefetch { hash, steps } = *prefetch;
+        prefetch.steps += 1;
+        let (mut node, mut depth) = (&self.root, 0);
+        loop {
+            match &node.below {
+                Below::Branch(children) if depth < steps => node = &children[child(hash.get(), depth)],
+                Below::Branch(children) => {
+                    fetch(children.heap_ptr(), 1);
+                    fetch(&children[child(hash.get(), depth)], size_of::<Node>());
+                    return true;
+                }
+                Below::Leaf(leaf) => {
+                    if depth == steps {
+                        leaf.prefetch_place(hash)
+                    } else {
+                        leaf.prefetch_record(hash)
+                    }
+                    return depth == steps;
+                }
             }
             depth += 1;
         }

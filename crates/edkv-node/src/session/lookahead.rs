@@ -14,18 +14,20 @@ impl Session<'_> {
     /// Prefetches for the first few requests in `input`, and returns how many bytes those take.
     pub(super) fn look_ahead(&self, input: &[u8]) -> usize {
         let (mut parser, mut seen) = (RequestParser::default(), 0);
-        let (input, mut begun) = (&input[..input.len().min(MAX_BYTES)], SmallVec::<[_; PREFETCH_KEYS]>::new());
-        while begun.len() < PREFETCH_KEYS
+        let (input, mut underway) = (&input[..input.len().min(MAX_BYTES)], SmallVec::<[_; PREFETCH_KEYS]>::new());
+        while underway.len() < PREFETCH_KEYS
             && let Ok(Some(request)) = parser.parse(&input[seen..])
         {
             seen += request.wire.len();
             // Nearly every command has a key there, and a wrong guess does no harm.
             let Some(key) = request.args.get(1) else { continue };
             let number = self.shard_of(slot(key));
-            begun.extend(self.node.glance_at(number, |shard| (number, shard.store().prefetch_place(key))));
+            underway.extend(self.node.glance_at(number, |shard| (number, shard.store().expect(key))));
         }
-        for (number, prefetch) in begun {
-            self.node.glance_at(number, |shard| shard.store().prefetch_record(prefetch));
+        while !underway.is_empty() {
+            underway.retain(|(number, key)| {
+                self.node.glance_at(*number, |shard| shard.store().prefetch(key)) == Some(true)
+            });
         }
         seen
     }
