@@ -52,6 +52,14 @@ impl Entry {
             Payload::Settle { .. } | Payload::Roster(_) => OVERHEAD,
         }
     }
+
+    /// Asks for the count that a clone or a drop of the entry will change, which lies just before the data. It is
+    /// seldom in this core's cache, and the waits for a run of entries overlap only if they are asked for first.
+    pub(crate) fn prefetch(&self) {
+        if let Payload::Data(data) = &self.payload {
+            branches::prefetch_write_data::<u8, 0>(data.as_ptr().wrapping_sub(2 * size_of::<usize>()));
+        }
+    }
 }
 
 /// Serde would otherwise treat data as a sequence, a byte at a time.

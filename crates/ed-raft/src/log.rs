@@ -120,7 +120,9 @@ impl Log {
             Some(slot) if slot.bytes > limit => self.slots.partition_point(|slot| slot.bytes <= limit),
             _ => end,
         };
-        self.slots.range(start..fitting.max(start + 1).min(end)).map(|slot| slot.entry.clone()).collect()
+        let slots = self.slots.range(start..fitting.max(start + 1).min(end));
+        slots.clone().for_each(|slot| slot.entry.prefetch());
+        slots.map(|slot| slot.entry.clone()).collect()
     }
 
     pub(crate) fn append(&mut self, entry: Entry) {
@@ -161,6 +163,7 @@ impl Log {
         let most = FORGET_AT_ONCE + 2 * self.commit().since(self.applied);
         self.applied = self.commit();
         let forgotten = self.count_to(floor.min(self.applied).min(self.base.index + most));
+        self.slots.range(..forgotten).for_each(|slot| slot.entry.prefetch());
         for slot in self.slots.drain(..forgotten) {
             self.base = Position { term: slot.entry.term, index: self.base.index + 1 };
             self.base_bytes = slot.bytes;

@@ -7,9 +7,11 @@
 //! None of this changes anything, or need be right.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use crate::record::COUNTS_BYTES;
 use crate::table::Table;
 
 /// How many keys are worth asking for together. A core can wait for only some tens of lines at once.
@@ -33,6 +35,16 @@ pub(crate) fn prefetch_all<'a>(table: &Table, keys: impl Iterator<Item = &'a [u8
     while !underway.is_empty() {
         underway.retain(|prefetch| table.prefetch(prefetch));
     }
+}
+
+/// Asks for `bytes`, and for their counts.
+pub(crate) fn fetch_shared(bytes: &Arc<[u8]>) {
+    fetch(bytes.as_ptr().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + bytes.len());
+}
+
+/// Asks only for what a clone or a drop of `bytes` changes.
+pub(crate) fn fetch_counts(bytes: &Arc<[u8]>) {
+    branches::prefetch_write_data::<u8, 0>(bytes.as_ptr().wrapping_sub(COUNTS_BYTES));
 }
 
 /// Asks for the `len` bytes from `start`, or for the first few lines of them.

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use crate::effect::{Change, Kind, encode};
 use crate::fields::Fields;
-use crate::prefetch::fetch;
+use crate::prefetch::{fetch_counts, fetch_shared};
 use crate::table::Table;
 
 /// An `Arc` keeps its two counts just before its contents.
-const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+pub(crate) const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 
 /// What `bytes` take behind an `Arc`: two counts more, and about an eighth for the allocator's size classes and the
 /// gaps in its pages.
@@ -62,14 +62,13 @@ impl Record {
 
     pub(crate) fn prefetch(&self) {
         if let Self::Packed(bytes) = self {
-            fetch(bytes.as_ptr().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + bytes.len());
+            fetch_shared(bytes);
         }
     }
 
-    /// Asks only for what a clone or a drop touches.
     pub(crate) fn prefetch_count(&self) {
         if let Self::Packed(bytes) = self {
-            fetch(bytes.as_ptr().wrapping_sub(COUNTS_BYTES), 1);
+            fetch_counts(bytes);
         }
     }
 

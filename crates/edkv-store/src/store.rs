@@ -5,7 +5,7 @@ use edkv_wire::resp::Writer;
 use crate::commands::Spec;
 use crate::effect::{Change, Effect, Malformed, decode, keys, validate};
 use crate::keyspace::{Garbage, Keyspace, apply};
-use crate::prefetch::{PREFETCH_KEYS, Prefetch, prefetch_all};
+use crate::prefetch::{PREFETCH_KEYS, Prefetch, fetch_shared, prefetch_all};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 use crate::table::Hasher;
@@ -106,10 +106,7 @@ impl Store {
     ) -> Result<Garbage, CommitError> {
         let mut garbage = Garbage::default();
         while effects.clone().next().is_some() {
-            match self.keyspace.oldest_speculation() {
-                Some(_) => self.keyspace.prefetch_undos(effects.clone().take(PREFETCH_KEYS).count()),
-                None => prefetch_all(&self.keyspace.table, effects.clone().flat_map(|(_, effect)| keys(effect))),
-            }
+            self.prefetch_commits(effects.clone().take(PREFETCH_KEYS).map(|(_, effect)| effect));
             for (index, effect) in effects.by_ref().take(PREFETCH_KEYS) {
                 match self.keyspace.oldest_speculation() {
                     Some(oldest) if oldest == index => self.keyspace.commit(index, &mut garbage),
@@ -119,6 +116,15 @@ impl Store {
             }
         }
         Ok(garbage)
+    }
+
+    fn prefetch_commits<'a>(&self, effects: impl Iterator<Item = &'a Effect> + Clone) {
+        if self.keyspace.oldest_speculation().is_some() {
+            self.keyspace.prefetch_undos(effects.count());
+        } else {
+            effects.clone().for_each(fetch_shared);
+            prefetch_all(&self.keyspace.table, effects.flat_map(|effect| keys(effect)));
+        }
     }
 
     fn apply(&mut self, effect: &Effect, garbage: &mut Garbage) -> Result<(), Malformed> {
