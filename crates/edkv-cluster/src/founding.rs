@@ -33,7 +33,7 @@ impl Placement {
                 shards[shard].founders.push(node);
             }
         }
-        // Beside another shard, the registry needs no connection of its own.
+        // On the same nodes as a shard, the registry needs no connections of its own.
         let (identity, registry) = (digest(&nodes, &shards), shards[0].clone());
         Self { identity, version: 0, pace: FOUNDING_PACE, nodes, removed: Vec::new(), shards, registry }
     }

@@ -87,7 +87,9 @@ impl Placement {
         }
         let number = self.next_number();
         match self.node_mut(id) {
-            Ok(node) if node.zone != *zone => return refuse(format!("{id} is in zone {}, for good", node.zone)),
+            Ok(node) if node.zone != *zone => {
+                return refuse(format!("{id} is in zone {}, and a node cannot change its zone", node.zone));
+            }
             Ok(node) => node.take_addresses(entry),
             Err(_) => self.nodes.push(Node::new(number, entry.clone())),
         }
@@ -120,12 +122,12 @@ impl Placement {
         let zones: BTreeSet<&String> = staying.map(|node| &node.zone).collect();
         if !zones.contains(&zone) && self.shards.iter().any(|placed| placed.home_zone == zone) {
             return refuse(format!(
-                "{id} is the last node of {zone}, where shards are at home; add a node there first"
+                "{id} is the last node of zone {zone}, where shards are at home; add a node there first"
             ));
         }
         if zones.len() < needed {
             return refuse(format!(
-                "without {id} there would be fewer than {needed} zones; add a node to {zone} first"
+                "without {id} there would be fewer than {needed} zones; add a node to zone {zone} first"
             ));
         }
         Ok(())
@@ -133,7 +135,7 @@ impl Placement {
 
     fn set_home(&mut self, shards: &[u32], zone: &str) -> Result<(), BadOrder> {
         if !self.has_active_node(zone) {
-            return refuse(format!("there is no active node in a zone {zone:?}"));
+            return refuse(format!("there is no active node in zone {zone:?}"));
         }
         for &shard in shards {
             match self.shards.get_mut(shard as usize) {

@@ -96,6 +96,7 @@ impl Planner {
         self.draft
     }
 
+    /// Moves what it can off a draining node, the replicas that lead first.
     fn evacuate(&mut self, from: &Node, active: &[&Node]) {
         let held = self.draft.groups().filter(|(_, placed)| placed.replicas.contains(&from.number));
         let in_order: BTreeSet<_> = held.map(|(group, placed)| (Part::of(placed, &from.zone), group)).collect();
@@ -107,7 +108,8 @@ impl Planner {
             let is_new = |to: &Node| !placed.leaving.contains(&to.number);
             let cost = |to: &&Node| (to.zone != from.zone, is_new(to), self.share(to, Part::of(placed, &to.zone)));
             let Some(to) = active.iter().copied().filter(is_open).min_by_key(cost) else { continue };
-            // A move to a node that has died must give way, however full of such moves that node is.
+            // A move to this node that has not finished is redirected whatever the pace. The node may be dead, and its
+            // moves would then never end and make room.
             let may_leave = self.is_free(from) || placed.joining.contains(&from.number);
             if may_leave && (self.is_free(to) || !is_new(to)) {
                 self.begin_move(group, from, to);
@@ -115,6 +117,7 @@ impl Planner {
         }
     }
 
+    /// Begins to move a replica into the shard's home zone, if it has none there.
     fn bring_home(&mut self, shard: u32, active: &[&Node]) -> Option<()> {
         let placed = self.draft.group(shard);
         if placed.is_moving() || self.draft.replicas(shard).any(|node| node.zone == placed.home_zone) {
@@ -144,6 +147,7 @@ impl Planner {
         self.shares.get(&(node.number, part)).map_or(0, BTreeSet::len)
     }
 
+    /// Whether the pace lets `node` take part in one more move.
     fn is_free(&self, node: &Node) -> bool {
         self.moves.get(&node.number).copied().unwrap_or(0) < self.draft.pace
     }

@@ -69,7 +69,8 @@ fn lay_out(ip: Ipv4Addr, first_port: u16, nodes: usize, needed: usize) -> Result
         let port = u16::try_from(port).ok().context("the cluster's ports would run past 65535")?;
         let address = SocketAddr::from((ip, port));
         if node < needed {
-            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}; choose another port"))?;
+            TcpListener::bind(address)
+                .map_err(|error| anyhow!("cannot listen on {address} ({error}); choose another --port"))?;
         }
         anyhow::Ok(address)
     };

@@ -1,28 +1,25 @@
 //! A lab cluster as a whole: setting it up, waiting on it, and its network.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::ops::Range;
-use std::path::{self, Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
-use std::{env, thread};
+use std::{fs, thread};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use edkv_cluster::{ClusterFile, NodeEntry, Placement};
+use anyhow::{Context, Result, bail, ensure};
+use edkv_cluster::{ClusterFile, Placement};
 use edkv_secure::Credentials;
 use rustix::process::Signal;
 
-use crate::addresses::AddressPlan;
-use crate::reaper::Reaper;
-use crate::relay::Fleet;
+use crate::rig::Rig;
 use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
-/// A node calls each peer so often for each of its lanes. It has one lane, or no more than one for every two threads.
+/// A node has this many connections to each peer for each of its lanes. It has one lane, or at most one for every two
+/// threads.
 const LINKS_PER_LANE: usize = 2;
-/// Apart from each thread of each of its peers, about this many nodes call a node with news of leaders.
+/// Besides its peers' lanes, about this many nodes call a node with news of leaders.
 const GOSSIP_CONNECTIONS: usize = 4;
 
 /// About how many connections the clients of one zone keep to one node.
@@ -37,19 +34,6 @@ pub struct Cluster {
     /// A version of the placement in which every order so far is in force.
     pub(crate) ordered: AtomicU64,
     rig: Arc<Rig>,
-}
-
-/// What all the nodes of a cluster share.
-pub(crate) struct Rig {
-    pub(crate) options: Options,
-    pub(crate) dir: PathBuf,
-    pub(crate) cluster_path: PathBuf,
-    pub(crate) witness_dir: PathBuf,
-    pub(crate) relay: Fleet,
-    pub(crate) reaper: Reaper,
-    pub(crate) secrets: Option<Secrets>,
-    pub(crate) addresses: AddressPlan,
-    _dir_lock: File,
 }
 
 impl Cluster {
@@ -74,7 +58,7 @@ impl Cluster {
 
     fn lay_out(options: Options) -> Result<Self> {
         let rig = Arc::new(Rig::set_up(options)?);
-        let file = cluster_file(&rig);
+        let file = rig.cluster_file();
         file.validate()?;
         let placement = Placement::founding(&file);
         if rig.cluster_path.exists() {
@@ -82,7 +66,7 @@ impl Cluster {
         }
         fs::write(&rig.cluster_path, file.to_toml())?;
 
-        let entries = entries(&rig);
+        let entries = rig.entries();
         rig.relay.change(|network| entries.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
         let entries = entries.iter().zip(&rig.addresses.nodes);
         let nodes = entries.map(|(entry, &addresses)| Node::new(Arc::clone(&rig), entry, addresses)).collect();
@@ -192,7 +176,7 @@ impl Cluster {
         let (placement, mut leaders) = (self.settled_placement()?, HashMap::new());
         for node in placement.nodes.iter().map(|node| self.node(&node.id)) {
             let (status, reason) = node.http_get("/ready")?;
-            ensure!(status == 200, "{} is not ready: {}", node.id(), reason.trim());
+            ensure!(status == 200, "{} is {}", node.id(), reason.trim());
             let status = node.status()?;
             let groups = status.replicas.iter().chain(&status.registry);
             leaders.extend(groups.filter(|replica| replica.serving).map(|replica| (replica.shard, node)));
@@ -225,14 +209,14 @@ impl Cluster {
         self.rig.relay.change(change);
     }
 
-    /// Ends every cut.
+    /// Ends every partition.
     pub fn heal(&self) {
         self.change_network(Network::heal);
     }
 
-    /// The cuts in force, in words.
-    pub fn cuts(&self) -> Vec<String> {
-        self.rig.relay.network().cuts()
+    /// The partitions in force, in words.
+    pub fn partitions(&self) -> Vec<String> {
+        self.rig.relay.network().partitions()
     }
 
     /// The round trip between two nodes or zones when nothing is wrong.
@@ -267,64 +251,6 @@ impl Drop for Cluster {
             }
         }
         self.kill_all();
-    }
-}
-
-impl Rig {
-    fn set_up(options: Options) -> Result<Self> {
-        let unique = format!("edkv-lab-{:016x}", getrandom::u64().map_err(|error| anyhow!(error))?);
-        let (witness_dir, temporary_dir) =
-            (Path::new("/dev/shm").join(&unique), env::temp_dir().join(unique + ".data"));
-        let dir = path::absolute(options.dir.as_ref().unwrap_or(&temporary_dir))?;
-        let reaper = Reaper::start(&[witness_dir.clone(), temporary_dir])?;
-
-        fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let dir_lock = File::open(&dir)?;
-        dir_lock.try_lock().map_err(|_| anyhow!("another cluster is running in {}", dir.display()))?;
-
-        let [nodes, spares] = [options.nodes_per_zone, options.spares_per_zone].map(|each| each * options.replicas);
-        let addresses = match options.port {
-            Some(port) => AddressPlan::starting_at(port, nodes, spares)?,
-            None => AddressPlan::claim(nodes + spares)?,
-        };
-        let mut network = Network::default();
-        for (zone, other, round_trip) in options.rtt.between(&options.zones()) {
-            network.set_round_trip(zone, other, round_trip);
-        }
-        let relay = Fleet::start(network, &options.binary)?;
-        let secrets = addresses.nodes.first().filter(|_| options.secure);
-        let secrets = secrets.map(|first| Secrets::create(&dir.join("secrets"), first.client.ip())).transpose()?;
-        let cluster_path = dir.join("cluster.toml");
-        Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, secrets, addresses, _dir_lock: dir_lock })
-    }
-
-    pub(crate) fn credentials(&self) -> Credentials {
-        self.secrets.as_ref().map(|secrets| secrets.data.clone()).unwrap_or_default()
-    }
-}
-
-/// The founders, and then the spares.
-fn entries(Rig { options, addresses, .. }: &Rig) -> Vec<NodeEntry> {
-    let (zones, founders) = (options.zones(), options.nodes_per_zone);
-    let places = |range: Range<usize>| zones.iter().flat_map(move |zone| range.clone().map(move |place| (zone, place)));
-    let places = places(0..founders).chain(places(founders..founders + options.spares_per_zone));
-    let nodes = places
-        .zip(&addresses.nodes)
-        .map(|((zone, place), addresses)| addresses.entry(format!("{zone}{place}"), zone.clone()));
-    nodes.collect()
-}
-
-fn cluster_file(rig @ Rig { options, .. }: &Rig) -> ClusterFile {
-    let nodes = entries(rig).into_iter().take(options.nodes_per_zone * options.zones().len());
-    ClusterFile {
-        name: options.name.clone(),
-        shards: options.shards,
-        replicas: options.replicas,
-        leader_zones: options.leader_zones.clone(),
-        max_memory: options.max_memory,
-        window: options.window,
-        timing: options.timing,
-        nodes: nodes.collect(),
     }
 }
 

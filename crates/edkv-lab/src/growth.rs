@@ -22,6 +22,7 @@ impl Cluster {
 
     /// Starts the next spare of `zone`, which then waits for an [`Order::Add`] of its [`Node::entry`].
     pub fn start_spare(&self, zone: &str) -> Result<&Node> {
+        ensure!(self.file().zones().contains(&zone), "there is no zone {zone:?}");
         let spare = self.spares().iter().find(|node| node.zone() == zone && node.state() == State::Unstarted);
         let spare = spare.with_context(|| format!("zone {zone:?} has no spare node left"))?;
         self.enlist(spare).map(|()| spare)
@@ -74,8 +75,10 @@ impl Cluster {
         &self.nodes[self.nodes().len()..]
     }
 
+    /// Starts a spare, with room in the relay for as many peers as it could come to have.
     pub(crate) fn enlist(&self, spare: &Node) -> Result<()> {
-        self.open_peer_address(spare, self.nodes.len().min(self.options().shards as usize * self.options().replicas))?;
+        let peers = self.nodes.len().min(self.options().shards as usize * self.options().replicas);
+        self.open_peer_address(spare, peers)?;
         spare.start()
     }
 }

@@ -31,6 +31,7 @@ mod node;
 mod options;
 mod reaper;
 mod relay;
+mod rig;
 mod secrets;
 mod wait;
 

@@ -14,7 +14,7 @@ pub struct Network {
     zone_of_host: HashMap<String, String>,
     /// Holds each pair of zones both ways round.
     round_trips: HashMap<String, HashMap<String, Duration>>,
-    cuts: Vec<Cut>,
+    partitions: Vec<Partition>,
     congested: HashMap<String, Congestion>,
 }
 
@@ -36,7 +36,7 @@ pub(crate) struct Conditions {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Cut {
+enum Partition {
     OneWay { from: String, to: String },
     Around(Vec<String>),
 }
@@ -62,7 +62,7 @@ impl Network {
 
     /// Silences what `from` sends to `to`. The other direction still works.
     pub fn cut_one_way(&mut self, from: &str, to: &str) {
-        self.cuts.push(Cut::OneWay { from: from.to_owned(), to: to.to_owned() });
+        self.partitions.push(Partition::OneWay { from: from.to_owned(), to: to.to_owned() });
     }
 
     /// Silences both directions between two places. Each still reaches all the others.
@@ -73,21 +73,21 @@ impl Network {
 
     /// Parts these places from the rest. They still reach each other.
     pub fn cut_off(&mut self, places: &[impl AsRef<str>]) {
-        self.cuts.push(Cut::Around(places.iter().map(|place| place.as_ref().to_owned()).collect()));
+        self.partitions.push(Partition::Around(places.iter().map(|place| place.as_ref().to_owned()).collect()));
     }
 
-    /// Ends every cut.
+    /// Ends every partition.
     pub fn heal(&mut self) {
-        self.cuts.clear();
+        self.partitions.clear();
     }
 
-    /// The cuts in force, in words.
-    pub fn cuts(&self) -> Vec<String> {
-        let describe = |cut: &Cut| match cut {
-            Cut::OneWay { from, to } => format!("{to} cannot hear {from}"),
-            Cut::Around(places) => format!("{} is cut off", places.join("+")),
+    /// The partitions in force, in words.
+    pub fn partitions(&self) -> Vec<String> {
+        let describe = |partition: &Partition| match partition {
+            Partition::OneWay { from, to } => format!("{to} cannot hear {from}"),
+            Partition::Around(places) => format!("{} is cut off", places.join("+")),
         };
-        self.cuts.iter().map(describe).collect()
+        self.partitions.iter().map(describe).collect()
     }
 
     /// Replaces the congestion at `host`. The default is none.
@@ -98,16 +98,16 @@ impl Network {
     pub(crate) fn conditions(&self, from: &str, to: &str) -> Conditions {
         let ends = [from, to].map(|host| self.congested.get(host).copied().unwrap_or_default());
         Conditions {
-            is_cut: self.cuts.iter().any(|cut| self.is_across(cut, from, to)),
+            is_cut: self.partitions.iter().any(|partition| self.is_across(partition, from, to)),
             delay: self.round_trip(from, to) / 2 + ends.iter().map(|end| end.extra_delay).sum::<Duration>(),
             bytes_per_second: ends.iter().filter_map(|end| end.bytes_per_second).min(),
         }
     }
 
-    fn is_across(&self, cut: &Cut, sender: &str, receiver: &str) -> bool {
-        match cut {
-            Cut::OneWay { from, to } => self.is_in(sender, from) && self.is_in(receiver, to),
-            Cut::Around(places) => {
+    fn is_across(&self, partition: &Partition, sender: &str, receiver: &str) -> bool {
+        match partition {
+            Partition::OneWay { from, to } => self.is_in(sender, from) && self.is_in(receiver, to),
+            Partition::Around(places) => {
                 let is_inside = |host| places.iter().any(|place| self.is_in(host, place));
                 is_inside(sender) != is_inside(receiver)
             }
@@ -139,7 +139,7 @@ mod tests {
     }
 
     #[test]
-    fn a_cut_silences_exactly_what_it_names() {
+    fn a_partition_silences_exactly_what_it_names() {
         assert_eq!(silenced(|network| network.cut_one_way("a", "b0")), "a0>b0 a1>b0");
         assert_eq!(silenced(|network| network.cut("a0", "c")), "a0>c0 c0>a0");
         assert_eq!(silenced(|network| network.cut_off(&["a0"])), "a0>a1 a0>b0 a0>c0 a1>a0 b0>a0 c0>a0");

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use edkv_cluster::{Timing, Window};
 
-/// More threads than this gain a node little, and cost it a connection to every peer for each.
+/// More threads than this gain a node little.
 const MAX_DEFAULT_THREADS: usize = 8;
 
 /// What to start. Zones are called `a`, `b`, ... and their nodes `a0`, `a1`, ...
@@ -76,6 +76,11 @@ impl Options {
     /// The names of the zones.
     pub fn zones(&self) -> Vec<String> {
         ('a'..='z').take(self.replicas).map(String::from).collect()
+    }
+
+    /// How many nodes the cluster is founded with.
+    pub(crate) fn founders(&self) -> usize {
+        self.nodes_per_zone * self.zones().len()
     }
 
     /// The `--threads` that each node gets.

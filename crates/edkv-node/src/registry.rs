@@ -42,7 +42,12 @@ pub(crate) fn receive(node: &Node, order: &Order) -> Result<Outcome, Refusal> {
     Ok(match reading.placement.obey(order) {
         Ok(Some(next)) => write(node, reading.mark, &next).map(|()| Outcome::Pending)?,
         _ if !reading.is_durable => Outcome::Pending,
-        Ok(None) => Outcome::InForce(reading.placement.version),
+        Ok(None) => {
+            // Whoever is told of this version may ask this node for the placement next.
+            let version = reading.placement.version;
+            node.learn(reading.placement);
+            Outcome::InForce(version)
+        }
         Err(why) => Outcome::Refused(why),
     })
 }

@@ -73,7 +73,7 @@ pub enum Error {
     #[error("node {0} has been removed from the cluster; to use its machine again, add it under a new id")]
     Removed(String),
     /// One of its addresses cannot be used.
-    #[error("cannot listen on the {0} address {1}: {2}; stop whatever uses it, or pass --listen-{0}")]
+    #[error("cannot listen on the {0} address {1}: {2}; it must be this machine's and free, or else pass --listen-{0}")]
     Listen(&'static str, String, io::Error),
     /// Its peer certificate is not for its cluster.
     #[error("the peer certificate is for a node of the cluster {0:?}, and this one is of {1:?}")]

@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use edkv_node::Inspection;
 use edkv_wire::status::ReplicaStatus;
 use indicatif::HumanBytes;
 
-use crate::text::table;
+use crate::remote::line;
+use crate::text::{print, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "Nothing in the directory is changed. The exit code is 1 if any of it is damaged.")]
@@ -24,16 +25,20 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    args.export.as_ref().map(std::fs::create_dir).transpose()?;
+    if let Some(export) = &args.export {
+        std::fs::create_dir(export).with_context(|| format!("cannot make the new directory {}", export.display()))?;
+    }
     let found = edkv_node::inspect(&args.data, args.export.as_deref())?;
-    println!("{}", if args.json { serde_json::to_string(&found)? } else { describe(&found) });
+    let is_unused = found.files.owner.is_none() && found.files.damage.is_empty();
+    ensure!(!is_unused, "{} holds no node's data: name the directory that was its --data", args.data.display());
+    print(&line(if args.json { serde_json::to_string(&found)? } else { describe(&found) }))?;
     let is_sound = found.files.damage.is_empty() && found.unreadable.is_empty();
     Ok(if is_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn describe(found: &Inspection) -> String {
     let Inspection { files, .. } = found;
-    let owner = files.owner.as_ref().map_or("no node that it can name".to_owned(), ToString::to_string);
+    let owner = files.owner.as_ref().map_or("an unknown node".to_owned(), ToString::to_string);
     let id = found.node.as_ref().map(|id| format!("{id}, which is ")).unwrap_or_default();
     let log = HumanBytes(files.groups.iter().map(|group| group.record_bytes).sum());
     let checkpoints = HumanBytes(files.groups.iter().filter_map(|group| group.checkpoint_bytes).sum());

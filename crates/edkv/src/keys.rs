@@ -25,13 +25,14 @@ pub(crate) struct Args {
 
 #[derive(clap::Args)]
 pub(crate) struct PutArgs {
-    #[command(flatten)]
-    common: Args,
-    /// The value, or - to read it from stdin
-    value: OsString,
     /// Delete the key after this long, such as 30s
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     ttl: Option<Duration>,
+    #[command(flatten)]
+    common: Args,
+    /// The value, or - to read it from stdin
+    #[arg(allow_negative_numbers = true)]
+    value: OsString,
 }
 
 pub(crate) fn put(PutArgs { common: args, value, ttl }: PutArgs) -> anyhow::Result<ExitCode> {

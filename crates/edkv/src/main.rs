@@ -25,7 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded, replicated key-value store whose puts return before replication.
 #[derive(Parser)]
-#[command(name = "edkv", version)]
+#[command(name = "edkv", version, after_help = "To try it, run `edkv dev`, and `edkv put` in another terminal.")]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -37,7 +37,7 @@ enum Command {
     Serve(Box<serve::Args>),
     /// Run a whole cluster on this machine, or break the one that is running
     Dev(dev::Args),
-    /// Measure a cluster under Kestrel's traffic, checking every answer
+    /// Measure a cluster under a steady load, checking every answer
     Bench(Box<bench::Args>),
     /// Inject faults under load, and check what the clients saw against each promise
     Torture(torture::Args),
@@ -97,14 +97,18 @@ fn main() -> ExitCode {
         Command::Restore(args) => salvage::restore::run(args),
         Command::Recover(args) => salvage::recover::run(args),
         Command::Inspect(args) => inspect::run(args),
-        Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Cli::command(), "edkv", &mut std::io::stdout());
-            Ok(ExitCode::SUCCESS)
-        }
+        Command::Completions { shell } => completions(shell),
         Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "edkv", &mut script);
+    text::print(&script)?;
+    Ok(ExitCode::SUCCESS)
 }

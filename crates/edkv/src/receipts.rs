@@ -45,7 +45,7 @@ pub(crate) fn sync(args: SyncArgs) -> anyhow::Result<ExitCode> {
             (Err(Error::Lost(lost)), Some(receipt)) => {
                 let survived = client.fate(receipt).await.ok().map(|fate| fate.value == Fate::Durable);
                 let operations = vec![Operation { key: None, receipt, survived }];
-                return Err(Error::Lost(Box::new(Lost { operations, ..*lost })));
+                return Err(Error::Lost(Box::new(Lost { operations, ..*lost })).into());
             }
             (answer, _) => answer?.receipt,
         };

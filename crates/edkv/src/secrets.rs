@@ -11,10 +11,11 @@ use edkv_secure::{Acceptor, Authorities, Connector, Credentials, Identity, Passw
 const PASSWORD: &str = "EDKV_PASSWORD";
 const ADMIN_PASSWORD: &str = "EDKV_ADMIN_PASSWORD";
 
-/// A client's.
+/// What a subcommand needs to get into a cluster.
 #[derive(clap::Args)]
 pub(crate) struct CredentialFlags {
-    /// A file whose first line is the password [default: $EDKV_PASSWORD]
+    /// A file whose first line is the password: the one for administration, if the command needs that [default:
+    /// $EDKV_PASSWORD]
     #[arg(long, global = true, env = "EDKV_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
     /// Speak TLS, and trust the authorities in this PEM file
@@ -32,7 +33,7 @@ impl CredentialFlags {
     }
 }
 
-/// A node's.
+/// What a node needs to keep strangers out.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
 pub(crate) struct SecurityFlags {

@@ -30,13 +30,13 @@ pub(crate) struct Args {
     #[arg(long, value_name = "DIR", default_value = "/dev/shm/edkv")]
     witness: PathBuf,
     /// Listen for clients here, and not on the cluster file's address
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "HOST:PORT")]
     listen_client: Option<String>,
-    /// The same for other nodes
-    #[arg(long, value_name = "ADDR")]
+    /// Listen for other nodes here
+    #[arg(long, value_name = "HOST:PORT")]
     listen_peer: Option<String>,
-    /// The same for /health, /ready and /metrics
-    #[arg(long, value_name = "ADDR")]
+    /// Serve /health, /ready and /metrics here
+    #[arg(long, value_name = "HOST:PORT")]
     listen_http: Option<String>,
     /// The most threads that serve clients. Only as many work as the load needs [default: three for every four cores]
     #[arg(long, value_name = "N")]

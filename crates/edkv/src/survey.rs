@@ -51,6 +51,8 @@ pub(crate) enum Outlook {
     Electing,
     /// They do not. These voters are missing.
     Waiting(Vec<String>),
+    /// The same, and those that answered hold nothing, as before a first start.
+    Blank(Vec<String>),
     /// Half or more of its disks are known to have lost data.
     DisksLost,
 }
@@ -76,7 +78,9 @@ impl Survey {
     pub(crate) fn of(nodes: Vec<Node>, shards: u32) -> Self {
         let mut holders = vec![Vec::new(); shards as usize + 1];
         for (place, node) in nodes.iter().enumerate() {
-            node.groups().for_each(|it| holders.get_mut(it.shard as usize).into_iter().for_each(|all| all.push(place)));
+            for replica in node.groups().filter(|replica| replica.shard <= shards) {
+                holders[replica.shard as usize].push(place);
+            }
         }
         Self { nodes, shards, holders }
     }
@@ -112,9 +116,10 @@ impl Survey {
 
     pub(crate) fn outlook(&self, group: u32) -> Outlook {
         let Some(Replica { state: best, .. }) = self.best(group) else { return Outlook::Waiting(Vec::new()) };
-        let is_kin = |replica: &Replica| replica.state.history.is_none() || replica.state.history == best.history;
+        let shares_history =
+            |replica: &Replica| replica.state.history.is_none() || replica.state.history == best.history;
         let voters: Vec<_> =
-            self.replicas(group).filter(|it| is_kin(it) && best.voters.contains(&it.node.id)).collect();
+            self.replicas(group).filter(|it| shares_history(it) && best.voters.contains(&it.node.id)).collect();
         let count = |is: fn(&ReplicaStatus) -> bool| voters.iter().filter(|voter| is(voter.state)).count();
         let mut missing = best.voters.clone();
         missing.retain(|id| voters.iter().all(|voter| voter.node.id != *id));
@@ -126,6 +131,8 @@ impl Survey {
             Outlook::Led
         } else if 2 * count(|it| it.proved) > best.voters.len() || (missing.is_empty() && !voters.is_empty()) {
             Outlook::Electing
+        } else if best.history.is_none() && !missing.is_empty() {
+            Outlook::Blank(missing)
         } else {
             Outlook::Waiting(missing)
         }
@@ -171,6 +178,11 @@ impl Outlook {
                 "too few replicas are running with disks known to be current. Start {}. If those disks are gone for \
                  good, `edkv recover` goes on without them, and may lose synced puts.",
                 if missing.is_empty() { "its nodes".to_owned() } else { missing.join(" and ") }
+            ),
+            Self::Blank(missing) => format!(
+                "the running replicas hold nothing. A new cluster serves once all of its nodes have started, so start \
+                 {}. If it is not new, those nodes have whatever is left of the data.",
+                missing.join(" and ")
             ),
             Self::DisksLost => "half or more of its disks have lost data. Put one of them back if you can. If not, \
                 `edkv recover` goes on from what is left, and may lose synced puts."

@@ -1,8 +1,28 @@
-//! Ways of putting things that several subcommands share.
+//! Lists of shards, tables and printing, as several subcommands need them.
 
 use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Write};
+use std::ops::RangeInclusive;
 
 use comfy_table::{Table, presets};
+use edkv_cluster::MAX_SHARDS;
+
+/// Writes to stdout. A reader that has seen enough and gone, as `head` does, is no failure.
+pub(crate) fn print(bytes: &[u8]) -> io::Result<()> {
+    let mut stdout = io::stdout();
+    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Reads one part of a list of shards such as `0-7,12`.
+pub(crate) fn shard_range(text: &str) -> anyhow::Result<RangeInclusive<u32>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let range = first.parse()?..=last.parse()?;
+    anyhow::ensure!(!range.is_empty() && *range.end() <= MAX_SHARDS, "that is no range of shards");
+    Ok(range)
+}
 
 /// Shard numbers, in order, as `shards 0-3, 7`.
 pub(crate) fn list(shards: &[u32]) -> String {

@@ -22,7 +22,7 @@ pub use self::disk::DiskFile;
 pub use self::observe::Usage;
 pub use self::slow::Slowness;
 use self::slow::Throttle;
-use crate::cluster::Rig;
+use crate::rig::Rig;
 use crate::{Addresses, wait_for};
 
 /// A write past the limit on file size must fail as on a full disk, and not kill the node with a signal.
@@ -236,7 +236,7 @@ impl Node {
     fn serve_command(&self) -> Result<Command> {
         let options = &self.rig.options;
         let paths = [("--data", self.data_dir()), ("--witness", self.witness_dir())];
-        let (founders, spares) = self.rig.addresses.nodes.split_at(options.nodes_per_zone * options.zones().len());
+        let (founders, spares) = self.rig.addresses.nodes.split_at(options.founders());
 
         let mut command = Command::new("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]).arg(&options.binary).args(["serve", "--node", &self.id]);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use crate::Congestion;
-use crate::cluster::Rig;
+use crate::rig::Rig;
 
 /// How slow a slow node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

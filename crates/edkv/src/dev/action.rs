@@ -6,15 +6,21 @@ use serde::{Deserialize, Serialize};
 
 #[derive(clap::Subcommand, Serialize, Deserialize)]
 pub(super) enum Action {
-    /// List the nodes, what they lead, and the cuts in force
+    /// List the nodes, what they lead, and the links that are cut
     #[command(visible_alias = "status")]
     Nodes,
     /// Name the node that leads a key's shard
-    Leader { key: String },
+    Leader {
+        /// The key
+        key: String,
+    },
     /// Succeed if every node is ready and every shard serves from its home zone
     Ready,
     /// Start a new node in a zone, and add it to the cluster. `edkv node` drains and removes nodes
-    Add { zone: String },
+    Add {
+        /// The zone, such as a
+        zone: String,
+    },
     /// Kill nodes at once, as `kill -9` does
     Kill(Places),
     /// Send SIGTERM, so that nodes hand over and exit
@@ -41,7 +47,7 @@ pub(super) enum Action {
         #[arg(long, requires = "other")]
         one_way: bool,
     },
-    /// End every cut
+    /// Mend every link that is cut
     Heal,
     /// End the cluster, and keep its data
     #[command(alias = "exit")]
@@ -115,7 +121,7 @@ fn cut(cluster: &Cluster, place: &str, other: Option<&str>, one_way: bool) -> Re
         Some(other) if one_way => network.cut_one_way(place, other),
         Some(other) => network.cut(place, other),
     });
-    Ok(cluster.cuts().join("\n"))
+    Ok(cluster.partitions().join("\n"))
 }
 
 fn list(cluster: &Cluster) -> String {
@@ -126,5 +132,5 @@ fn list(cluster: &Cluster) -> String {
         let leads = node.serving().map_or("-".to_owned(), |shards| shards.len().to_string());
         row([node.id().to_owned(), node.addresses().client.to_string(), pid, leads, node.state().to_string()])
     });
-    [heading].into_iter().chain(nodes).chain(cluster.cuts()).collect::<Vec<_>>().join("\n")
+    [heading].into_iter().chain(nodes).chain(cluster.partitions()).collect::<Vec<_>>().join("\n")
 }

@@ -1,4 +1,4 @@
-//! The three ways in which orders reach `edkv dev`: its prompt, its socket, and signals.
+//! The three ways in which requests reach `edkv dev`: its prompt, its socket, and signals.
 //!
 //! Each has a thread, and all feed one queue. Over the socket go an action and then its outcome, both as JSON.
 
@@ -25,7 +25,7 @@ const SOCKET: &str = "dev.sock";
 const CALLER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An action, and who is waiting to hear of it.
-pub(super) struct Order {
+pub(super) struct Request {
     pub(super) action: Action,
     origin: Origin,
 }
@@ -39,7 +39,7 @@ enum Origin {
     Signal,
 }
 
-impl Order {
+impl Request {
     pub(super) fn answer(self, outcome: Result<String>) {
         let outcome = outcome.map_err(|error| format!("{error:#}"));
         match &self.origin {
@@ -53,7 +53,7 @@ impl Order {
 /// What is typed at the prompt.
 #[derive(Parser)]
 #[command(multicall = true, about = None, help_template = "{subcommands}")]
-struct Line {
+struct Typed {
     #[command(subcommand)]
     action: Action,
 }
@@ -63,8 +63,8 @@ pub(super) fn say(text: String) {
     let _ = writeln!(io::stdout(), "{text}");
 }
 
-/// Starts taking orders. `announce` is called once the socket works, and before the first prompt.
-pub(super) fn open(dir: &Path, announce: impl FnOnce()) -> Result<Receiver<Order>> {
+/// Starts taking requests. `announce` is called once the socket works, and before the first prompt.
+pub(super) fn open(dir: &Path, announce: impl FnOnce()) -> Result<Receiver<Request>> {
     let listener = at_socket(dir, |socket| {
         // The directory is locked, so a socket found there is a dead one.
         let _ = fs::remove_file(socket);
@@ -73,14 +73,14 @@ pub(super) fn open(dir: &Path, announce: impl FnOnce()) -> Result<Receiver<Order
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     announce();
 
-    let (orders, received) = mpsc::sync_channel(0);
-    let (from_socket, from_prompt) = (orders.clone(), orders.clone());
+    let (requests, received) = mpsc::sync_channel(0);
+    let (from_socket, from_prompt) = (requests.clone(), requests.clone());
     thread::spawn(move || read_socket(&listener, &from_socket));
     thread::spawn(move || read_prompt(&from_prompt));
     thread::spawn(move || {
         signals.forever().next();
         // It fails only if we are quitting already.
-        let _ = orders.send(Order { action: Action::Quit, origin: Origin::Signal });
+        let _ = requests.send(Request { action: Action::Quit, origin: Origin::Signal });
     });
     Ok(received)
 }
@@ -102,18 +102,18 @@ fn at_socket<T>(dir: &Path, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Res
     act(&PathBuf::from(format!("/proc/self/fd/{}/{SOCKET}", dir.as_raw_fd())))
 }
 
-fn read_socket(listener: &UnixListener, orders: &SyncSender<Order>) {
+fn read_socket(listener: &UnixListener, requests: &SyncSender<Request>) {
     for caller in listener.incoming().flatten() {
         let Ok(()) = caller.set_read_timeout(Some(CALLER_TIMEOUT)) else { continue };
         let Ok(action) = serde_json::from_reader(&caller) else { continue };
-        if orders.send(Order { action, origin: Origin::Socket(caller) }).is_err() {
+        if requests.send(Request { action, origin: Origin::Socket(caller) }).is_err() {
             return;
         }
     }
 }
 
 /// The end of the input ends only the prompt: the cluster runs on.
-fn read_prompt(orders: &SyncSender<Order>) {
+fn read_prompt(requests: &SyncSender<Request>) {
     // Reading the terminal from the background would freeze us, and the cluster's network with us.
     if rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|foreground| foreground != rustix::process::getpgrp()) {
         return;
@@ -124,16 +124,16 @@ fn read_prompt(orders: &SyncSender<Order>) {
             eprint!("dev> ");
         }
         let Some(Ok(line)) = lines.next() else { return };
-        match Line::try_parse_from(line.split_whitespace()) {
+        match Typed::try_parse_from(line.split_whitespace()) {
             _ if line.trim().is_empty() => {}
             Err(help) => say(help.to_string().trim_end().to_owned()),
-            Ok(Line { action }) => {
+            Ok(Typed { action }) => {
                 let is_last = matches!(action, Action::Quit);
                 let (done, answered) = mpsc::sync_channel(0);
-                if orders.send(Order { action, origin: Origin::Prompt { _done: done } }).is_err() || is_last {
+                if requests.send(Request { action, origin: Origin::Prompt { _done: done } }).is_err() || is_last {
                     return;
                 }
-                // Nothing is ever sent: this returns when the order has been answered and dropped.
+                // Nothing is ever sent: this returns when the request has been answered and dropped.
                 let _ = answered.recv();
             }
         }

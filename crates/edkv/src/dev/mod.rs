@@ -16,10 +16,13 @@ use edkv_cluster::Timing;
 use edkv_lab::{Cluster, Node, Options, Rtt, State};
 
 use self::action::Action;
-use self::console::{Order, say};
+use self::console::{Request, say};
 
 /// How often we look for nodes that have ended of their own accord.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A lease that is too short for the usual heartbeat gets this many.
+const HEARTBEATS_PER_SHORT_LEASE: u32 = 4;
 
 /// How many nodes `add` can give each zone.
 const SPARES_PER_ZONE: usize = 4;
@@ -68,22 +71,22 @@ pub(crate) fn run(args: Args) -> Result<()> {
 fn run_cluster(args: Args) -> Result<()> {
     let Args { shards, replicas, nodes_per_zone, rtt, lease, leader_zones, threads, port, data, action: _ } = args;
     let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
-    let timing = Timing { lease, ..Timing::default() };
+    let timing = Timing { lease, heartbeat: Timing::default().heartbeat.min(lease / HEARTBEATS_PER_SHORT_LEASE) };
     let defaults = Options { timing, spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
     let options = Options { name, shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, dir, ..defaults };
 
     let cluster = Cluster::start(options)?;
     say(format!("starting {} nodes, with their data and logs in {}", cluster.nodes().len(), cluster.dir().display()));
     cluster.wait_ready()?;
-    let orders = console::open(cluster.dir(), || say(welcome(&cluster)))?;
+    let requests = console::open(cluster.dir(), || say(welcome(&cluster)))?;
 
-    let last_order = obey(&cluster, &orders)?;
+    let last_request = obey(&cluster, &requests)?;
     say("stopping the nodes".to_owned());
     cluster.heal();
     let outcome = cluster.stop_all();
     let farewell = format!("stopped; the data stays in {}", cluster.dir().display());
     drop(cluster);
-    last_order.answer(outcome.map(|()| farewell));
+    last_request.answer(outcome.map(|()| farewell));
     Ok(())
 }
 
@@ -96,6 +99,7 @@ fn welcome(cluster: &Cluster) -> String {
 Try, in another terminal:
     redis-cli -c -p {port} set driver:17 52.37,4.90
     redis-cli -c -p {port} ed.sync driver:17
+    edkv status --addr {first}
 
 Break it from here, or from there with `edkv dev` in front:
     leader driver:17    which node leads that key?
@@ -108,19 +112,19 @@ Break it from here, or from there with `edkv dev` in front:
     )
 }
 
-/// Carries out orders, and returns the one that says to quit.
-fn obey(cluster: &Cluster, orders: &Receiver<Order>) -> Result<Order> {
+/// Carries out requests, and returns the one that says to quit.
+fn obey(cluster: &Cluster, requests: &Receiver<Request>) -> Result<Request> {
     loop {
         let alive: Vec<&Node> = cluster.members().into_iter().filter(|node| node.pid().is_some()).collect();
-        let order = orders.recv_timeout(WATCH_INTERVAL);
+        let request = requests.recv_timeout(WATCH_INTERVAL);
         for node in alive.into_iter().filter(|node| matches!(node.state(), State::Exited(_))) {
             say(format!("{} is {}; see {}", node.id(), node.state(), node.log_path().display()));
         }
-        match order {
-            Ok(order) if matches!(order.action, Action::Quit) => return Ok(order),
-            Ok(order) => {
-                let outcome = order.action.perform(cluster);
-                order.answer(outcome);
+        match request {
+            Ok(request) if matches!(request.action, Action::Quit) => return Ok(request),
+            Ok(request) => {
+                let outcome = request.action.perform(cluster);
+                request.answer(outcome);
             }
             Err(RecvTimeoutError::Timeout) => {}
             Err(error) => return Err(error.into()),

@@ -2,18 +2,18 @@
 //!
 //! Each gives one order, and then only watches. The cluster does the work, so interrupting the command stops nothing.
 
-mod office;
+mod placement;
 mod progress;
 
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
-use edkv_client::{Client, Error};
-use edkv_cluster::{MAX_SHARDS, NodeEntry, Order};
-use edkv_wire::ErrorReply;
+use edkv_client::Client;
+use edkv_cluster::{NodeEntry, Order};
 
-use self::office::Office;
-use crate::remote::Remote;
+use self::placement::PlacementClient;
+use crate::remote::{Failure, Remote};
+use crate::text::shard_range;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -48,6 +48,7 @@ pub(crate) enum Command {
     },
     /// Set how many moves one node may take part in at once. 0 pauses rebalancing
     Pace {
+        /// A new cluster has 2
         moves: u32,
         #[command(flatten)]
         remote: Remote,
@@ -61,7 +62,7 @@ pub(crate) struct Addresses {
     /// Where clients will reach the new node
     #[arg(long, value_name = "HOST:PORT")]
     client: String,
-    /// Where other nodes will
+    /// Where other nodes will reach it
     #[arg(long, value_name = "HOST:PORT")]
     peer: String,
     /// Where it will serve /health, /ready and /metrics
@@ -106,7 +107,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Replace { old, new, addresses, watch } => watch.carry_out(|client| {
             // If this order was given before, the old node may be gone already.
             let Some(known) = client.nodes().into_iter().find(|node| node.id == old || node.id == new) else {
-                return Err(Error::Rejected(ErrorReply::Err(format!("there is no node {old:?}").into())));
+                return Err(Failure::bad_input(&format!("there is no node {old:?}")));
             };
             Ok(Some(Order::Replace { old, new: addresses.of(new, known.zone) }))
         }),
@@ -124,14 +125,16 @@ impl Watch {
         self.carry_out(|_| Ok(Some(order)))
     }
 
-    fn carry_out(&self, order: impl FnOnce(&Client) -> Result<Option<Order>, Error>) -> anyhow::Result<ExitCode> {
+    /// Gives the order that `order` makes, if it makes one, and reports on the moves.
+    fn carry_out(&self, order: impl FnOnce(&Client) -> Result<Option<Order>, Failure>) -> anyhow::Result<ExitCode> {
         self.remote.run(async |client| {
             let order = order(&client)?;
-            let mut office = Office::new(client, self.remote.timeout);
-            if let Some(order) = &order {
-                office.give(order).await?;
+            let mut cluster = PlacementClient::new(client, self.remote.timeout);
+            match &order {
+                Some(order) => cluster.give(order).await?,
+                None => cluster.catch_up().await?,
             }
-            progress::follow(&mut office, order.as_ref(), !self.no_wait).await
+            progress::follow(&mut cluster, order.as_ref(), !self.no_wait).await
         })
     }
 }
@@ -140,11 +143,4 @@ impl Addresses {
     fn of(self, id: String, zone: String) -> NodeEntry {
         NodeEntry { id, zone, client: self.client, peer: self.peer, http: self.http }
     }
-}
-
-fn shard_range(text: &str) -> anyhow::Result<RangeInclusive<u32>> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    let range = first.parse()?..=last.parse()?;
-    anyhow::ensure!(!range.is_empty() && *range.end() < MAX_SHARDS, "that is no range of shards");
-    Ok(range)
 }

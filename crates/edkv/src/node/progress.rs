@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use edkv_client::{Error, ShardInfo};
-use edkv_cluster::{Duty, Node, Order, Placement};
+use edkv_client::ShardInfo;
+use edkv_cluster::{Duty, Node, NodeEntry, Order, Placement, ShardPlacement};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
-use super::office::Office;
-use crate::remote::{Exit, Report, line};
+use super::placement::PlacementClient;
+use crate::remote::{Exit, Failure, Report, line};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A node that was waiting to be added answers well within this time.
+const STARTING_TIME: Duration = Duration::from_secs(3);
 /// The most moves that are named in one line.
 const MAX_NAMED: usize = 3;
 
@@ -30,17 +32,31 @@ struct Progress {
 }
 
 /// Reports on the moves: once they are done if `wait`, and otherwise as they stand.
-pub(super) async fn follow(office: &mut Office, order: Option<&Order>, wait: bool) -> Result<Report, Error> {
+pub(super) async fn follow(
+    cluster: &mut PlacementClient,
+    order: Option<&Order>,
+    wait: bool,
+) -> Result<Report, Failure> {
     let style = ProgressStyle::with_template("{bar:24} {elapsed} {wide_msg}").expect("the template is well formed");
     let (bar, mut most) = (ProgressBar::new(0).with_style(style), 0);
+    let mut newcomer = match order {
+        Some(Order::Add(new) | Order::Replace { new, .. }) => Some(new),
+        _ => None,
+    };
     loop {
-        let (placement, shards) = office.look().await?;
+        let (placement, shards) = cluster.look().await?;
         let progress = Progress::of(&placement, &shards, order);
         let summary = progress.summary();
         if progress.done || !wait {
             bar.finish_and_clear();
             let json = serde_json::to_value(&progress).expect("it is plain data");
             return Ok(Report { exit: Exit::Done, text: line(summary), advice: progress.notes.join("\n"), json });
+        }
+        if bar.elapsed() > STARTING_TIME
+            && let Some(NodeEntry { id, client, .. }) = newcomer.take()
+            && !cluster.answers_at(client).await
+        {
+            bar.suspend(|| eprintln!("{id} does not answer at {client}. Start it with `edkv serve --join`."));
         }
         if bar.is_hidden() && bar.message() != summary {
             eprintln!("{summary}");
@@ -56,17 +72,17 @@ pub(super) async fn follow(office: &mut Office, order: Option<&Order>, wait: boo
 impl Progress {
     fn of(placement: &Placement, shards: &[ShardInfo], order: Option<&Order>) -> Self {
         let outcome = placement.outcome();
-        let moves_of = |(group, placed): (u32, &edkv_cluster::ShardPlacement)| {
+        let moves_of = |(group, placed): (u32, &ShardPlacement)| {
             let to_come = outcome.group(group).replicas.iter().filter(|node| !placed.replicas.contains(node));
             placed.joining.len() + to_come.count()
         };
-        let is_misled = |shard: &&ShardInfo| {
+        let must_hand_over = |shard: &&ShardInfo| {
             let leader = shard.leader.as_ref().and_then(|id| placement.node_named(id));
             let is_rehomed = matches!(order, Some(Order::Home { shards, .. }) if shards.contains(&shard.shard));
             let must_go_home = is_rehomed || leader.is_some_and(|leader| leader.duty != Duty::Active);
             must_go_home && leader != Some(placement.home_node(shard.shard))
         };
-        let handovers_left = shards.iter().filter(is_misled).count();
+        let handovers_left = shards.iter().filter(must_hand_over).count();
         let moving = placement.groups().filter(|(_, placed)| placed.is_moving());
         Self {
             version: placement.version,

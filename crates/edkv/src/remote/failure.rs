@@ -1,29 +1,62 @@
 //! Errors in plain words, each with what to do next.
 
 use edkv_client::{Error, Loss, Lost};
+use edkv_wire::ErrorReply;
 use serde_json::json;
 
 use super::{Exit, Report};
 
-pub(super) fn explain(error: &Error) -> Report {
-    let (exit, kind, next) = match error {
-        Error::Lost(lost) => return explain_loss(lost),
-        Error::Connect(_) => (
-            Exit::Unavailable,
-            "unavailable",
-            "Give the client address of a running node with --addr or EDKV_ADDR, or start a cluster with `edkv dev`.\n\
-             A cluster that is closed to strangers needs --password-file, and perhaps --tls-ca.",
-        ),
-        Error::Unavailable { .. } => {
-            (Exit::Unavailable, "unavailable", "It is safe to try again. `edkv status` shows what the shard lacks.")
-        }
-        Error::Unknown { .. } => {
-            (Exit::Unknown, "unknown", "Look with `edkv get --durable` before you decide whether to write it again.")
-        }
-        Error::Rejected(_) => (Exit::BadInput, "rejected", "Nothing changed. The same request would fail again."),
-    };
-    let json = json!({ "error": kind, "message": error.to_string(), "advice": next });
-    Report { exit, text: Vec::new(), advice: format!("error: {error}\n{next}"), json }
+/// The report of a subcommand that did not do what it was asked.
+pub(crate) struct Failure(pub(super) Report);
+
+impl Failure {
+    /// `next` is what to do about it.
+    pub(crate) fn new(exit: Exit, message: &str, next: &str) -> Self {
+        let kind = match exit {
+            Exit::BadInput => "rejected",
+            Exit::Unknown => "unknown",
+            Exit::Unavailable => "unavailable",
+            _ => "failed",
+        };
+        let json = json!({ "error": kind, "message": message, "advice": next });
+        Self(Report { exit, text: Vec::new(), advice: format!("error: {message}\n{next}").trim_end().to_owned(), json })
+    }
+
+    pub(crate) fn bad_input(message: &str) -> Self {
+        Self::new(Exit::BadInput, message, "Nothing changed. The same request would fail again.")
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let (exit, next) = match &error {
+            Error::Lost(lost) => return Self(explain_loss(lost)),
+            Error::Rejected(ErrorReply::Err(why)) => return Self::bad_input(why),
+            Error::Rejected(reply) if reply.to_string().starts_with("NOPERM") => {
+                (Exit::BadInput, "Nothing changed. Give the cluster's other password with --password-file.")
+            }
+            Error::Rejected(reply) => return Self::bad_input(&reply.to_string()),
+            Error::Connect(_) => (
+                Exit::Unavailable,
+                "Give the client address of a running node with --addr or EDKV_ADDR, or start a cluster with \
+                 `edkv dev`.\nA cluster that is closed to strangers needs --password-file, and perhaps --tls-ca.",
+            ),
+            Error::Unavailable { .. } => {
+                (Exit::Unavailable, "It is safe to try again. `edkv status` shows what the shard lacks.")
+            }
+            Error::Unknown { .. } => {
+                (Exit::Unknown, "Look with `edkv get --durable` before you decide whether to write it again.")
+            }
+        };
+        Self::new(exit, &error.to_string(), next)
+    }
+}
+
+/// For work of many steps, whose message says how far it got.
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        Self::new(Exit::Failed, &format!("{error:#}"), "")
+    }
 }
 
 fn explain_loss(lost: &Lost) -> Report {

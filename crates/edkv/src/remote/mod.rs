@@ -2,15 +2,15 @@
 
 mod failure;
 
-use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use edkv_client::{Client, Error, Options};
+use edkv_client::{Client, Options};
 use serde_json::Value;
 
-pub(crate) use self::failure::describe_cut;
+pub(crate) use self::failure::{Failure, describe_cut};
 use crate::secrets::CredentialFlags;
+use crate::text::print;
 
 /// Shown at the end of `--help`.
 pub(crate) const EXIT_CODES: &str = "\
@@ -20,7 +20,7 @@ Exit codes:
   2  bad input: nothing changed
   3  no such key
   4  lost: a failover erased something that was asked about
-  5  unknown: the write may or may not have been applied
+  5  unknown: the write or the order may or may not take effect
   6  unavailable: nothing changed, and it is safe to try again
   7  (status) every shard serves, but some node is down or not ready";
 
@@ -43,6 +43,7 @@ pub(crate) enum Exit {
 pub(crate) struct Remote {
     /// The client address of any node. Give several, with commas, in case one is down
     #[arg(long, env = "EDKV_ADDR", value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:7000")]
+    #[arg(value_parser = address)]
     addr: Vec<String>,
     /// How long to wait for a leader or a verdict
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
@@ -66,24 +67,27 @@ pub(crate) struct Report {
 
 impl Remote {
     /// Connects, does `work`, and prints its report.
-    pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Error>) -> anyhow::Result<ExitCode> {
+    pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {
         let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(async { work(Client::connect_with(&self.addr, options).await?).await });
-        let report = result.unwrap_or_else(|error| failure::explain(&error));
+        let report = result.unwrap_or_else(|Failure(report)| report);
 
-        let mut stdout = std::io::stdout();
         if self.json {
-            writeln!(stdout, "{}", report.json)?;
+            print(&line(&report.json))?;
         } else {
-            stdout.write_all(&report.text)?;
-            stdout.flush()?;
+            print(&report.text)?;
             if !report.advice.is_empty() {
                 eprintln!("{}", report.advice);
             }
         }
         Ok(ExitCode::from(report.exit as u8))
     }
+}
+
+fn address(text: &str) -> Result<String, &'static str> {
+    let has_port = text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    has_port.then(|| text.to_owned()).ok_or("it needs a port, as in 127.0.0.1:7000")
 }
 
 /// `text` and a newline, as [`Report::text`] wants it.

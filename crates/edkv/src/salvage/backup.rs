@@ -1,5 +1,6 @@
 //! `edkv backup`: a directory with one file for each shard, copied from followers while the cluster serves.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -13,7 +14,7 @@ use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{Line, POLL_EVERY};
+use super::{NodeConnection, POLL_EVERY};
 use crate::remote::{Exit, Remote, Report, line};
 use crate::survey::{Replica, Survey};
 
@@ -31,36 +32,44 @@ pub(crate) struct Args {
 struct Backup<'a> {
     args: &'a Args,
     client: Client,
-    draft: PathBuf,
+    draft: &'a Path,
     survey: Survey,
     bytes: u64,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    super::run(&args.remote, async |client| {
-        // Without any slash at the end, so that the draft is beside it.
-        let directory: PathBuf = args.directory.components().collect();
-        let (draft, survey) = (draft_of(&directory), Survey::take(&client, args.remote.timeout).await);
-        ensure!(!directory.exists(), "{} exists already", directory.display());
-        ensure!(args.rate.as_u64() > 0, "the rate must be more than 0");
-        std::fs::create_dir(&draft).with_context(|| {
-            format!("cannot make {}; if it is left from a backup that failed, delete it", draft.display())
-        })?;
+    args.remote.run(async |client| Ok(back_up(&args, client).await?))
+}
 
-        let mut backup = Backup { args: &args, client, draft, survey, bytes: 0 };
-        let mut receipts = Vec::new();
-        for shard in ProgressBar::new(backup.survey.shards.into()).wrap_iter(0..backup.survey.shards) {
-            receipts.push(backup.save(shard).await.with_context(|| format!("cannot back up shard {shard}"))?);
-        }
-        publish(&backup.draft, &directory)?;
-        let (count, size) = (receipts.len(), HumanBytes(backup.bytes));
-        let text = line(format!("Saved {count} shards ({size}) in {}.", directory.display()));
-        let json = json!({ "directory": directory, "bytes": backup.bytes, "as_of": receipts });
-        Ok(Report { exit: Exit::Done, text, advice: String::new(), json })
-    })
+async fn back_up(args: &Args, client: Client) -> Result<Report> {
+    // Without any slash at the end, so that the draft is beside it.
+    let directory: PathBuf = args.directory.components().collect();
+    let draft = draft_of(&directory);
+    ensure!(!directory.exists(), "{} exists already", directory.display());
+    ensure!(!draft.exists(), "{} is in the way; if it is left from a backup that failed, delete it", draft.display());
+    ensure!(args.rate.as_u64() > 0, "the rate must be more than 0");
+    fs::create_dir(&draft).with_context(|| format!("cannot make {}", draft.display()))?;
+
+    let survey = Survey::take(&client, args.remote.timeout).await;
+    let mut backup = Backup { args, client, draft: &draft, survey, bytes: 0 };
+    // This deletes the draft only if it is empty. Any shards that were saved may be the last copies to be had.
+    let receipts = backup.save_all().await.inspect_err(|_| drop(fs::remove_dir(&draft)))?;
+    publish(&draft, &directory)?;
+    let (count, size) = (receipts.len(), HumanBytes(backup.bytes));
+    let text = line(format!("Saved {count} shards ({size}) in {}.", directory.display()));
+    let json = json!({ "directory": directory, "bytes": backup.bytes, "as_of": receipts });
+    Ok(Report { exit: Exit::Done, text, advice: String::new(), json })
 }
 
 impl Backup<'_> {
+    async fn save_all(&mut self) -> Result<Vec<Receipt>> {
+        let mut receipts = Vec::new();
+        for shard in ProgressBar::new(self.survey.shards.into()).wrap_iter(0..self.survey.shards) {
+            receipts.push(self.save(shard).await.with_context(|| format!("cannot back up shard {shard}"))?);
+        }
+        Ok(receipts)
+    }
+
     /// Tries each replica, the leader last, and goes on trying for as long as a failover may take.
     async fn save(&mut self, shard: u32) -> Result<Receipt> {
         let (path, timeout) = (self.draft.join(format!("shard-{shard:05}.{EXTENSION}")), self.args.remote.timeout);
@@ -87,17 +96,17 @@ impl Backup<'_> {
 
     /// Returns what the file is of, and its size.
     async fn copy(&self, source: Replica<'_>, leader: Replica<'_>, path: &Path) -> Result<(Receipt, u64)> {
-        let mut line = Line::open(&self.client, source.node, self.args.remote.timeout).await?;
+        let mut connection = NodeConnection::open(&self.client, source.node, self.args.remote.timeout).await?;
         let as_of =
-            Receipt::parse(line.ask(&["ED.BACKUP", "BEGIN", &source.state.shard.to_string()]).await?.as_bytes())?;
+            Receipt::parse(connection.ask(&["ED.BACKUP", "BEGIN", &source.state.shard.to_string()]).await?.as_bytes())?;
         // The leader answered after the backup began, so it had committed all that was synced before.
-        let is_kin = leader.state.history == Some(format!("{:016x}", as_of.history));
-        ensure!(is_kin && as_of.index >= leader.state.commit_index, "{} is behind its leader", source.node.id);
+        let is_same_history = leader.state.history == Some(format!("{:016x}", as_of.history));
+        ensure!(is_same_history && as_of.index >= leader.state.commit_index, "{} is behind its leader", source.node.id);
 
         let (cluster, unix_ms) = (self.survey.cluster().to_owned(), UNIX_EPOCH.elapsed()?.as_millis() as u64);
         let mut file = Writer::create(path, Label { cluster, shards: self.survey.shards, as_of, unix_ms })?;
         let (began, mut bytes) = (Instant::now(), 0);
-        while let Some(chunk) = line.call(&[b"ED.BACKUP", b"NEXT"]).await? {
+        while let Some(chunk) = connection.call(&[b"ED.BACKUP", b"NEXT"]).await? {
             bytes += chunk.len() as u64;
             file.write(chunk)?;
             let due = Duration::from_secs_f64(bytes as f64 / self.args.rate.as_u64() as f64);

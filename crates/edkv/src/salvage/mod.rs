@@ -6,7 +6,7 @@ pub(crate) mod recover;
 pub(crate) mod restore;
 
 use std::collections::BTreeMap;
-use std::process::ExitCode;
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -41,17 +41,23 @@ type Histories = BTreeMap<u32, String>;
 impl Refounding {
     /// Shows what will happen, and fails unless the operator types the cluster's name.
     async fn confirm(&self, warning: String, cluster: &str) -> Result<()> {
-        eprintln!("{warning}");
+        writeln!(io::stderr(), "{warning}").context("cannot show what would happen, so nothing changed")?;
         if !self.yes {
             eprint!("\nThis cannot be undone. To go ahead, type the cluster's name ({cluster}): ");
-            let answer = tokio::task::spawn_blocking(|| std::io::stdin().lines().next().transpose()).await??;
+            let answer = tokio::task::spawn_blocking(|| io::stdin().lines().next().transpose()).await??;
             ensure!(answer.is_some_and(|answer| answer.trim() == cluster), "that is not its name, so nothing changed");
         }
         Ok(())
     }
 
     /// Waits until each new history serves, and all its nodes that are running vote. Before that it can spare none.
-    async fn see_through(&self, client: &Client, remote: &Remote, histories: Histories, verb: &str) -> Result<Report> {
+    async fn wait_until_serving(
+        &self,
+        client: &Client,
+        remote: &Remote,
+        histories: Histories,
+        verb: &str,
+    ) -> Result<Report> {
         let deadline = Instant::now() + self.wait;
         loop {
             let survey = Survey::take(client, remote.timeout).await;
@@ -81,6 +87,7 @@ impl Refounding {
 /// Fails unless so many of a group's nodes answer that a new history could serve. Those that do not are then too few
 /// to keep the old one going.
 fn require_nodes(survey: &Survey, group: u32) -> Result<()> {
+    // Two of three, or four of five.
     let (running, needed) = (survey.replicas(group).count(), (survey.copies() / 2 * 2).max(1));
     ensure!(
         running >= needed,
@@ -104,24 +111,14 @@ fn names<'a>(groups: impl IntoIterator<Item = &'a u32>, registry: u32) -> String
     parts.into_iter().flatten().collect::<Vec<_>>().join(" and ")
 }
 
-/// Like [`Remote::run`], for work that explains its own failures.
-fn run(remote: &Remote, work: impl AsyncFnOnce(Client) -> Result<Report>) -> Result<ExitCode> {
-    remote.run(async |client| {
-        Ok(work(client).await.unwrap_or_else(|error| {
-            let json = json!({ "error": "failed", "message": format!("{error:#}") });
-            Report { exit: Exit::Failed, text: Vec::new(), advice: format!("error: {error:#}"), json }
-        }))
-    })
-}
-
 /// A connection to one node, on which any refusal or silence is an error.
-struct Line<'a> {
+struct NodeConnection<'a> {
     node: &'a NodeInfo,
     connection: Connection,
     patience: Duration,
 }
 
-impl<'a> Line<'a> {
+impl<'a> NodeConnection<'a> {
     async fn open(client: &Client, node: &'a NodeInfo, patience: Duration) -> Result<Self> {
         let opened = async { anyhow::Ok(timeout(patience, client.connection_to(&node.address)).await??) };
         Ok(Self { node, connection: opened.await.with_context(|| format!("cannot reach {}", node.id))?, patience })

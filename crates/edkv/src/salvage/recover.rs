@@ -1,14 +1,15 @@
 //! `edkv recover`: going on from the best replica that is left, when a quorum will never come back.
 
+use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_client::Client;
 
-use super::{Histories, Line, Refounding, latest_term, names, require_nodes};
+use super::{Histories, NodeConnection, Refounding, latest_term, names, require_nodes};
 use crate::remote::{Remote, Report};
 use crate::survey::{Outlook, Replica, Survey};
-use crate::text::table;
+use crate::text::{shard_range, table};
 
 const WHAT_MAY_BE_LOST: &str = "\
 - Every put after the last entry shown is lost, EVEN IF IT WAS SYNCED. Nothing that is left can tell how many there were.
@@ -18,9 +19,9 @@ const WHAT_MAY_BE_LOST: &str = "\
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Only these shards [default: all that have lost their quorum, and the registry if it has]
-    #[arg(long = "shard", value_name = "N", value_delimiter = ',')]
-    shards: Vec<u32>,
+    /// Only these shards, such as 0-7,12 [default: all that have lost their quorum, and the registry if it has]
+    #[arg(long, alias = "shard", value_delimiter = ',', value_parser = shard_range)]
+    shards: Vec<RangeInclusive<u32>>,
     #[command(flatten)]
     refounding: Refounding,
     #[command(flatten)]
@@ -28,15 +29,15 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    super::run(&args.remote, async |client| recover(&args, &client).await)
+    args.remote.run(async |client| Ok(recover(&args, &client).await?))
 }
 
 async fn recover(args: &Args, client: &Client) -> Result<Report> {
     let Args { refounding, remote, .. } = args;
     let before = Survey::take(client, remote.timeout).await;
-    let mut groups = match args.shards[..] {
+    let mut groups: Vec<u32> = match args.shards[..] {
         [] => (0..=before.shards).filter(|&group| is_stuck(&before, group)).collect(),
-        _ => args.shards.clone(),
+        _ => args.shards.iter().cloned().flatten().collect(),
     };
     groups.sort_unstable();
     groups.dedup();
@@ -56,14 +57,14 @@ async fn recover(args: &Args, client: &Client) -> Result<Report> {
     for Replica { node, state } in sources {
         let [group, term, index] = [state.shard.into(), state.last_term, state.last_index].map(|it| it.to_string());
         let order = ["ED.RECOVER", &group, &term, &index, &latest_term(&now, state.shard)];
-        let history = async { Line::open(client, node, remote.timeout).await?.ask(&order).await };
+        let history = async { NodeConnection::open(client, node, remote.timeout).await?.ask(&order).await };
         histories.insert(state.shard, history.await.context("the recovery is unfinished; run it again")?);
     }
-    refounding.see_through(client, remote, histories, "Recovered").await
+    refounding.wait_until_serving(client, remote, histories, "Recovered").await
 }
 
 fn is_stuck(survey: &Survey, group: u32) -> bool {
-    survey.leader(group).is_none() && matches!(survey.outlook(group), Outlook::Waiting(_) | Outlook::DisksLost)
+    survey.leader(group).is_none() && !matches!(survey.outlook(group), Outlook::Led | Outlook::Electing)
 }
 
 /// The replica to go on from, if the group may be recovered.

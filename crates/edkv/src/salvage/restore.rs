@@ -10,7 +10,7 @@ use edkv_client::Client;
 use edkv_node::backup::{self, Label, Reader};
 use indicatif::ProgressBar;
 
-use super::{Histories, Line, Refounding, latest_term, names, require_nodes};
+use super::{Histories, NodeConnection, Refounding, latest_term, names, require_nodes};
 use crate::remote::{Remote, Report};
 use crate::survey::Survey;
 
@@ -30,7 +30,7 @@ type Files = BTreeMap<u32, (PathBuf, Label)>;
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let files = check_files(&args.backups)?;
-    super::run(&args.remote, async |client| restore(&args, &client, &files).await)
+    args.remote.run(async |client| Ok(restore(&args, &client, &files).await?))
 }
 
 /// Reads every byte, so that a damaged backup is found before any shard is touched.
@@ -76,7 +76,7 @@ async fn restore(args: &Args, client: &Client, files: &Files) -> Result<Report> 
         let sent = send(client, remote, &survey, shard, path).await;
         histories.insert(shard, sent.with_context(|| format!("the restore stopped at shard {shard}; run it again"))?);
     }
-    refounding.see_through(client, remote, histories, "Restored").await
+    refounding.wait_until_serving(client, remote, histories, "Restored").await
 }
 
 /// Returns the shard's new history.
@@ -85,13 +85,14 @@ async fn send(client: &Client, remote: &Remote, survey: &Survey, shard: u32, pat
     let placed = client.shards().swap_remove(shard as usize).replicas;
     let members = survey.replicas(shard).filter(|replica| placed.contains(&replica.node.id));
     let target = members.min_by_key(|it| (it.state.last_term, it.state.last_index, !it.state.is_home));
-    let mut line = Line::open(client, target.context("no replica answers")?.node, remote.timeout).await?;
+    let mut connection =
+        NodeConnection::open(client, target.context("no replica answers")?.node, remote.timeout).await?;
     let mut file = Reader::open(path)?;
-    line.call(&[b"ED.RESTORE", b"BEGIN", shard.to_string().as_bytes()]).await?;
+    connection.call(&[b"ED.RESTORE", b"BEGIN", shard.to_string().as_bytes()]).await?;
     while let Some(chunk) = file.next_chunk()? {
-        line.call(&[b"ED.RESTORE", b"KEYS", &chunk]).await?;
+        connection.call(&[b"ED.RESTORE", b"KEYS", &chunk]).await?;
     }
-    line.ask(&["ED.RESTORE", "END", &latest_term(survey, shard)]).await
+    connection.ask(&["ED.RESTORE", "END", &latest_term(survey, shard)]).await
 }
 
 fn warning(survey: &Survey, files: &Files) -> String {

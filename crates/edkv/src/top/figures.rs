@@ -20,8 +20,9 @@ pub(super) struct ShardFigures {
     pub(super) leader: Option<String>,
     /// Its leader's, or all zero.
     pub(super) state: ReplicaStatus,
-    /// Each of these is for one second.
+    /// Writes a second.
     pub(super) writes: f64,
+    /// Writes a second that met a full window.
     pub(super) backpressure: f64,
 }
 
@@ -33,13 +34,13 @@ pub(super) struct NodeFigures {
     pub(super) leads: usize,
     /// All zero, if it is down.
     pub(super) status: NodeStatus,
-    pub(super) flushes: Pace,
-    pub(super) syncs: Pace,
+    pub(super) flushes: Rate,
+    pub(super) syncs: Rate,
 }
 
 /// How often something happened between two surveys, and how long it took on average.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) struct Pace {
+pub(super) struct Rate {
     pub(super) per_second: f64,
     pub(super) mean_ms: f64,
 }
@@ -64,10 +65,10 @@ impl Figures {
         self.shards.iter().map(|shard| shard.writes).sum()
     }
 
-    pub(super) fn syncs(&self) -> Pace {
+    pub(super) fn syncs(&self) -> Rate {
         let per_second: f64 = self.nodes.iter().map(|node| node.syncs.per_second).sum();
         let waited: f64 = self.nodes.iter().map(|node| node.syncs.per_second * node.syncs.mean_ms).sum();
-        Pace { per_second, mean_ms: if per_second > 0.0 { waited / per_second } else { 0.0 } }
+        Rate { per_second, mean_ms: if per_second > 0.0 { waited / per_second } else { 0.0 } }
     }
 }
 
@@ -91,7 +92,7 @@ impl ShardFigures {
     }
 
     /// Orders shards from the most troubled to the least, and only by what lasts, so that rows do not jump about.
-    pub(super) fn calm(&self) -> impl Ord + use<> {
+    pub(super) fn calmness(&self) -> impl Ord + use<> {
         (
             self.leader.is_some(),
             self.backpressure == 0.0,
@@ -113,15 +114,15 @@ impl NodeFigures {
             state: node.state(),
             is_ready: node.is_ready(),
             leads: node.serving().count(),
-            flushes: Pace::between(then.flushes, status.flushes, seconds),
-            syncs: Pace::between(then.syncs, status.syncs, seconds),
+            flushes: Rate::between(then.flushes, status.flushes, seconds),
+            syncs: Rate::between(then.syncs, status.syncs, seconds),
             status,
         }
     }
 }
 
-impl Pace {
-    /// A node that has restarted counts from zero again, and has no pace until the next survey.
+impl Rate {
+    /// A node that has restarted counts from zero again, and has no rate until the next survey.
     fn between(then: Timings, now: Timings, seconds: f64) -> Self {
         let (count, micros) = (now.count.saturating_sub(then.count), now.micros.saturating_sub(then.micros));
         Self { per_second: count as f64 / seconds, mean_ms: micros as f64 / 1e3 / count.max(1) as f64 }

@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use edkv_client::Client;
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
@@ -41,9 +41,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             shown = screen => shown.unwrap_or_else(|panic| Err(panic.into())),
             never = watch(&client, &args, &publisher) => never,
         };
-        let (exit, advice) =
-            shown.map_or_else(|error| (Exit::Failed, format!("error: {error}")), |()| (Exit::Done, String::new()));
-        Ok(Report { exit, text: Vec::new(), advice, json: serde_json::Value::Null })
+        shown.context("cannot draw the screen")?;
+        Ok(Report { exit: Exit::Done, text: Vec::new(), advice: String::new(), json: serde_json::Value::Null })
     })
 }
 

@@ -52,7 +52,7 @@ pub(super) struct View {
 
 impl View {
     pub(super) fn update(&mut self, mut figures: Figures) {
-        figures.shards.sort_by_key(ShardFigures::calm);
+        figures.shards.sort_by_key(ShardFigures::calmness);
         figures.nodes.sort_by_key(|node| node.is_ready);
         self.samples.push_front(figures.writes() as u64);
         self.samples.truncate(MAX_SAMPLES);

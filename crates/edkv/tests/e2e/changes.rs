@@ -134,6 +134,25 @@ fn leaders_go_to_a_new_home_and_leave_a_drained_node_that_is_alone_in_its_zone()
 }
 
 #[test]
+fn progress_is_not_taken_from_a_node_that_has_missed_the_last_order() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    cluster.order(&Order::Pace(0))?;
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.order(&Order::Add(cluster.node("b1").entry()))?;
+
+    let Output { stdout, .. } = edkv(&cluster, "node progress --no-wait")?;
+    let printed = String::from_utf8(stdout)?;
+    assert!(printed.starts_with("Moves left"), "{printed}");
+
+    cluster.node("b0").kill();
+    cluster.node("c0").kill();
+    let mut unheard = Command::new(EDKV);
+    unheard.args(["node", "pace", "1", "--timeout=300ms", "--addr", &cluster.node("a0").entry().client]);
+    assert_eq!(unheard.output()?.status.code(), Some(5), "an order without an answer may yet take effect");
+    Ok(())
+}
+
+#[test]
 fn shards_serve_fail_over_and_restart_while_the_registry_is_down() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, leader_zones: vec!["a".to_owned()], ..small() })?;
     cluster.order(&Order::Pace(3))?;

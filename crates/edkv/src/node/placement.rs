@@ -10,11 +10,13 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::remote::{Exit, Failure};
+
 /// A node that takes longer than this to answer is passed over.
 const NODE_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-pub(super) struct Office {
+pub(super) struct PlacementClient {
     client: Client,
     patience: Duration,
     /// The client addresses of the nodes. The first is the one to ask.
@@ -23,14 +25,14 @@ pub(super) struct Office {
     version: u64,
 }
 
-impl Office {
+impl PlacementClient {
     pub(super) fn new(client: Client, patience: Duration) -> Self {
         let addresses = client.nodes().into_iter().map(|node| node.address).collect();
         Self { client, patience, addresses, version: 0 }
     }
 
     /// Gives `order` to the registry's leader until it is durable. Giving it twice does no harm.
-    pub(super) async fn give(&mut self, order: &Order) -> Result<(), Error> {
+    pub(super) async fn give(&mut self, order: &Order) -> Result<(), Failure> {
         let (order, deadline) = (serde_json::to_string(order).expect("it is plain data"), self.deadline());
         while Instant::now() < deadline {
             match self.ask(async |node| node.call(&["ED.PLACE", &order]).await).await {
@@ -42,26 +44,37 @@ impl Office {
                     self.addresses.retain(|other| *other != address);
                     self.addresses.push_front(address);
                 }
-                Ok(Reply::Error(error)) if !error.is_refusal() => return Err(Error::Rejected(error)),
+                Ok(Reply::Error(error)) if !error.is_refusal() => return Err(Error::Rejected(error).into()),
+                // `PENDING`: it has the order, which is not durable yet.
                 Ok(Reply::Simple(_)) => {}
                 Ok(_) | Err(_) => self.addresses.rotate_left(1),
             }
             sleep(RETRY_PAUSE).await;
         }
-        let why = "no majority of the nodes that keep the placement answers, so the order may or may not take effect; \
-                   it is safe to give it again";
-        Err(Error::Connect(why.to_owned()))
+        Err(Failure::new(
+            Exit::Unknown,
+            "no majority of the registry's nodes answers, so the order may or may not take effect",
+            "It is safe to give it again. `edkv status` shows which nodes are missing.",
+        ))
+    }
+
+    /// Learns how far the orders that others gave have taken the placement. Any one node may not have heard of the
+    /// last yet, and would say that all is done. But the registry's leader has, so all its replicas are asked.
+    pub(super) async fn catch_up(&mut self) -> Result<(), Failure> {
+        let (placement, _) = self.look().await?;
+        for node in placement.holders(placement.registry_number()) {
+            if let Ok(theirs) = self.ask_at(&node.client, read_placement).await {
+                self.version = self.version.max(theirs.version);
+            }
+        }
+        Ok(())
     }
 
     /// The placement, and who leads each shard.
-    pub(super) async fn look(&mut self) -> Result<(Placement, Vec<ShardInfo>), Error> {
+    pub(super) async fn look(&mut self) -> Result<(Placement, Vec<ShardInfo>), Failure> {
         let deadline = self.deadline();
         while Instant::now() < deadline {
-            let look = async |node: &mut Connection| {
-                let placement = node.call(&["ED.PLACEMENT"]).await?;
-                let placement: Placement = serde_json::from_slice(placement.as_bytes().unwrap_or_default())?;
-                Ok((placement, node.shards().await?))
-            };
+            let look = async |node: &mut Connection| Ok((read_placement(node).await?, node.shards().await?));
             match self.ask(look).await {
                 Ok((placement, shards)) if placement.version >= self.version => {
                     self.version = placement.version;
@@ -74,7 +87,12 @@ impl Office {
             }
             sleep(RETRY_PAUSE).await;
         }
-        Err(Error::Connect("no node answers; any moves go on, and `edkv node progress` shows them".to_owned()))
+        Err(Failure::new(Exit::Failed, "no node answers", "Any moves go on, and `edkv node progress` shows them."))
+    }
+
+    /// Whether a node is running at this client address.
+    pub(super) async fn answers_at(&self, address: &str) -> bool {
+        self.ask_at(address, read_placement).await.is_ok()
     }
 
     fn deadline(&self) -> Instant {
@@ -82,7 +100,19 @@ impl Office {
     }
 
     async fn ask<T>(&self, question: impl AsyncFnOnce(&mut Connection) -> io::Result<T>) -> io::Result<T> {
-        timeout(NODE_PATIENCE, async { question(&mut self.client.connection_to(&self.addresses[0]).await?).await })
-            .await?
+        self.ask_at(&self.addresses[0], question).await
     }
+
+    async fn ask_at<T>(
+        &self,
+        address: &str,
+        question: impl AsyncFnOnce(&mut Connection) -> io::Result<T>,
+    ) -> io::Result<T> {
+        timeout(NODE_PATIENCE, async { question(&mut self.client.connection_to(address).await?).await }).await?
+    }
+}
+
+async fn read_placement(node: &mut Connection) -> io::Result<Placement> {
+    let reply = node.call(&["ED.PLACEMENT"]).await?;
+    Ok(serde_json::from_slice(reply.as_bytes().unwrap_or_default())?)
 }

@@ -1,0 +1,85 @@
+//! What a lab cluster needs before any node starts: its directories, addresses, relay and secrets, and its cluster file.
+
+use std::env;
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use edkv_cluster::{ClusterFile, NodeEntry};
+use edkv_secure::Credentials;
+
+use crate::addresses::AddressPlan;
+use crate::reaper::Reaper;
+use crate::relay::Fleet;
+use crate::{Network, Options, Secrets};
+
+/// What all the nodes of a cluster share.
+pub(crate) struct Rig {
+    pub(crate) options: Options,
+    pub(crate) dir: PathBuf,
+    pub(crate) cluster_path: PathBuf,
+    pub(crate) witness_dir: PathBuf,
+    pub(crate) relay: Fleet,
+    pub(crate) reaper: Reaper,
+    pub(crate) secrets: Option<Secrets>,
+    pub(crate) addresses: AddressPlan,
+    _dir_lock: File,
+}
+
+impl Rig {
+    pub(crate) fn set_up(options: Options) -> Result<Self> {
+        let unique = format!("edkv-lab-{:016x}", getrandom::u64().map_err(|error| anyhow!(error))?);
+        let (witness_dir, temporary_dir) =
+            (Path::new("/dev/shm").join(&unique), env::temp_dir().join(unique + ".data"));
+        let dir = path::absolute(options.dir.as_ref().unwrap_or(&temporary_dir))?;
+        let reaper = Reaper::start(&[witness_dir.clone(), temporary_dir])?;
+
+        fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let dir_lock = File::open(&dir)?;
+        dir_lock.try_lock().map_err(|_| anyhow!("another cluster is running in {}", dir.display()))?;
+
+        let [nodes, spares] = [options.nodes_per_zone, options.spares_per_zone].map(|each| each * options.replicas);
+        let addresses = match options.port {
+            Some(port) => AddressPlan::starting_at(port, nodes, spares)?,
+            None => AddressPlan::claim(nodes + spares)?,
+        };
+        let mut network = Network::default();
+        for (zone, other, round_trip) in options.rtt.between(&options.zones()) {
+            network.set_round_trip(zone, other, round_trip);
+        }
+        let relay = Fleet::start(network, &options.binary)?;
+        let secrets = addresses.nodes.first().filter(|_| options.secure);
+        let secrets = secrets.map(|first| Secrets::create(&dir.join("secrets"), first.client.ip())).transpose()?;
+        let cluster_path = dir.join("cluster.toml");
+        Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, secrets, addresses, _dir_lock: dir_lock })
+    }
+
+    pub(crate) fn credentials(&self) -> Credentials {
+        self.secrets.as_ref().map(|secrets| secrets.data.clone()).unwrap_or_default()
+    }
+
+    /// The founders, and then the spares.
+    pub(crate) fn entries(&self) -> Vec<NodeEntry> {
+        let (zones, founders) = (self.options.zones(), self.options.nodes_per_zone);
+        let in_each_zone = |numbers: Range<usize>| {
+            zones.iter().flat_map(move |zone| numbers.clone().map(move |number| (format!("{zone}{number}"), zone)))
+        };
+        let names = in_each_zone(0..founders).chain(in_each_zone(founders..founders + self.options.spares_per_zone));
+        names.zip(&self.addresses.nodes).map(|((id, zone), addresses)| addresses.entry(id, zone.clone())).collect()
+    }
+
+    pub(crate) fn cluster_file(&self) -> ClusterFile {
+        let Self { options, .. } = self;
+        ClusterFile {
+            name: options.name.clone(),
+            shards: options.shards,
+            replicas: options.replicas,
+            leader_zones: options.leader_zones.clone(),
+            max_memory: options.max_memory,
+            window: options.window,
+            timing: options.timing,
+            nodes: self.entries().into_iter().take(options.founders()).collect(),
+        }
+    }
+}
