@@ -164,3 +164,15 @@ the test in `crates/edkv-client/src/router/watch.rs`.
 
 In four of six runs with plain connections the floor's p99 was 0.6 to 1.1 s. It listened with the default backlog, which
 1,500 connections at once overflow. With a node's backlog of 4,096, three runs of three were under 1.1 ms. No test holds this.
+
+## `edkv node progress` said "Done" before the moves had begun
+
+With no order of its own to go by, the command believed the first node that it asked. A node that had not yet heard of
+the last order saw nothing to move, so `edkv node drain --no-wait` and then `edkv node progress` could tell an operator
+that a node was empty when it was not. Now the command first asks every replica of the registry, whose leader knows of
+an order by the time it confirms it.
+
+Found by following the runbook by hand. Held by `progress_is_not_taken_from_a_node_that_has_missed_the_last_order`.
+
+An order that got no answer from the registry also exited with 6, which means that nothing changed, although it might
+yet take effect. It now exits with 5. Held by the same test.
