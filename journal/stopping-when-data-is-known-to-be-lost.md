@@ -45,5 +45,18 @@ simulator delivered one long after the founding. (`a_late_append_from_the_foundi
 
 ## What it misses
 
-The check needs a survivor that knows of a commit, or a disk that knows of its damage. `docs/protocol.md` lists the
-cases under its limits.
+The check needs a survivor, or a disk that knows of its damage. `docs/protocol.md` lists the cases under its limits.
+
+At first the survivor also had to know of a commit. One that was cut off in the first moments of a group's life took two
+wiped disks for a founding, and a synced put was lost in silence. We had thought that it could not tell. But the first
+commit needs every founder's disk, so a survivor does hold whatever that commit held. It only could not see, from its
+log, whether the others had still been empty.
+
+| Option | Why, or why not |
+|---|---|
+| Count as lost any empty voter whose admission is in the log | A power cut between an admission and its flush would stop a new group for good. |
+| Serve nobody until every founder has stored a commit index | The next leader would need to know that this had happened, so it needs an entry anyway. |
+| **An entry that says that no founder is empty any more, and that the first commit must include** | Chosen. It costs one entry and one round trip in a group's life. |
+
+(`a_survivor_that_never_heard_of_a_commit_stops_the_group`) The simulator's disasters used to spare only a replica that
+had been proved. They now spare any.

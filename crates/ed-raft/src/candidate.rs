@@ -13,8 +13,8 @@ pub(crate) struct Candidate {
     /// Its own vote counts once this write is on disk.
     own_vote: WriteId,
     votes: BTreeMap<NodeId, Standing>,
-    /// Whether it or any of those voters knows of a committed entry.
-    has_served: bool,
+    /// Whether it or any of those voters has a log that shows the group to be founded.
+    is_founded: bool,
     /// When to ask again those that have not voted.
     pub(crate) canvass_at: Time,
 }
@@ -29,8 +29,8 @@ impl Candidate {
             own_vote = local.disk.write_for(&local.hard);
         }
         local.await_campaign(now);
-        let has_served = local.log.ledger().history().is_some();
-        let mut candidate = Self { pre, own_vote, votes: BTreeMap::new(), has_served, canvass_at: now };
+        let is_founded = local.log.is_founded();
+        let mut candidate = Self { pre, own_vote, votes: BTreeMap::new(), is_founded, canvass_at: now };
         candidate.canvass(local, now);
         candidate
     }
@@ -48,7 +48,7 @@ impl Candidate {
 
     pub(crate) fn on_vote(&mut self, voter: Header) {
         self.votes.insert(voter.from, voter.standing);
-        self.has_served |= voter.history.is_some();
+        self.is_founded |= voter.history.is_some();
     }
 
     /// Whether a quorum has voted for it. If only lost disks keep it from leading, it notes that for its host.
@@ -63,10 +63,10 @@ impl Candidate {
         }
 
         // A vote by all is safe because whoever holds a durable entry could have refused. But if half of the disks have
-        // lost their data, nobody may hold that entry any more. An empty disk counts as lost once the group has served.
+        // lost their data, nobody may hold that entry any more. An empty disk counts as lost once the group is founded.
         let statuses = roster.voters().filter_map(|member| vote_of(member.id)).map(|standing| standing.status);
         let is_loss =
-            |status: &Status| if self.has_served { status.has_forgotten() } else { *status == Status::Damaged };
+            |status: &Status| if self.is_founded { status.has_forgotten() } else { *status == Status::Damaged };
         local.interregnum.data_lost = 2 * statuses.filter(is_loss).count() >= roster.voters().count();
         !local.interregnum.data_lost
     }

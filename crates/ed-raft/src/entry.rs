@@ -32,6 +32,9 @@ pub enum Payload {
     },
     /// The whole roster, after an admission or a change of members. It holds from the moment it is in a log.
     Roster(Box<Roster>),
+    /// Every founder has joined, so from here on an empty disk is a loss. Nothing commits before this does, and the
+    /// first commit needs every founder: each of them holds this entry, even one that never hears of a commit.
+    Founded,
 }
 
 /// How an epoch ended.
@@ -44,12 +47,14 @@ pub enum Ending {
 }
 
 impl Entry {
-    /// What the entry counts for against every bound in bytes: its data, and roughly what holding it costs.
+    /// Roughly what holding an entry costs, apart from its data.
+    pub const OVERHEAD: u64 = 56;
+
+    /// What the entry counts for against every bound in bytes: its data and its overhead.
     pub fn size(&self) -> u64 {
-        const OVERHEAD: u64 = 56;
         match &self.payload {
-            Payload::Data(data) => OVERHEAD + data.len() as u64,
-            Payload::Settle { .. } | Payload::Roster(_) => OVERHEAD,
+            Payload::Data(data) => Self::OVERHEAD + data.len() as u64,
+            Payload::Settle { .. } | Payload::Roster(_) | Payload::Founded => Self::OVERHEAD,
         }
     }
 }

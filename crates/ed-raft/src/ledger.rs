@@ -140,7 +140,7 @@ impl Ledger {
     pub(crate) fn commit(&mut self, entry: &Entry) {
         self.last = Position { term: entry.term, index: self.last.index + 1 };
         match &entry.payload {
-            Payload::Data(_) => {}
+            Payload::Data(_) | Payload::Founded => {}
             Payload::Roster(roster) => self.roster.clone_from(roster),
             Payload::Settle { history, previous } => {
                 self.history = Some(*history);

@@ -177,12 +177,12 @@ impl Local {
 
     // Standing.
 
-    /// Called when its leader knows of no commit. The group is then new, and an empty disk has lost nothing. But the
-    /// word of that may be a late message from long ago, so it counts only if the log admits this very incarnation.
+    /// Called when its log is its leader's. While a group is being founded, an empty disk has lost nothing. But the word
+    /// of that may be a late message from long ago, so it counts only if the founding admits this very incarnation.
     ///
     /// At any other time only proof ends a known loss: entries may be unflushed, or come from a deposed leader.
     pub(crate) fn join_founding(&mut self) {
-        if self.admission_in(self.log.roster()).is_some() {
+        if self.admission_in(self.log.roster()).is_some_and(|admission| !self.log.is_founded_by(admission)) {
             self.end_loss();
         }
     }

@@ -84,6 +84,16 @@ impl Log {
         })
     }
 
+    /// Whether the log, up to `through`, shows that the group may have served.
+    pub(crate) fn is_founded_by(&self, through: Index) -> bool {
+        let mut slots = self.slots.iter().take(self.count_to(through));
+        self.commit() > Index(0) || slots.any(|slot| slot.entry.payload == Payload::Founded)
+    }
+
+    pub(crate) fn is_founded(&self) -> bool {
+        self.is_founded_by(self.last().index)
+    }
+
     /// The entry at `index`, if it is in memory or is the base.
     pub(crate) fn position(&self, index: Index) -> Option<Position> {
         if index == self.base.index {

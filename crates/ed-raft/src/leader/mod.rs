@@ -109,9 +109,7 @@ impl Leader {
 
         local.interregnum = Interregnum::default();
         leader.admit(local, local.id, local.standing().incarnation);
-        if local.log.commit() == Index(0) {
-            local.join_founding();
-        }
+        local.join_founding();
         leader
     }
 
@@ -195,7 +193,7 @@ impl Leader {
     /// What a quorum has reached, given this replica's own value and a way to read each follower's.
     fn agreed<T: Copy + Ord>(&self, local: &Local, own: T, theirs: impl Fn(&Progress) -> Option<T>) -> Option<T> {
         // With half of the disks lost, all who knew of a later term may have forgotten it. Agreement shows nothing.
-        if local.log.commit() > Index(0) && 2 * self.losses(local) >= local.log.roster().voters().count() {
+        if local.log.is_founded() && 2 * self.losses(local) >= local.log.roster().voters().count() {
             return None;
         }
         let word = |id| -> Option<(Standing, T)> {

@@ -87,13 +87,13 @@ impl Leader {
         let flushed = self.agreed(local, local.disk.flushed(), |progress| Some(progress.flushed));
         // An entry of an earlier term can be on a quorum and still be replaced, so it commits only behind one of ours.
         let ours = flushed.and_then(|index| local.log.position(index)).filter(|entry| entry.term == local.term());
-        // Once a group has served, an empty disk is a loss. So its first commit waits until none says that it is empty.
-        if let Some(entry) = ours.filter(|_| local.log.commit() > Index(0) || self.losses(local) == 0) {
+        if let Some(entry) = ours.filter(|entry| local.log.is_founded_by(entry.index)) {
             // Tell the followers at once that the epoch has begun: the previous leader's clients are waiting to know.
             self.round_wanted |= local.log.ledger().last().term != local.term();
             local.log.commit_to(entry.index);
             while self.speculation.pop_front_if(|(index, _)| *index <= entry.index).is_some() {}
         }
+        self.finish_founding(local);
         local.try_prove();
     }
 

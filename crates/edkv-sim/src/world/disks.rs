@@ -69,7 +69,7 @@ impl<H: Host> World<H> {
             }
         };
         io.tally.count(count);
-        (machine.loss, machine.is_veteran) = (machine.loss.max(Some(loss)), false);
+        machine.loss = machine.loss.max(Some(loss));
     }
 
     /// Only one replaced machine is kept, and only while the members stay the same. Two that came back, or one and a
@@ -90,7 +90,7 @@ impl<H: Host> World<H> {
         trace!(self, "  n{id} is {}", if loss == DataLoss::Stray { "the old machine again" } else { "a new machine" });
         self.io.tally.count(count);
         let machine = self.machine(id);
-        (machine.loss, machine.is_veteran) = (Some(loss), false);
+        machine.loss = Some(loss);
         let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
         self.replaced = (loss == DataLoss::Evident && !self.scenario.moves).then_some((id, leaving));
     }
@@ -109,7 +109,7 @@ impl<H: Host> World<H> {
     }
 
     /// Spoils disks, in ways that show, until a majority have lost data. The one that is furthest behind is spared,
-    /// and shows that the group has served: without that, this would be a new group.
+    /// however little it has heard: with no survivor, this would be a new group.
     pub(super) fn disaster(&mut self, shard: usize) {
         let has_hidden_loss = self.machines.iter().any(|machine| machine.loss > Some(DataLoss::Evident));
         if self.had_disaster || has_hidden_loss || self.scenario.machines != self.scenario.founders {
@@ -121,7 +121,7 @@ impl<H: Host> World<H> {
         let committed = |id| self.replica(id, shard).map(|replica| replica.ledger().last());
         intact.sort_by_key(|&id| (!self.is_deposed_leader(id, shard), committed(id)));
         let spared = self.io.rng.u32(1..=(self.scenario.founders / 2).max(1)) as usize;
-        if intact.len() <= spared || !self.machine(intact[0]).is_veteran {
+        if intact.len() <= spared {
             return;
         }
         self.had_disaster = true;

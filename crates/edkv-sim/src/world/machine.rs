@@ -25,8 +25,6 @@ pub(super) struct Machine<H: Host> {
     pub(super) slow_until: Time,
     /// How it has lost data, if it has not been proved since.
     pub(super) loss: Option<DataLoss>,
-    /// Whether it has flushed since it was first proved, so that its disk shows that the group has served.
-    pub(super) is_veteran: bool,
 }
 
 pub(super) struct Process<H> {
@@ -35,8 +33,6 @@ pub(super) struct Process<H> {
     /// When it is next due to work.
     wakes_at: Time,
     is_flushing: bool,
-    /// Whether each of its replicas was proved when it last collected its writes.
-    was_proved: bool,
     /// Each replica as it was after the last input.
     pub(super) seen: Vec<Seen>,
 }
@@ -57,17 +53,7 @@ pub(super) enum Input<P> {
 impl<H: Host> Machine<H> {
     pub(super) fn new(clock: Clock) -> Self {
         let (disk, slow_until) = (H::Disk::default(), Time::ZERO);
-        Self {
-            process: None,
-            life: 0,
-            disk,
-            backup: None,
-            last_heard: None,
-            clock,
-            slow_until,
-            loss: None,
-            is_veteran: false,
-        }
+        Self { process: None, life: 0, disk, backup: None, last_heard: None, clock, slow_until, loss: None }
     }
 }
 
@@ -91,7 +77,6 @@ impl<H: Host> World<H> {
             paused_until: Time::ZERO,
             wakes_at: Time::NEVER,
             is_flushing: false,
-            was_proved: false,
             seen: vec![Default::default(); self.scenario.shards],
         });
         if self.scenario.moves {
@@ -155,8 +140,7 @@ impl<H: Host> World<H> {
     }
 
     fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
-        let Machine { process: Some(process), disk, is_veteran, last_heard, .. } = &mut self.machines[id.0 as usize]
-        else {
+        let Machine { process: Some(process), disk, last_heard, .. } = &mut self.machines[id.0 as usize] else {
             return;
         };
         let (host, io) = (&mut process.host, &mut self.io);
@@ -186,7 +170,6 @@ impl<H: Host> World<H> {
             Input::Flush => {
                 trace!(self, "n{id} flushes");
                 host.flush(disk, io);
-                *is_veteran |= process.was_proved;
                 let done = self.agenda.now + self.disk_delay(id) / 4;
                 self.plan_input(done, id, Input::Flushed);
             }
@@ -201,7 +184,6 @@ impl<H: Host> World<H> {
     fn work(&mut self, id: NodeId) {
         let Machine { process: Some(process), clock, .. } = &mut self.machines[id.0 as usize] else { return };
         process.host.work(&mut self.io);
-        process.was_proved = (0..self.scenario.shards).all(|shard| process.host.replica(shard).is_proved());
         let deadline = clock.reaches(process.host.deadline());
         if process.host.has_writes() && !std::mem::replace(&mut process.is_flushing, true) {
             let done = self.agenda.now + self.disk_delay(id);

@@ -68,6 +68,7 @@ impl Display for Words<'_, Message> {
                     Payload::Data(_) => f.write_str(" put"),
                     Payload::Settle { previous, .. } => write!(f, " settle({previous:?})"),
                     Payload::Roster(_) => f.write_str(" roster"),
+                    Payload::Founded => f.write_str(" founded"),
                 })
             }
             Body::Answer(answer) => match answer.outcome {
