@@ -17,14 +17,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let spec = &COMMANDS[usize::from(command) % COMMANDS.len()];
         let args: Vec<_> = std::iter::once(spec.name.as_bytes()).chain(words.split(|&byte| byte == b' ')).collect();
         now_ms += u64::from(flags >> 2);
-        let (context, mut out) =
-            (Context { now_ms, index, may_write: flags & 1 == 0, may_grow: flags & 2 == 0 }, Writer::default());
+        let room = if flags & 1 == 0 { usize::MAX } else { usize::from(flags >> 2) };
+        let (context, mut out) = (Context { now_ms, index, room, may_grow: flags & 2 == 0 }, Writer::default());
         match leader.execute(spec, &args, context, &mut out) {
             Ok(outcome) => {
                 assert_eq!(Reply::parse(out.as_bytes()).unwrap().unwrap().1, out.len(), "exactly one reply");
                 log.extend(outcome.effect.map(|effect| (index, effect)));
             }
-            Err(_) => assert!(out.is_empty() && !context.may_write),
+            Err(_) => assert!(out.is_empty() && room < usize::MAX),
         }
     }
     for (index, effect) in log {

@@ -23,14 +23,14 @@ pub struct Config {
     pub buffer_bytes: u64,
 }
 
-/// A leader takes no write while its uncommitted tail is at any of these bounds.
+/// A leader takes no write that would carry its uncommitted tail past any of these bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Window {
     /// The age of the oldest entry: the longest span of acknowledgements that one failure can erase.
     pub age: Duration,
     /// The number of entries.
     pub entries: u64,
-    /// Their size.
+    /// Their size. A write that is larger than this by itself is taken only when it will be alone in the tail.
     pub bytes: u64,
 }
 

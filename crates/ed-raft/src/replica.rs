@@ -119,9 +119,10 @@ impl Replica {
         self.as_leader()?.serving(&self.local, now)
     }
 
-    /// Whether the window has room for a write.
-    pub fn has_room(&self, now: Time) -> bool {
-        self.as_leader().is_ok_and(|leader| leader.has_room(&self.local, now))
+    /// How many bytes of data the window has room for in the next write: 0 if it is full. An empty window takes a write
+    /// of any size, since one that is larger than the whole window could otherwise never be made.
+    pub fn room(&self, now: Time) -> usize {
+        self.as_leader().map_or(0, |leader| leader.room(&self.local, now))
     }
 
     /// Appends a write after [`last`](Self::last). It may be acknowledged at once.

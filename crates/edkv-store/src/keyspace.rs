@@ -20,7 +20,7 @@ const KEPT_LAST_WRITES: usize = 400;
 
 pub(crate) struct Keyspace {
     pub table: Table,
-    /// In order of index. Bounded by the window, through `Context::may_write`.
+    /// In order of index. Bounded by the window, through `Context::room`.
     undo_log: SharedQueue<Speculation>,
     /// The index of the last speculative change of each key, by its hash. Should two keys ever share all 64 bits,
     /// a read of one merely waits for the other.

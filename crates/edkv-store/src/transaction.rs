@@ -25,8 +25,8 @@ pub struct Context {
     pub now_ms: u64,
     /// The log index that the effect will get, if there is one.
     pub index: u64,
-    /// False while the window is full.
-    pub may_write: bool,
+    /// The largest effect that the window has room for.
+    pub room: usize,
     /// False at the memory limit: a write that would grow the data is answered with `OOM`.
     pub may_grow: bool,
 }
@@ -40,7 +40,7 @@ pub struct Outcome {
     pub depends_on: u64,
 }
 
-/// The command needs a log entry, and the window is full. Nothing was changed and no reply was written.
+/// The command needs a log entry, and the window has no room for it. Nothing was changed and no reply was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the window is full")]
 pub struct NeedsWindow;
@@ -137,9 +137,9 @@ impl<'a> Transaction<'a> {
     /// Deletes expired keys, until `budget` of them are gone or a tenth as many leaves have been searched.
     pub(crate) fn expire(&mut self, budget: usize) {
         // Whatever `overdue` returns must be deleted, so ask for no more than is sure to fit in the effect.
-        let mut left = budget.min(MAX_EFFECT_BYTES / (2 * MAX_KEY_BYTES));
+        let mut left = budget.min(self.context.room.min(MAX_EFFECT_BYTES) / (2 * MAX_KEY_BYTES));
         for _ in 0..left.div_ceil(10) {
-            if left == 0 || !self.context.may_write || !self.may_have_expired_keys() {
+            if left == 0 || !self.may_have_expired_keys() {
                 return;
             }
             for record in self.keyspace.table.overdue(self.context.now_ms, left) {
@@ -178,7 +178,7 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn write(&mut self, change: Change) -> Result<(), Refusal> {
         check_sizes(change.key, if change.kind == Kind::String { change.body.len() } else { 0 })?;
-        if !self.context.may_write {
+        if self.context.room == 0 {
             return Err(Refusal::Window(NeedsWindow));
         }
         self.append(change);
@@ -187,7 +187,11 @@ impl<'a> Transaction<'a> {
         {
             self.copied += copy.len();
         }
-        if self.workspace.effect.len() + self.copied > MAX_EFFECT_BYTES { Err(Refusal::Effect) } else { Ok(()) }
+        match self.workspace.effect.len() {
+            size if size + self.copied > MAX_EFFECT_BYTES => Err(Refusal::Effect),
+            size if size > self.context.room => Err(Refusal::Window(NeedsWindow)),
+            _ => Ok(()),
+        }
     }
 
     fn append(&mut self, change: Change) {

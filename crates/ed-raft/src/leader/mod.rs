@@ -15,7 +15,7 @@ use self::handover::Handover;
 pub use self::membership::{Change, ChangeError};
 use self::progress::Progress;
 use crate::local::{Interregnum, Local};
-use crate::{Data, Ending, History, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time};
+use crate::{Data, Ending, Entry, History, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time};
 
 /// Why a replica will not answer a client just now. Nothing has been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -133,16 +133,22 @@ impl Leader {
         Tail { age, entries: last.since(commit), bytes: local.log.bytes(commit, last) }
     }
 
-    pub(crate) fn has_room(&self, local: &Local, now: Time) -> bool {
+    pub(crate) fn room(&self, local: &Local, now: Time) -> usize {
         let (tail, window) = (self.tail(local, now), local.config.window);
         // The followers can commit without this replica's own disk, which must not fall behind without limit.
         let unflushed = local.log.bytes(local.disk.flushed(), local.log.last().index);
-        tail.age < window.age && tail.entries < window.entries && tail.bytes.max(unflushed) < window.bytes
+        if tail.age >= window.age || tail.entries >= window.entries || unflushed >= window.bytes {
+            0
+        } else if tail.entries == 0 {
+            usize::MAX
+        } else {
+            window.bytes.saturating_sub(tail.bytes + Entry::OVERHEAD).try_into().unwrap_or(usize::MAX)
+        }
     }
 
     pub(crate) fn propose(&mut self, local: &mut Local, now: Time, data: Data) -> Result<Receipt, Refusal> {
         let receipt = self.serving(local, now)?;
-        if !self.has_room(local, now) {
+        if data.len().max(1) > self.room(local, now) {
             return Err(Refusal::WindowFull);
         }
         let index = local.append(Payload::Data(data));

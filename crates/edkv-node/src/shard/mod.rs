@@ -126,6 +126,9 @@ pub struct Shard {
     urgency: Urgency,
     /// How many times a write has met a full window.
     backpressure: u64,
+    /// A write was too large for the room that was left. The window counts as full until it has emptied, or smaller
+    /// writes could keep that one out for ever.
+    is_making_room: bool,
     rng: fastrand::Rng,
 }
 
@@ -244,6 +247,7 @@ impl Shard {
             Ok(garbage) => self.output.garbage.push(Box::new(garbage)),
             Err(error) => panic!("shard {} cannot apply entry {index}: {error}", self.number),
         });
+        self.is_making_room &= leading.is_some() && self.replica.last() != self.replica.ledger().last();
         self.review_withholding();
     }
 

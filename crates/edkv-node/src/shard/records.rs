@@ -125,6 +125,7 @@ impl Shard {
             last_write: WriteId::default(),
             urgency: Urgency::Idle,
             backpressure: 0,
+            is_making_room: false,
             rng,
         };
         shard.catch_up();

@@ -39,10 +39,7 @@ impl Shard {
     ) -> Result<Receipt, Refusal> {
         let committed = self.serving(now)?;
         let context = self.context(now, may_grow);
-        let outcome = self.store.execute_all(context, out, commands).map_err(|NeedsWindow| {
-            self.backpressure += 1;
-            Refusal::WindowFull
-        })?;
+        let outcome = self.store.execute_all(context, out, commands).map_err(|NeedsWindow| self.push_back(context))?;
         Ok(match outcome.effect {
             Some(effect) => self.propose(now, effect),
             None => Receipt { index: committed.index.max(outcome.depends_on), ..committed },
@@ -69,13 +66,14 @@ impl Shard {
     /// Whether a write would be taken at `now`.
     pub fn writable(&self, now: Now) -> Result<(), Refusal> {
         self.serving(now)?;
-        if self.replica.has_room(now.time) { Ok(()) } else { Err(Refusal::WindowFull) }
+        if self.room(now) > 0 { Ok(()) } else { Err(Refusal::WindowFull) }
     }
 
     /// Deletes every key, as one log entry.
     pub fn delete_all(&mut self, now: Now) -> Result<(), Refusal> {
         self.serving(now)?;
-        let outcome = self.store.flush(self.context(now, true)).map_err(|NeedsWindow| Refusal::WindowFull)?;
+        let context = self.context(now, true);
+        let outcome = self.store.flush(context).map_err(|NeedsWindow| self.push_back(context))?;
         if let Some(effect) = outcome.effect {
             self.propose(now, effect);
         }
@@ -105,9 +103,20 @@ impl Shard {
         if is_due(self) { now.time + EXPIRE_PAUSE } else { Time::NEVER }
     }
 
+    /// The largest effect that would be taken at `now`.
+    pub(super) fn room(&self, now: Now) -> usize {
+        if self.is_making_room { 0 } else { self.replica.room(now.time) }
+    }
+
+    fn push_back(&mut self, refused: Context) -> Refusal {
+        self.backpressure += 1;
+        self.is_making_room |= refused.room > 0;
+        Refusal::WindowFull
+    }
+
     fn context(&self, now: Now, may_grow: bool) -> Context {
         let index = self.replica.last().index + 1;
-        Context { now_ms: now.unix_ms, index: index.0, may_write: self.replica.has_room(now.time), may_grow }
+        Context { now_ms: now.unix_ms, index: index.0, room: self.room(now), may_grow }
     }
 
     fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {

@@ -57,7 +57,7 @@ impl Shard {
                 "it was recovered or restored, and will serve once it has been copied to enough of its other nodes; \
                  start any that are down, with empty disks if need be"
             }
-            Ok(_) if replica.has_room(now.time) => return None,
+            Ok(_) if self.room(now) > 0 => return None,
             Ok(_) | Err(Refusal::WindowFull) => {
                 "its window is full, so writes are refused: a majority of its replicas, or this node's disk, is slow"
             }

@@ -98,7 +98,7 @@ impl Shard {
                 barrier.is_some_and(|barrier| self.replica.passage(barrier) != Passage::Waiting)
                     || self.known(now, question).is_some()
             }
-            Awaited::EndOf(Refusal::WindowFull) => self.serving(now).is_err() || self.replica.has_room(now.time),
+            Awaited::EndOf(Refusal::WindowFull) => self.serving(now).is_err() || self.room(now) > 0,
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use ed_raft::{Cut, Ending, Index, Ledger, Receipt, Term, Time, Window};
+use ed_raft::{Cut, Ending, Entry, Index, Ledger, Receipt, Term, Time, Window};
 
 use super::{Rule, Violations};
 use crate::model::{Keys, Reply, Request, Step};
@@ -131,12 +131,10 @@ impl Checker<'_> {
     }
 
     fn check_window(&mut self, lost: &[(Receipt, Time)]) {
-        /// The least that an entry counts for.
-        const ENTRY_BYTES: u64 = 56;
         let (Some(&(first, began)), Some(&(last, ended))) = (lost.first(), lost.last()) else { return };
         // The last of them was taken while all the others were in the tail.
         let (tail, age, window) = (last.index.since(first.index), ended - began, self.window);
-        let fits = tail < window.entries && tail * ENTRY_BYTES < window.bytes && age < window.age;
+        let fits = tail < window.entries && (tail + 1) * Entry::OVERHEAD <= window.bytes && age < window.age;
         self.violations.require(fits, Rule::Window, || {
             format!("{} to {} were lost, acknowledged over {age:?}, despite {window:?}", Words(&first), Words(&last))
         });

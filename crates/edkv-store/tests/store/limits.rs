@@ -44,9 +44,17 @@ fn small_requests_that_would_take_much_memory() {
 fn a_full_window_stops_only_what_needs_an_entry() {
     let mut leader = Leader::new();
     leader.run("SET a 1");
-    leader.context.may_write = false;
+    leader.context.room = 0;
     assert_refused(&mut leader, "needs window", |leader| leader.exec(&["GET a", "SET a 2"]));
     assert_eq!(leader.exec(&["GET a", "SETNX a 2", "DEL b"]), "[1 0 0]");
+}
+
+#[test]
+fn a_write_that_would_overfill_the_window_is_taken_back_whole() {
+    let mut leader = Leader::new();
+    leader.context.room = 10;
+    assert_refused(&mut leader, "needs window", |leader| leader.run("MSET a 1 b 2"));
+    assert_eq!(leader.run("SET a 1"), "OK");
 }
 
 #[test]

@@ -200,9 +200,9 @@ impl World {
         let (index, now_ms) = (self.leader.context.index, self.leader.context.now_ms);
         let mut draft = Draft { keys: self.newest().clone(), now_ms, ..Draft::default() };
         let (lines, replies): (Vec<_>, Vec<_>) = commands.iter().map(|command| draft.run(command, index)).unzip();
-        self.leader.context.may_write = may_write;
+        self.leader.context.room = if may_write { usize::MAX } else { 0 };
         let reply = self.leader.exec(&lines);
-        self.leader.context.may_write = true;
+        self.leader.context.room = usize::MAX;
         if !may_write && !draft.changed.is_empty() {
             return assert_eq!(reply, "needs window");
         }

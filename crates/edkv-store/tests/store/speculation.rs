@@ -40,9 +40,9 @@ fn a_read_logs_the_expiry_that_it_shows_or_else_waits_for_the_window() {
     leader.run("SET a 1 PX 10");
     leader.commit_all();
     leader.context.now_ms += 11;
-    leader.context.may_write = false;
+    leader.context.room = 0;
     assert_eq!(leader.run("GET a"), "needs window");
-    leader.context.may_write = true;
+    leader.context.room = usize::MAX;
     assert_eq!(leader.run("RENAME a b"), "ERR no such key");
     assert_eq!(leader.uncommitted.len(), 1);
     leader.context.now_ms -= 11;

@@ -52,7 +52,7 @@ fn the_window_is_bounded_in_age() -> Result<()> {
 #[test]
 fn the_window_is_bounded_in_bytes() -> Result<()> {
     let (_, puts) = fill_window(&start(with_window(Window { bytes: 100_000, ..WIDE }))?, &"x".repeat(10_000))?;
-    assert!((9..=10).contains(&puts.len()), "{}", puts.len());
+    assert_eq!(puts.len(), 9, "with its key and its overhead, a tenth would overfill the window");
     Ok(())
 }
 
