@@ -79,12 +79,14 @@ pub(crate) fn consider(local: &mut Local, candidate: Header, canvass: Canvass) -
     let is_free = canvass.pre || local.hard.vote.is_none_or(|vote| vote == name);
     // One that waits to be added knows that the group exists, though it holds nothing with which to veto a second.
     let is_second_founding = canvass.is_founding && local.log.roster().members().is_empty();
-    if !is_free || is_second_founding || canvass.last < local.log.last() {
+    // One that is retiring helps only with a handover. Any other term that needed its vote would soon end in a cut.
+    let is_leaving = canvass.pre && local.retiring;
+    if !is_free || is_second_founding || is_leaving || canvass.last < local.log.last() {
         return false;
     }
     if !canvass.pre {
         local.hard.vote = Some(name);
     }
-    local.send(candidate.from, Body::Vote { pre: canvass.pre, candidate: name.1 });
+    local.send(candidate.from, Body::Vote { pre: canvass.pre, candidate: name.1, release: local.hard.release });
     !canvass.pre || !std::mem::replace(&mut local.interregnum.stood_back, true)
 }

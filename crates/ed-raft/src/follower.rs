@@ -22,6 +22,8 @@ pub(crate) struct Follower {
     leaders_commit: Index,
     /// See [`Append::floor`].
     pub(crate) floor: Index,
+    /// Whether the leader has said [farewell](Body::Farewell).
+    pub(crate) is_spared: bool,
 }
 
 impl Follower {

@@ -130,8 +130,11 @@ impl Local {
     /// Whether a promise forbids voting and campaigning.
     pub(crate) fn is_bound(&self, now: Time) -> bool {
         let (term, until) = self.promise;
-        let released = self.hard.release.is_some_and(|Release(end)| end.term >= term);
-        self.is_starting(now) || (now < until && !released)
+        self.is_starting(now) || (now < until && !self.is_released_from(term))
+    }
+
+    pub(crate) fn is_released_from(&self, term: Term) -> bool {
+        self.hard.release.is_some_and(|Release(end)| end.term >= term)
     }
 
     pub(crate) fn learn(&mut self, release: Option<Release>) {
@@ -224,7 +227,9 @@ impl Local {
 
     pub(crate) fn message(&self, to: NodeId, body: Body) -> Message {
         let header = match body {
-            Body::Append(_) | Body::Canvass(_) | Body::Release { .. } | Body::Pulse(_) => self.header(),
+            Body::Append(_) | Body::Canvass(_) | Body::Release { .. } | Body::Pulse(_) | Body::Farewell => {
+                self.header()
+            }
             Body::Answer(_) | Body::Vote { .. } | Body::Outdated => self.header_with(self.log.ledger().history()),
         };
         Message { to, header, body }

@@ -43,6 +43,8 @@ pub enum Body {
         pre: bool,
         /// The incarnation that asked. Its successor may have a shorter log, and must not inherit the vote.
         candidate: Incarnation,
+        /// The latest release that the voter knows of. The candidate may have been down when it was given.
+        release: Option<Release>,
     },
     /// From a leader that has stopped serving.
     Release {
@@ -56,6 +58,8 @@ pub enum Body {
     /// From a leader whose last heartbeat has gone unanswered, perhaps only because it waits behind entries. A pulse
     /// says nothing of the log, so it may pass them. It renews the promise and the lease as a heartbeat does.
     Pulse(Stamp),
+    /// From a leader to a follower that is retiring: a majority will be left without it.
+    Farewell,
 }
 
 impl Body {
@@ -65,7 +69,7 @@ impl Body {
         match self {
             Self::Pulse(_) | Self::Canvass(_) | Self::Vote { .. } | Self::Outdated => true,
             Self::Answer(answer) => answer.outcome == Outcome::Present,
-            Self::Append(_) | Self::Release { .. } => false,
+            Self::Append(_) | Self::Release { .. } | Self::Farewell => false,
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::local::Local;
 use crate::role::Role;
 use crate::{
     Barrier, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, Message, NodeId, Offer, Passage,
-    Position, Receipt, Refusal, Roster, Standing, Stored, Tail, Term, Time, Write, WriteId,
+    Position, Receipt, Refusal, Release, Roster, Standing, Stored, Tail, Term, Time, Write, WriteId,
 };
 
 /// One member of one group. The [crate's introduction](crate) says how to host it.
@@ -181,14 +181,21 @@ impl Replica {
         self.role.abdicate(&mut self.local, now);
     }
 
-    /// Whether it leads, and so many of its followers are [retiring](Self::retire) that no majority will be left.
-    pub fn is_deserted(&self) -> bool {
-        self.as_leader().is_ok_and(|leader| leader.is_deserted(&self.local))
+    /// Whether it leads, and no majority will be left once those who are [retiring](Self::retire) have gone. The host
+    /// should stop serving, and [`abdicate`](Self::abdicate) as soon as everything has committed.
+    pub fn is_deserted(&self, now: Time) -> bool {
+        self.as_leader().is_ok_and(|leader| leader.is_deserted(&self.local, now))
     }
 
-    /// Prepares to be stopped: it starts no election of its own, and asks that nothing be handed over to it.
+    /// Prepares to be stopped: it takes part in no election but a handover, and asks not to be the successor.
     pub fn retire(&mut self) {
         self.local.retiring = true;
+    }
+
+    /// Whether a replica that is retiring could be stopped now without leaving an epoch unable to end whole.
+    pub fn may_stop(&self) -> bool {
+        let Role::Follower(follower) = &self.role else { return false };
+        follower.leader.is_none() || follower.is_spared || self.local.is_released_from(self.term())
     }
 
     /// Begins a change of members. It is done when the [`ledger`](Self::ledger)'s roster shows it. A member that has
@@ -307,6 +314,11 @@ impl Replica {
     /// The latest roster in its log, which is the one in force.
     pub fn roster(&self) -> &Roster {
         self.local.log.roster()
+    }
+
+    /// The latest release that it knows of.
+    pub fn release(&self) -> Option<Release> {
+        self.local.hard.release
     }
 
     /// The end of its log.

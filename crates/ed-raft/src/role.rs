@@ -54,15 +54,17 @@ impl Role {
             }
             (Body::Answer(answer), Self::Leader(leader)) => leader.on_answer(local, now, header, answer),
             (Body::Canvass(canvass), _) => self.on_canvass(local, now, header, canvass),
-            (Body::Vote { pre, candidate: named }, Self::Candidate(candidate))
+            (Body::Vote { pre, candidate: named, release }, Self::Candidate(candidate))
                 if pre == candidate.pre && named == local.standing().incarnation =>
             {
+                local.learn(release.filter(|_| is_own_history));
                 candidate.on_vote(header);
                 self.tally(local, now);
             }
             (Body::Release { release, successor }, Self::Follower(_)) if is_own_history => {
                 self.on_release(local, now, release, successor)
             }
+            (Body::Farewell, Self::Follower(follower)) => follower.is_spared = true,
             _ => {}
         }
     }

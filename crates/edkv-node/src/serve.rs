@@ -236,6 +236,8 @@ async fn stop(node: &Node) {
     node.each_shard(warn_of_unreplicated).for_each(drop);
     // Requests that are on their way get a redirection, where a closed connection would leave their outcome unknown.
     sleep(lease / 2).await;
+    // A term may have begun meanwhile, on a vote that this node gave just before it retired.
+    wait_until(lease * 4, has_retired).await;
     wait_until(lease * 4, || node.log.is_flushed()).await;
 }
 

@@ -3,6 +3,10 @@
 //! The leader stops serving and *releases* its term. It goes on replicating, and the release follows the last entry
 //! down the same pipe. The successor campaigns as soon as it has both, with no pre-vote and no lease to wait out, and
 //! can then record that the epoch ended whole. The pause is about two and a half round trips.
+//!
+//! When a whole group is being stopped there is no successor, and the release must reach a majority while there still is
+//! one. So a follower that is retiring waits for one of two words: a *farewell*, if a majority will be left without it,
+//! and otherwise the release. Votes then carry that release to whoever leads next.
 
 use super::Leader;
 use crate::local::Local;
@@ -41,10 +45,25 @@ impl Leader {
         Ok(())
     }
 
-    pub(crate) fn is_deserted(&self, local: &Local) -> bool {
-        let is_staying = |id| self.followers.get(&id).is_none_or(|progress| progress.phase != Phase::Retiring);
-        let staying = local.log.roster().voters().filter(|member| member.id != local.id && is_staying(member.id));
-        2 * (staying.count() + 1) <= local.log.roster().voters().count()
+    pub(crate) fn is_deserted(&self, local: &Local, now: Time) -> bool {
+        let (mut staying, mut retiring) = (0, 0);
+        for voter in local.log.roster().voters() {
+            let (is_retiring, heard) = self.followers.get(&voter.id).map_or((local.retiring, now), |progress| {
+                (progress.phase == Phase::Retiring, progress.answered.map_or(self.elected_at, |stamp| stamp.sent))
+            });
+            if now - heard < local.config.lease {
+                *(if is_retiring { &mut retiring } else { &mut staying }) += 1;
+            }
+        }
+        retiring > 0 && 2 * staying <= local.log.roster().voters().count()
+    }
+
+    /// A farewell for each follower that is retiring, if the group can do without them.
+    pub(super) fn farewells(&self, local: &Local, now: Time) -> impl Iterator<Item = Message> {
+        let retiring = self.followers.iter().filter(|(_, progress)| progress.phase == Phase::Retiring);
+        let can_spare = move || self.handover.is_none() && self.has_fit_majority(local, now, local.log.roster());
+        let spared = retiring.filter(move |(_, progress)| progress.is_alive(local, now) && can_spare());
+        spared.map(|(&id, _)| local.message(id, Body::Farewell))
     }
 
     pub(crate) fn is_handing_over(&self) -> bool {

@@ -80,7 +80,9 @@ impl Leader {
     /// Whether the group could rely on `member` at once: it is proved, answers, can vote, and has flushed nearly
     /// all that is committed.
     pub(super) fn is_fit(&self, local: &Local, now: Time, member: &Member) -> bool {
-        let Some(progress) = self.followers.get(&member.id) else { return member.is_proved_by(local.standing()) };
+        let Some(progress) = self.followers.get(&member.id) else {
+            return member.is_proved_by(local.standing()) && !local.retiring;
+        };
         let commit = local.log.commit();
         let is_close = progress.flushed >= local.log.base().index
             && local.log.bytes(progress.flushed, commit) <= local.config.batch_bytes;

@@ -33,6 +33,7 @@ impl Leader {
         }
         if beat {
             self.heartbeat_round = stamp.round;
+            out.extend(self.farewells(local, now));
         }
 
         if beat || wanted || out.len() > before {

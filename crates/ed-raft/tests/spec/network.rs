@@ -7,7 +7,7 @@ use ed_raft::{Body, NodeId};
 use crate::host::Packet;
 
 /// The names by which a script can pick packets.
-const KINDS: [&str; 12] = [
+const KINDS: [&str; 13] = [
     "messages",
     "entries",
     "heartbeats",
@@ -19,6 +19,7 @@ const KINDS: [&str; 12] = [
     "votes",
     "releases",
     "outdated",
+    "farewells",
     "snapshots",
 ];
 
@@ -85,5 +86,6 @@ fn kind_of(packet: &Packet) -> &'static str {
         Body::Vote { pre: false, .. } => "votes",
         Body::Release { .. } => "releases",
         Body::Outdated => "outdated",
+        Body::Farewell => "farewells",
     }
 }

@@ -173,6 +173,7 @@ impl Group {
                 "log" => running(show::log),
                 "epochs" => running(show::epochs),
                 "roster" => running(show::roster),
+                "parting" => show::parting(self.replica(host.id), host.clock).to_owned(),
                 "disk" => show::disk(host),
                 _ => return false,
             };

@@ -1,6 +1,6 @@
 //! How things are spelled in a script's output.
 
-use ed_raft::{Body, Data, Ending, Entry, Fate, NodeId, Payload, RoleName, Status};
+use ed_raft::{Body, Data, Ending, Entry, Fate, NodeId, Payload, Replica, RoleName, Status, Time};
 
 use crate::host::{Host, Packet, Process};
 
@@ -44,6 +44,15 @@ pub(crate) fn status(Process { replica, .. }: &Process) -> String {
     format!("{role} in term {}, {standing}{alarm}", replica.term())
 }
 
+/// Where it stands in the stopping of its group.
+pub(crate) fn parting(replica: &Replica, now: Time) -> &'static str {
+    match (replica.is_deserted(now), replica.may_stop()) {
+        (true, _) => "deserted",
+        (false, true) => "may stop",
+        (false, false) => "needed",
+    }
+}
+
 /// What has been applied, and then the values in the uncommitted tail.
 pub(crate) fn log(process: &Process) -> String {
     let tail = process.replica.image().entries;
@@ -82,7 +91,7 @@ pub(crate) fn packet(packet: &Packet) -> String {
             Body::Append(append) => format!("an append of {}", values(data(&append.entries))),
             Body::Vote { .. } => "a vote".to_owned(),
             Body::Canvass(_) => "a canvass".to_owned(),
-            Body::Answer(_) | Body::Release { .. } | Body::Outdated | Body::Pulse(_) => "a message".to_owned(),
+            _ => "a message".to_owned(),
         },
     };
     format!("{} to {}: {cargo}", name(from), name(to))

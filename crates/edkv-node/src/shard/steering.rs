@@ -1,7 +1,7 @@
 //! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping or that the
 //! shard is [moving](super::moving) from.
 
-use ed_raft::{Change, ChangeError, Config, NodeId, Refusal, Term, Time};
+use ed_raft::{Change, ChangeError, Config, NodeId, Refusal, Release, Term, Time};
 
 use super::{Now, Shard, Urgency};
 
@@ -17,6 +17,8 @@ pub(super) struct Steering {
     /// Since when a move has waited for nothing but this leader to hand over.
     in_the_way_since: Option<Time>,
     stage: Stage,
+    /// Whether it leads a group that is being stopped. It then does as if it were closed.
+    is_deserted: bool,
     /// The last term that this replica handed over.
     handed_over: Option<Term>,
     /// The last term in which it served.
@@ -50,9 +52,11 @@ impl Shard {
         self.advance(Stage::Closed);
     }
 
-    /// Whether it does not lead, and knows that any successor that it named has settled.
+    /// Whether its group no longer needs it, and it knows that any successor that it named has settled or given up.
     pub fn has_retired(&self) -> bool {
-        self.leading.is_none() && self.steering.handed_over.is_none_or(|term| self.replica.ledger().last().term > term)
+        let (committed, released) = (self.replica.ledger().last(), self.replica.release().map(|Release(end)| end));
+        let is_succeeded = |term| committed.term > term || released.is_some_and(|end| end.term > term);
+        self.is_halted() || (self.replica.may_stop() && self.steering.handed_over.is_none_or(is_succeeded))
     }
 
     /// How many entries it added as a leader that are not known to have committed, and that no later epoch has judged.
@@ -75,24 +79,24 @@ impl Shard {
     }
 
     pub(super) fn review_withholding(&mut self) {
-        self.withholding = match self.steering.stage {
-            Stage::Closed => Some(Refusal::HandingOver),
-            Stage::Running | Stage::Retiring => self.is_short_handed().then_some(Refusal::Settling),
-        };
+        let closing = self.is_closing().then_some(Refusal::HandingOver);
+        self.withholding = closing.or_else(|| self.is_short_handed().then_some(Refusal::Settling));
+    }
+
+    fn is_closing(&self) -> bool {
+        self.steering.stage == Stage::Closed || self.steering.is_deserted
     }
 
     pub(super) fn steer(&mut self, now: Now) {
         self.steering.led =
             self.steering.led.max(self.leading.filter(|&term| term == self.replica.ledger().last().term));
         // When the whole cluster is stopping, the followers must hear the release before they go.
-        if self.steering.stage == Stage::Retiring && self.replica.is_deserted() {
-            self.steering.stage = Stage::Closed;
-        }
+        self.steering.is_deserted = self.replica.is_deserted(now.time);
         let Steering { home, next_handover, stage, .. } = self.steering;
         let is_in_the_way = self.leading.is_some() && self.heirs().is_some();
         self.steering.in_the_way_since = is_in_the_way.then(|| self.steering.in_the_way_since.unwrap_or(now.time));
         let is_away = home.is_some_and(|home| home != self.replica.id()) && now.time >= next_handover;
-        if self.replica.leading().is_none() || (stage == Stage::Running && !is_away) {
+        if self.replica.leading().is_none() || (stage == Stage::Running && !is_away && !self.is_closing()) {
             return;
         }
         let fit = self.replica.successors(now.time);
@@ -105,7 +109,7 @@ impl Shard {
                 self.steering.handed_over = Some(self.replica.term());
                 self.steering.next_handover = now.time + self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
             }
-        } else if stage == Stage::Closed && self.replica.last() == self.replica.ledger().last() {
+        } else if self.is_closing() && self.replica.last() == self.replica.ledger().last() {
             self.replica.abdicate(now.time);
         }
     }

@@ -83,6 +83,7 @@ impl Display for Words<'_, Message> {
             Body::Release { release: Release(last), successor } => {
                 write!(f, "released at {} to {successor:?}", Words(last))
             }
+            Body::Farewell => f.write_str("farewell"),
             Body::Outdated => f.write_str("outdated"),
             Body::Pulse(stamp) => write!(f, "round {}: pulse", stamp.round),
         }

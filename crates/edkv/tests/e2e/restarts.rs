@@ -140,3 +140,20 @@ fn stopping_every_node_at_once_cuts_no_epoch() -> Result<()> {
     router.sync_from(&marks)?;
     router.check(&records)
 }
+
+#[test]
+fn stopping_the_nodes_one_after_another_cuts_no_epoch() -> Result<()> {
+    for replicas in [3, 5] {
+        let cluster = start(Options { replicas, shards: 32, ..small() })?;
+        let (mut router, records) = (Router::new(&cluster), Records::small(0..200));
+        let marks = router.mark_all()?;
+        router.save(&records)?;
+        cluster.nodes().iter().try_for_each(|node| node.stop())?;
+
+        // Those that went first come back. Only the last of them was there when the majority ended.
+        cluster.nodes()[..=replicas / 2].iter().try_for_each(Node::start)?;
+        router.sync_from(&marks)?;
+        router.check(&records)?;
+    }
+    Ok(())
+}
