@@ -27,4 +27,18 @@ We have not played those four steps. We closed the first two: the leader now wai
 **Founding is the other way to do harm with a stale placement.** Three things stand in its way. A node saves the placement before it acts on it,
 so it cannot delete a replica and then forget why. A node with no saved placement asks other founders before it trusts the cluster file.
 And a founding needs the vote of every founder, which one that knows better does not give: at first it did, see [the bugs](bugs-found.md).
-What remains is that all of a shard's founders are blank and can reach nobody who knows better. Nothing can tell that from a first start.
+That left the case in which all of a shard's founders are blank and reach nobody who knows better. We wrote that nothing could tell it from a
+first start, which was too quick: at a first start the *other* nodes come up too, and say that nothing has changed. Three wiped machines of a large
+cluster, cut off from the rest, hear only silence. So a blank node now calls a roll, and founds nothing until a majority of the nodes, or eight
+others, have answered. (`blank_founders_that_hear_from_nobody_else_do_not_found_a_moved_shard_again`)
+
+| Whose word to wait for | Why, or why not |
+|---|---|
+| Every node's | One dead machine of a thousand would keep the whole cluster from starting. |
+| The registry's founders' | The same for three particular machines, and they may be the very ones that were wiped. |
+| A majority's | With 1,000 nodes, half a million connections at the first start. |
+| **A majority's, or eight others'** | Chosen. Nine is more than any one shard's founders, and the cost does not grow with the cluster. |
+
+What remains is when those who answer are all as ignorant: say the three nodes of a cluster file have all been replaced, and are later started with
+empty disks and that file. They have the same disks, flags and messages as on their first day, so no rule can let them found then and stop them now.
+Only a flag for the first start could, and we chose to need none.

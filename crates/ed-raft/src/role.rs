@@ -181,7 +181,9 @@ impl Role {
     }
 
     fn campaign(&mut self, local: &mut Local, now: Time, pre: bool) {
-        if local.is_bound(now) || (pre && local.retiring) || !local.log.roster().is_voter(local.id) {
+        let has_log = local.log.last().index > Index(0);
+        let is_eligible = local.log.roster().is_voter(local.id) && (has_log || local.config.may_found);
+        if local.is_bound(now) || (pre && local.retiring) || !is_eligible {
             *self = Self::Follower(Follower::default());
             return local.await_campaign(now);
         }

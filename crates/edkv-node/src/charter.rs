@@ -1,26 +1,36 @@
 //! How a node that is starting finds out what cluster it is in, and who it is there.
 //!
 //! It believes its own data directory first, so a restart needs nobody else. If that has nothing to say, it asks other
-//! nodes. Only when none of them knows of any change does it take the cluster file for the truth, and found shards.
+//! nodes. Only when none of them knows of any change does it take the cluster file for the truth.
+//!
+//! But silence shows nothing: those who know better may be down, and the shards that the file gives this node may have
+//! moved long ago. So it founds none until a [roll call](call_the_roll) has been answered.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
+use ed_raft::Index;
 use edkv_cluster::{ClusterFile, Placement};
 use edkv_secure::PeerTls;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
+use crate::node::Node;
+use crate::shard::Shard;
 use crate::{Error, clock, peers};
 
 /// In the data directory: a line with a CRC-32 in hex, and then the charter in JSON.
 const FILE_NAME: &str = "charter";
-/// How many founders a node without a charter asks whether the cluster has changed.
+/// How many others a node asks whether the cluster has changed.
 const MAX_ASKED: usize = 8;
 /// The pause between a new node's inquiries.
 const JOIN_PAUSE: Duration = Duration::from_millis(250);
+/// The pause between the rounds of a roll call. At a first start it delays the founding, so it is short.
+const ROLL_PAUSE: Duration = Duration::from_millis(50);
 
 /// Where a node looks for its cluster.
 #[derive(Clone, Debug)]
@@ -114,13 +124,49 @@ fn checksum_of(json: &str) -> String {
 
 /// The latest placement that some of the other founders have, if any of them answers with more than the first.
 async fn ask_founders(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Option<Placement> {
-    let others = file.nodes.iter().filter(|other| other.id != id);
-    let ask = |other: &edkv_cluster::NodeEntry| {
-        let (address, tls, cluster, id) = (other.peer.clone(), tls.cloned(), file.name.clone(), id.to_owned());
-        async move { peers::inquire(&address, tls.as_ref(), Some(&cluster), &id, 1).await.ok().flatten() }
+    let others = file.nodes.iter().filter(|other| other.id != id).map(|other| &other.peer);
+    ask_some(others, file, id, tls, 1).await.into_values().flatten().max_by_key(|placement| placement.version)
+}
+
+/// Lets the node found its shards once it has the word of a majority of the cluster, or of [`MAX_ASKED`] others, that
+/// they know of no later placement than it does. A node that has nothing to found asks nobody.
+pub(crate) async fn call_the_roll(node: Arc<Node>) {
+    let (mut present, mut is_first_round) = (BTreeSet::new(), true);
+    while node.each_group(|shard| shard.replica().last().index == Index(0)).any(|is_blank| is_blank) {
+        let placement = node.placement();
+        if present.len() >= MAX_ASKED.min(placement.nodes.len() / 2) {
+            let founded_here = placement.groups().filter(|(_, placed)| placed.founders.contains(&node.me.number));
+            return founded_here.for_each(|(group, _)| _ = node.with_shard(group, Shard::allow_founding));
+        }
+        if !std::mem::take(&mut is_first_round) {
+            tokio::time::sleep(ROLL_PAUSE).await;
+        }
+        let others = placement.nodes.iter().filter(|other| other.number != node.me.number);
+        let absent = others.map(|other| &other.peer).filter(|address| !present.contains(*address));
+        let tls = node.security.peer_tls.as_ref();
+        for (address, later) in ask_some(absent, &node.cluster, &node.me.id, tls, placement.version + 1).await {
+            later.into_iter().for_each(|placement| node.learn(placement));
+            present.insert(address);
+        }
+    }
+}
+
+/// Asks a random few of `addresses`, all at once. Returns those that answer, each with its placement if that is of
+/// version `least` or later.
+async fn ask_some(
+    addresses: impl Iterator<Item = &String>,
+    settings: &ClusterFile,
+    id: &str,
+    tls: Option<&PeerTls>,
+    least: u64,
+) -> BTreeMap<String, Option<Placement>> {
+    let ask = |address: &String| {
+        let (address, tls, cluster, id) = (address.clone(), tls.cloned(), settings.name.clone(), id.to_owned());
+        async move { Some((peers::inquire(&address, tls.as_ref(), Some(&cluster), &id, least).await.ok()?, address)) }
     };
-    let asked = fastrand::Rng::with_seed(clock::entropy()).choose_multiple(others, MAX_ASKED);
+    let asked = fastrand::Rng::with_seed(clock::entropy()).choose_multiple(addresses, MAX_ASKED);
     let answers = asked.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await;
-    let ours = answers.into_iter().flatten().filter(|charter| charter.settings.fingerprint() == file.fingerprint());
-    ours.map(|charter| charter.placement).max_by_key(|placement| placement.version)
+    let is_ours = |charter: &Charter| charter.settings.fingerprint() == settings.fingerprint();
+    let ours = answers.into_iter().flatten().filter(|(charter, _)| charter.as_ref().is_none_or(is_ours));
+    ours.map(|(charter, address)| (address, charter.map(|charter| charter.placement))).collect()
 }

@@ -17,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use crate::charter::{Charter, Origin};
+use crate::charter::{Charter, Origin, call_the_roll};
 use crate::crew::Crew;
 use crate::door::{LaneDoor, admit_clients, admit_peers};
 use crate::inbox::Inbox;
@@ -132,6 +132,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
             tokio::spawn(http::serve(node.clone(), listener));
         }
         tokio::spawn(peers::gossip(node.clone()));
+        tokio::spawn(call_the_roll(node.clone()));
         tokio::spawn(registry::plan_for_ever(node.clone()));
         tracing::info!(node = node.me.id, client = node.me.client, "started");
 

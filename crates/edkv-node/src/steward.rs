@@ -129,6 +129,7 @@ fn protocol_config(cluster: &ClusterFile) -> Config {
         heartbeat: timing.heartbeat,
         spread: timing.lease / 4,
         window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
+        may_found: false,
         ..Config::default()
     }
 }

@@ -66,6 +66,10 @@ impl Shard {
             Err(Refusal::HandingOver) => "its leader is handing over; this should pass at once",
             // A member that is removed is not told. It just hears no more.
             Err(Refusal::NotLeader(None)) if self.is_unwanted() => return None,
+            Err(Refusal::NotLeader(None)) if replica.last().index.0 == 0 => {
+                "it has no leader, and this replica is empty; to be founded it needs every replica, and a majority of \
+                 the cluster's nodes or nine of them: start or reconnect the missing nodes"
+            }
             Err(Refusal::NotLeader(None)) if replica.is_proved() => {
                 "it has no leader; an election needs a majority of proved replicas, or every replica: \
                  start or reconnect the missing nodes"

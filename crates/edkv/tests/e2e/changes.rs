@@ -188,6 +188,29 @@ fn a_founder_with_an_empty_disk_and_the_old_cluster_file_does_not_found_a_moved_
 }
 
 #[test]
+fn blank_founders_that_hear_from_nobody_else_do_not_found_a_moved_shard_again() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, ..small() })?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    let founders: Vec<&Node> = cluster.replicas(0).collect();
+    cluster.order(&Order::Pace(16))?;
+    founders.iter().try_for_each(|founder| cluster.order(&Order::Drain(founder.id().to_owned())))?;
+    cluster.wait_ready()?;
+
+    cluster.kill_all();
+    founders.iter().try_for_each(|founder| founder.wipe_disk().and_then(|()| founder.start()))?;
+    // A founding takes little more than a lease, and this put waits for one through several.
+    let mut client = wait_for("a founder to listen", || founders[0].connect())?;
+    client.call(&["ED.HOLD", "5000"])?;
+    let reply = client.call(&["SET", &key_for_shard(0, 6), "stray"])?;
+    assert!(format!("{reply:?}").contains("has no leader"), "{reply:?}");
+
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    cluster.wait_ready()?;
+    router.check(&records)
+}
+
+#[test]
 fn a_cluster_with_passwords_and_tls_outlives_all_its_founders_and_then_a_power_cut() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, secure: true, ..small() })?;
     let by_data_user = cluster.node("a0").connect()?.call(&["ED.PLACE", r#"{"pace":4}"#])?;
