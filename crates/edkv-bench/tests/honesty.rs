@@ -20,6 +20,9 @@ enum Vice {
     DropsSomePuts,
     MixesUpKeys,
     FlipsABit,
+    /// Only in the first put of each key.
+    DamagesThePreload,
+    DropsThePreload,
     RefusesSomePuts,
     StallsOnce,
 }
@@ -37,7 +40,7 @@ impl Server {
             b"SET" => self.put(&args[1], &args[2], out),
             b"GET" => {
                 let key = if self.vice == Vice::MixesUpKeys { b"driver:0" } else { &args[1] };
-                let mut value = self.values[key].clone();
+                let Some(mut value) = self.values.get(key).cloned() else { return out.nil() };
                 value[40] ^= u8::from(self.vice == Vice::FlipsABit);
                 out.bulk(value);
             }
@@ -51,14 +54,17 @@ impl Server {
 
     fn put(&mut self, key: &[u8], value: &[u8], out: &mut Writer) {
         self.puts += 1;
+        let mut value = value.to_vec();
         let is_tenth_after_preload = self.puts > KEYS && self.puts.is_multiple_of(10);
         match self.vice {
             Vice::RefusesSomePuts if is_tenth_after_preload => return out.error("TRYAGAIN not now"),
             Vice::DropsSomePuts if is_tenth_after_preload => return out.ok(),
+            Vice::DropsThePreload if self.puts <= KEYS / 2 => return out.ok(),
+            Vice::DamagesThePreload if !self.values.contains_key(key) => value[40] ^= 1,
             Vice::StallsOnce if self.puts == KEYS + 100 => thread::sleep(STALL),
             _ => {}
         }
-        self.values.insert(key.to_vec(), value.to_vec());
+        self.values.insert(key.to_vec(), value);
         out.ok();
     }
 }
@@ -77,8 +83,12 @@ fn converse(mut stream: TcpStream, server: &Mutex<Server>) {
     }
 }
 
-/// Two seconds of 1,000 puts and 1,000 gets each, over four connections.
 fn bench(vice: Vice) -> Report {
+    bench_with(vice, "")
+}
+
+/// Two seconds of 1,000 puts and 1,000 gets each, over four connections.
+fn bench_with(vice: Vice, more_flags: &str) -> Report {
     #[derive(Parser)]
     struct Cli {
         #[command(flatten)]
@@ -95,9 +105,9 @@ fn bench(vice: Vice) -> Report {
     });
     let flags = format!(
         "bench --target redis --addr 127.0.0.1:{port} --keys {KEYS} --puts 1000 --connections 4 --generators 2 \
-         --duration 2s --warm-up 0s --timeout 60s"
+         --duration 2s --warm-up 0s --timeout 60s {more_flags}"
     );
-    edkv_bench::run(&Cli::parse_from(flags.split(' ')).options, Target::Redis).unwrap()
+    edkv_bench::run(&Cli::parse_from(flags.split_whitespace()).options, Target::Redis).unwrap()
 }
 
 fn put_millis(report: &Report, fraction: f64) -> f64 {
@@ -124,6 +134,12 @@ fn a_server_that_returns_another_keys_value_is_caught() {
 #[test]
 fn a_server_that_damages_values_is_caught() {
     assert!(bench(Vice::FlipsABit).tally.wrong > 0);
+}
+
+#[test]
+fn when_losses_are_expected_a_missing_preload_is_mended_and_a_damaged_one_is_reported() {
+    assert_eq!(bench_with(Vice::DropsThePreload, "--expect-losses").tally.wrong, 0);
+    assert_eq!(bench_with(Vice::DamagesThePreload, "--expect-losses").tally.wrong, KEYS as u64);
 }
 
 #[test]

@@ -58,16 +58,22 @@ impl Generator {
     async fn make_permanent(&self, keys: impl Iterator<Item = &Key>) -> anyhow::Result<()> {
         let mut synced = HashSet::new();
         for key in keys {
-            if synced.insert(key.shard) || !self.is_intact(key).await {
+            let is_intact = self.is_intact(key).await;
+            if synced.insert(key.shard) || !is_intact {
                 self.insist_on_put(key, true).await?;
             }
         }
         Ok(())
     }
 
+    /// Reports a value that no loss explains, since it is about to be overwritten.
     async fn is_intact(&self, key: &Key) -> bool {
         let get = key.ledger.lock().begin_get();
-        self.driver.get(key).await.is_ok_and(|value| self.judge(key, get, value).is_ok())
+        let verdict = self.driver.get(key).await.map(|value| self.judge(key, get, value));
+        if let Ok(Err(wrong @ (Wrong::Invented(_) | Wrong::Foreign))) = verdict {
+            self.report(key, wrong);
+        }
+        matches!(verdict, Ok(Ok(())))
     }
 
     async fn insist_on_put(&self, key: &Key, durable: bool) -> anyhow::Result<()> {
@@ -117,16 +123,23 @@ impl Generator {
         match self.judge(key, get, value) {
             Ok(()) => {}
             Err(Wrong::Stale { .. }) if self.load.expect_losses => self.tally().lock().rolled_back += 1,
-            Err(wrong) => self.tally().lock().wrong_answer(format!("a get of {} {wrong}", key.name().escape_ascii())),
+            Err(wrong) => self.report(key, wrong),
         }
         Ok(())
     }
 
+    fn report(&self, key: &Key, wrong: Wrong) {
+        self.tally().lock().wrong_answer(format!("a get of {} {wrong}", key.name().escape_ascii()));
+    }
+
     fn judge(&self, key: &Key, get: OpenGet, value: Option<Vec<u8>>) -> Result<(), Wrong> {
-        let stamp = value.and_then(|value| Stamp::decode(&value, key.large));
-        match stamp.filter(|stamp| (stamp.run, stamp.key) == (self.load.run, key.number)) {
-            _ if !self.load.target.keeps_data() => Ok(()),
-            Some(stamp) => key.ledger.lock().judge(get, stamp.version),
+        if !self.load.target.keeps_data() {
+            return Ok(());
+        }
+        let stamp = Stamp::decode(&value.ok_or(Wrong::Unwritten)?, key.large);
+        match stamp.filter(|stamp| stamp.key == key.number) {
+            Some(stamp) if stamp.run == self.load.run => key.ledger.lock().judge(get, stamp.version),
+            Some(_) => Err(Wrong::Unwritten),
             None => Err(Wrong::Foreign),
         }
     }

@@ -34,7 +34,9 @@ pub(crate) enum Wrong {
     Stale { got: u32, oldest_allowed: u32 },
     #[error("returned version {0}, which was never sent")]
     Invented(u32),
-    #[error("returned nothing, or a value that this run did not write to that key")]
+    #[error("returned nothing, or a value from an earlier run")]
+    Unwritten,
+    #[error("returned a value that no run wrote to that key")]
     Foreign,
 }
 
