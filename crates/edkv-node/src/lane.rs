@@ -52,9 +52,19 @@ impl Lane {
         let inbox = &node.lanes[number];
         let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
         loop {
+            let began = clock::now().time;
             lane.read_news();
             let due = lane.round();
             inbox.sleep_until(&alarm, due).await;
+            lane.report_stall(due.max(began));
+        }
+    }
+
+    /// An election that follows a stall is no fault of the network's, and the operator needs to know which it was.
+    fn report_stall(&self, due: Time) {
+        let late = clock::now().time - due;
+        if late > self.node.cluster.timing.lease / 2 {
+            tracing::warn!(lane = self.number, "stalled for {late:.0?}: the machine is paused or short of processor");
         }
     }
 
@@ -118,6 +128,9 @@ impl Tended {
     fn report(&self, before: Self, node: &Node) {
         if self.leading.is_some() && self.leading != before.leading {
             node.metrics.elections.inc();
+        }
+        if let Some(reign) = before.reign.filter(|_| before.leading.is_some() && self.leading.is_none()) {
+            tracing::info!(shard = reign.shard, epoch = reign.epoch.0, "no longer leading");
         }
         if let Some(reign) = self.reign.filter(|_| self.reign != before.reign) {
             node.leaders.learn(reign);

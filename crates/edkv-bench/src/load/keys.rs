@@ -3,6 +3,7 @@
 //! A get can be checked only by the process that sends every put of its key. So processes that load one cluster
 //! together split the keys, and each takes the share of the traffic that goes with its keys.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
@@ -92,7 +93,10 @@ impl Keys {
         };
         let everyones = all.len();
         let Part { index, count } = clients.part;
-        all.retain(|key| key.number % count == index - 1 && !(clients.home_only && key.cross_zone));
+        all.retain(|key| !(clients.home_only && key.cross_zone));
+        let node_of = |key: &Key| &layout.shards[usize::from(key.shard)].address;
+        let nodes: BTreeMap<_, _> = BTreeSet::from_iter(all.iter().map(node_of)).into_iter().zip(0..).collect();
+        all.retain(|key| if clients.by_node { nodes[node_of(key)] } else { key.number } % count == index - 1);
         let small = all.len();
         ensure!(small > 0, "no key is left for this process: check --zone, --part and --keys");
         if workload.large > 0 {

@@ -64,6 +64,9 @@ pub struct Clients {
     /// Take only this part of the keys, and its share of the traffic
     #[arg(long, default_value = "1/1", value_name = "I/N")]
     pub part: Part,
+    /// Deal whole nodes to the parts, as a gateway that routes by shard would. Otherwise each part talks to every node
+    #[arg(long)]
+    pub by_node: bool,
     /// Begin the warm-up at this Unix time, together with the other parts
     #[arg(long, value_name = "SECONDS", value_parser = unix_time)]
     pub begin_at: Option<SystemTime>,
