@@ -12,12 +12,11 @@ use edkv_timer::{Alarm, Timer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::beat::SlowBeat;
 use crate::clock;
 use crate::shard::{FlushToken, Urgency};
 
-/// The longest that a write waits to be sent when nobody is waiting for it.
-const SLOW_BEAT: Duration = Duration::from_millis(5);
-/// The same when somebody is. A burst of syncs, however large, shares these beats.
+/// The longest that a write waits to be sent when somebody is waiting for it. A burst of syncs, however large, shares these beats.
 const QUICK_BEAT: Duration = Duration::from_micros(500);
 
 pub(crate) struct Inbox {
@@ -38,26 +37,32 @@ struct News {
     /// When the timer will ring.
     timer_at: Time,
     is_asleep: bool,
+    slow_beat: SlowBeat,
 }
 
 impl Inbox {
     pub(crate) fn new() -> io::Result<Self> {
-        let (stirred, flushed) = Default::default();
-        let news = News { stirred, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false };
+        let (stirred, flushed, slow_beat) = Default::default();
+        let news = News { stirred, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false, slow_beat };
         Ok(Self { news: Mutex::new(news), bell: Notify::new(), timer: Timer::new()? })
     }
 
     /// Asks for `shard` to be collected from.
     pub(crate) fn stir(&self, shard: u32, urgency: Urgency) {
+        let mut news = self.news.lock();
         let due = match urgency {
             Urgency::Idle => return,
-            Urgency::Writes => clock::now().time.next_multiple_of(SLOW_BEAT),
+            Urgency::Writes => clock::now().time.next_multiple_of(news.slow_beat.period()),
             Urgency::Awaited => clock::now().time.next_multiple_of(QUICK_BEAT),
             Urgency::News => Time::ZERO,
         };
-        let mut news = self.news.lock();
         news.stirred.push((shard, due));
         self.wake_by(news, due);
+    }
+
+    /// See [`SlowBeat::observe`].
+    pub(crate) fn note_wait(&self, waited: Duration, now: Time) {
+        self.news.lock().slow_beat.observe(waited, now);
     }
 
     /// Passes on tokens that are now on disk.

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ed_raft::{NodeId, Term, Time};
 use edkv_log::Batch;
@@ -83,12 +84,14 @@ impl Lane {
     fn round(&mut self) -> Time {
         let now = clock::now();
         let mut transfers = self.shards.values().filter(|tended| tended.transferring).count();
+        let mut longest_wait = Duration::ZERO;
         self.shards.retain(|&number, tended| {
             if tended.due > now.time {
                 return true;
             }
             let collect = |shard: &mut Shard| {
                 shard.note_congestion(|peer| self.links.is_congested(peer));
+                longest_wait = longest_wait.max(shard.replica().tail(now.time).unwrap_or_default().age);
                 Tended::after(shard.collect(now, transfers < MAX_TRANSFERS, &mut self.output), shard)
             };
             let collected = self.node.with_shard_quietly(number, collect);
@@ -102,6 +105,7 @@ impl Lane {
             collected.is_some()
         });
         self.links.flush();
+        self.node.lanes[self.number].note_wait(longest_wait, now.time);
         self.node.log.submit(&mut self.batch, &mut self.tokens);
         self.shards.values().map(|tended| tended.due).fold(self.links.review(now.time), Time::min)
     }

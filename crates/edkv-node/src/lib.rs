@@ -19,6 +19,7 @@
 //! No connection reaches a client thread or a lane until the `door` knows whose it is.
 
 pub mod backup;
+mod beat;
 mod buffer;
 mod charter;
 mod clients;

@@ -18,8 +18,9 @@ use super::handshake::dial;
 use super::opening::send;
 use crate::node::Node;
 
-/// The pause after each frame, in which a failover's many changes gather into the next.
-const GATHER: Duration = Duration::from_millis(10);
+/// The pause after each frame, in which a failover's many changes gather into the next. The loss of a zone sets every
+/// node talking at once, just when the network can least afford it, and this is what bounds that.
+const GATHER: Duration = Duration::from_millis(50);
 /// How long a node that is no longer a neighbour is still told. It may have been removed, and should hear of that.
 const FAREWELL: Duration = Duration::from_secs(1);
 
