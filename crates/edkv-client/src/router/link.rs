@@ -2,6 +2,9 @@
 //!
 //! A node has one link for prompt calls, which it answers or refuses at once. Waiting calls use a pool, in which a
 //! link serves one shard at a time: a shard that cannot commit then holds up no other shard's syncs.
+//!
+//! A prompt link sends each call at once, unless it is slow. Then the network may be short of room for packets, and
+//! one for each call would make it slower still. So it *gathers* calls, for a small part of the time that they take.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,6 +21,12 @@ use crate::call::{Call, Lane, Shape};
 
 /// The most waiting links to one node. If more of its shards wait at once, they share.
 const MAX_WAITING_LINKS: usize = 64;
+
+/// A link is slow while it has waited this long for a reply, and awaits at least so many. With fewer, there would be
+/// little to gather.
+const SLOW: (Duration, usize) = (Duration::from_millis(1), 4);
+/// A slow link writes about this many times in a round trip.
+const WRITES_PER_ROUND_TRIP: u32 = 4;
 
 /// Never used twice. Sorts by node, so that one node's links lie together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,8 +67,10 @@ pub(super) struct Link {
     pub(super) greeted: bool,
     /// The lines that have asked to be taken from. One may since have gone elsewhere.
     pub(super) due: VecDeque<LineId>,
-    /// In the order of sending, which is that of the replies.
-    pub(super) awaited: VecDeque<Awaited>,
+    /// In the order of sending, which is that of the replies, and each with the time of sending.
+    pub(super) awaited: VecDeque<(Awaited, Instant)>,
+    /// Whether its task has been told to leave the lines that are due for now.
+    gathering: bool,
     /// The router's own questions, not yet sent.
     questions: Vec<Awaited>,
     /// When the node was last heard, or began to owe a reply if that is later.
@@ -82,9 +93,24 @@ impl Link {
         self.quiet_since = now;
     }
 
+    /// Whether to leave the lines that are due. It needs no timer: the next reply, call or tick asks again.
+    pub(super) fn gathers(&mut self, now: Instant) -> bool {
+        let since = |sent: Option<&(Awaited, Instant)>| sent.map_or(Duration::ZERO, |&(_, at)| now - at);
+        let (oldest, latest) = (since(self.awaited.front()), since(self.awaited.back()));
+        let is_slow = self.lane == Lane::Prompt && oldest >= SLOW.0 && self.awaited.len() >= SLOW.1;
+        self.gathering = is_slow && latest * WRITES_PER_ROUND_TRIP < oldest;
+        self.gathering
+    }
+
+    /// Whether it was gathering, and has now done so for long enough.
+    fn has_gathered(&mut self, now: Instant) -> bool {
+        self.gathering && !self.gathers(now)
+    }
+
     /// Asks who leads what, and first who the nodes are if `with_nodes`. One survey at a time is enough.
     pub(super) fn survey(&mut self, with_nodes: bool) {
-        if !self.questions.iter().chain(&self.awaited).any(|awaited| matches!(awaited, Awaited::Shards)) {
+        let awaited = self.awaited.iter().map(|(awaited, _)| awaited);
+        if !self.questions.iter().chain(awaited).any(|awaited| matches!(awaited, Awaited::Shards)) {
             self.questions.extend(with_nodes.then_some(Awaited::Nodes));
             self.questions.push(Awaited::Shards);
             self.bell.notify_one();
@@ -107,7 +133,7 @@ impl Link {
         if self.awaited.is_empty() {
             self.quiet_since = now;
         }
-        self.awaited.push_back(awaited);
+        self.awaited.push_back((awaited, now));
     }
 
     fn is_free(&self) -> bool {
@@ -149,12 +175,21 @@ impl Links {
         std::mem::take(&mut self.dials)
     }
 
-    pub(super) fn add_due(&mut self, id: LinkId, line: LineId) {
+    pub(super) fn add_due(&mut self, id: LinkId, line: LineId, now: Instant) {
         let link = self.links.get_mut(&id).expect("a line leaves a link that closes");
-        if link.due.is_empty() {
+        if link.due.is_empty() || link.has_gathered(now) {
             link.bell.notify_one();
         }
         link.due.push_back(line);
+    }
+
+    /// Rings a link's task, if it has gathered for long enough.
+    pub(super) fn nudge(&mut self, id: LinkId, now: Instant) {
+        if let Some(link) = self.links.get_mut(&id)
+            && link.has_gathered(now)
+        {
+            link.bell.notify_one();
+        }
     }
 
     /// The link to `node` for a line that has none, opened if need be.
@@ -194,7 +229,10 @@ impl Links {
         });
         self.driver.notify_one();
         let (due, awaited, questions) = Default::default();
-        self.links.insert(id, Link { lane, greeted: false, due, awaited, questions, quiet_since: now, bell });
+        self.links.insert(
+            id,
+            Link { lane, greeted: false, gathering: false, due, awaited, questions, quiet_since: now, bell },
+        );
         id
     }
 }

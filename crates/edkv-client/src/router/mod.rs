@@ -124,14 +124,14 @@ impl Router {
         let line = &mut self.lines[id];
         let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| line.can_send()) else { return };
         let link = match line.link() {
-            Some(link) if link.node == leader && line.due => return,
+            Some(link) if link.node == leader && line.due => return self.links.nudge(link, now),
             Some(link) if link.node == leader => link,
             // The old leader's replies come first, or what it refuses would land behind what is sent now.
             Some(_) if line.in_flight() > 0 => return,
             _ => self.links.choose(leader, self.map.address(leader), id.lane(), now),
         };
         line.fall_due(link);
-        self.links.add_due(link, id);
+        self.links.add_due(link, id, now);
     }
 
     fn dispatch_all(&mut self, now: Instant) {
@@ -150,7 +150,7 @@ impl Router {
     /// Fills `outbox`, if the link's task has room, with what is due. Returns whether the link is still wanted.
     pub(crate) fn take_requests(&mut self, id: LinkId, outbox: Option<&mut Vec<u8>>, now: Instant) -> bool {
         let Some(link) = self.links.get_mut(id) else { return false };
-        let Some(outbox) = outbox else { return true };
+        let Some(outbox) = outbox.filter(|_| !link.gathers(now)) else { return true };
         link.send_questions(outbox, now);
         while outbox.len() < BATCH_BYTES
             && let Some(due) = link.due.pop_front()
@@ -191,8 +191,8 @@ impl Router {
 
     fn receive_one(&mut self, id: LinkId, tokens: &mut Tokens, now: Instant) -> Result<(), Stop> {
         let awaited = &mut self.links.get_mut(id).ok_or(Stop::Incomplete)?.awaited;
-        let reply = awaited.front().ok_or(ProtocolError::MalformedReply)?.shape().decode(tokens)?;
-        match (awaited.pop_front().expect("it has a front"), reply) {
+        let reply = awaited.front().ok_or(ProtocolError::MalformedReply)?.0.shape().decode(tokens)?;
+        match (awaited.pop_front().expect("it has a front").0, reply) {
             (Awaited::Call(call), reply) => {
                 let line = LineId::of(&call);
                 self.conclude(call, id.node, reply);
@@ -251,7 +251,7 @@ impl Router {
             let line = &mut self.lines[due];
             line.due &= line.link() != Some(id);
         }
-        for awaited in link.awaited {
+        for (awaited, _) in link.awaited {
             if let Awaited::Call(call) = awaited {
                 self.lines[LineId::of(&call)].unanswered(call, cause.clone());
             }
