@@ -236,3 +236,30 @@ impl Links {
         id
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a link writes, in microseconds, if it has a question for every ten and each is answered after `round_trip`.
+    fn writes(round_trip: Duration) -> Vec<u64> {
+        let (mut links, start) = (Links::new(Options::default(), Arc::default()), Instant::now());
+        let id = links.open(NodeId(0), "a0", Lane::Prompt, start);
+        let link = links.get_mut(id).unwrap();
+        let writes = (0..20_000).step_by(10).filter(|&micros| {
+            let now = start + Duration::from_micros(micros);
+            link.awaited.retain(|&(_, sent)| now - sent < round_trip);
+            link.questions.push(Awaited::Shards);
+            (!link.gathers(now)).then(|| link.send_questions(&mut Vec::new(), now)).is_some()
+        });
+        writes.collect()
+    }
+
+    #[test]
+    fn only_a_slow_link_gathers_and_for_a_quarter_of_its_round_trip_at_most() {
+        assert_eq!(writes(Duration::from_micros(500)).len(), 2_000);
+        let slow = writes(Duration::from_millis(4));
+        assert!(slow.iter().filter(|&&micros| micros >= 12_000).count() <= 10, "{slow:?}");
+        assert!(slow.windows(2).all(|pair| pair[1] - pair[0] <= 1_010), "{slow:?}");
+    }
+}

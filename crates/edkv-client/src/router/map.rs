@@ -10,7 +10,7 @@ use crate::connection::rows;
 
 /// A position in [`Map::nodes`], from which nothing is ever removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct NodeId(usize);
+pub(super) struct NodeId(pub(super) usize);
 
 pub(crate) struct Map {
     nodes: Vec<Node>,
