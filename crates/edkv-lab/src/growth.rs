@@ -1,5 +1,6 @@
 //! Changing a lab cluster while it runs: its spare nodes, and an operator's orders.
 
+use std::process::Command;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -45,6 +46,14 @@ impl Cluster {
         let give = || self.members().iter().find_map(verdict).context("no node has confirmed it");
         self.ordered.fetch_max(wait_for(&format!("the order {order}"), give)??, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// `edkv` with these arguments, pointed at this cluster and run in its directory.
+    pub fn tool(&self, args: &[&str]) -> Result<Command> {
+        let seeds: Vec<_> = self.nodes().iter().map(|node| node.addresses().client.to_string()).collect();
+        let mut command = Command::new(std::fs::canonicalize(&self.options().binary)?);
+        command.args(args).env("EDKV_ADDR", seeds.join(",")).current_dir(self.dir());
+        Ok(command)
     }
 
     /// The placement as the first node to answer has it, of those that have heard of every order.

@@ -64,7 +64,7 @@ impl Report {
             )?;
         }
         if let Some(time) = self.ready_after {
-            writeln!(f, "  the restarted node was ready after {:.2} s", time.as_secs_f64())?;
+            writeln!(f, "  the event was over after {:.2} s", time.as_secs_f64())?;
         }
         Ok(())
     }

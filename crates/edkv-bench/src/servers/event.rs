@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use edkv_cluster::Order;
 use edkv_lab::{Cluster, Node, wait_for};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,10 @@ pub enum Event {
     Restart,
     /// A node that leads nothing is killed, and started again with an empty disk
     Wipe,
+    /// A node is added, and a leading node is drained into it
+    Drain,
+    /// The cluster is backed up
+    Backup,
 }
 
 impl Event {
@@ -28,20 +33,26 @@ impl Event {
         matches!(self, Event::Kill | Event::Cut | Event::Restart)
     }
 
-    /// Makes it happen. If it starts a node, returns how long that took to be ready.
+    /// Makes it happen. If the cluster is to be ready again afterwards, returns how long that took.
     pub(crate) fn strike(self, cluster: &Cluster) -> anyhow::Result<Option<Duration>> {
         let node = if self == Event::Wipe { follower(cluster)? } else { cluster.home_node(0) };
         match self {
             Event::Cut => cluster.change_network(|network| network.cut_off(&[node.id()])),
             Event::Handover => node.stop()?,
             Event::Kill | Event::Restart | Event::Wipe => node.kill(),
+            Event::Drain | Event::Backup => {}
         }
+        if self == Event::Wipe {
+            node.wipe_disk()?;
+        }
+        let began = Instant::now();
         match self {
             Event::Kill | Event::Cut => return Ok(None),
-            Event::Wipe => node.wipe_disk()?,
-            Event::Handover | Event::Restart => {}
+            Event::Wipe | Event::Handover | Event::Restart => start(node)?,
+            Event::Drain => drain(cluster, node)?,
+            Event::Backup => back_up(cluster)?,
         }
-        time_start(node).map(Some)
+        Ok(Some(began.elapsed()))
     }
 }
 
@@ -51,12 +62,23 @@ fn follower(cluster: &Cluster) -> anyhow::Result<&Node> {
     found.context("every zone leads some shards: leave one out of --leader-zones")
 }
 
-fn time_start(node: &Node) -> anyhow::Result<Duration> {
-    let began = Instant::now();
+fn start(node: &Node) -> anyhow::Result<()> {
     node.start()?;
     wait_for(&format!("{} to be ready", node.id()), || {
         let (status, reason) = node.http_get("/ready")?;
         ensure!(status == 200, "{reason}");
-        Ok(began.elapsed())
+        Ok(())
     })
+}
+
+fn drain(cluster: &Cluster, node: &Node) -> anyhow::Result<()> {
+    cluster.add_node(node.zone())?;
+    cluster.order(&Order::Drain(node.id().to_owned()))?;
+    cluster.wait_ready()
+}
+
+fn back_up(cluster: &Cluster) -> anyhow::Result<()> {
+    let output = cluster.tool(&["backup", "backup"])?.output()?;
+    ensure!(output.status.success(), "the backup failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
 }

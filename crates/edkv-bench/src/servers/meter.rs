@@ -21,7 +21,7 @@ pub(crate) struct Meter {
 impl Meter {
     pub(crate) fn sample(&mut self, cluster: &Cluster, target: Target, began: Instant) -> Usage {
         let mut total = Usage { at: began.elapsed().as_secs_f64(), ..Usage::default() };
-        let running: Vec<_> = cluster.nodes().iter().filter_map(|node| Some((node, node.pid()?))).collect();
+        let running: Vec<_> = cluster.members().into_iter().filter_map(|node| Some((node, node.pid()?))).collect();
         // The kernel's accounts come first, all at nearly the same moment. The rest may be slow.
         for (pid, usage) in running.iter().filter_map(|&(node, pid)| Some((pid, node.usage().ok()?))) {
             self.cpu_seconds.insert(pid, usage.cpu.as_secs_f64());

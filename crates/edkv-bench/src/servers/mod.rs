@@ -104,6 +104,7 @@ impl Setup {
             shards: self.shards,
             replicas: self.replicas,
             nodes_per_zone: self.nodes_per_zone,
+            spares_per_zone: usize::from(self.event == Some(Event::Drain) && target == Target::Edkv),
             rtt: self.rtt,
             leader_zones: self.leader_zones.clone(),
             timing: self.lease.map(|lease| Timing { lease, heartbeat: lease / 8 }).unwrap_or_default(),

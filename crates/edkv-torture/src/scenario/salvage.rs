@@ -3,7 +3,7 @@
 //! The checker judges one history. So a script that ends one [starts afresh](Stage::start_afresh) as soon as the next
 //! serves, and the [`Pledges`] that it made beforehand judge the change itself.
 
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::thread::sleep;
 
 use anyhow::{Context, Result, ensure};
@@ -188,10 +188,7 @@ struct Tool(Child);
 
 impl Tool {
     fn start(cluster: &Cluster, args: &[&str]) -> Result<Self> {
-        let seeds: Vec<_> = cluster.nodes().iter().map(|node| node.addresses().client.to_string()).collect();
-        let mut command = Command::new(std::fs::canonicalize(&cluster.options().binary)?);
-        command.args(args).env("EDKV_ADDR", seeds.join(",")).current_dir(cluster.dir());
-        Ok(Self(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?))
+        Ok(Self(cluster.tool(args)?.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?))
     }
 
     fn finish(mut self) -> Result<()> {
