@@ -51,6 +51,9 @@ pub struct ClusterFile {
     /// The bytes of data at which a node refuses writes that would add more.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "size::optional")]
     pub max_memory: Option<u64>,
+    /// The bytes a second at which one move copies its shard.
+    #[serde(default = "ClusterFile::usual_move_rate", with = "size")]
+    pub move_rate: u64,
     /// How much a shard may acknowledge ahead of replication.
     #[serde(default)]
     pub window: Window,
@@ -118,6 +121,11 @@ pub struct NodeEntry {
 }
 
 impl ClusterFile {
+    /// The [`Self::move_rate`] of a file that gives none.
+    pub fn usual_move_rate() -> u64 {
+        25 * bytesize::MIB
+    }
+
     /// Reads and validates the file at `path`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();

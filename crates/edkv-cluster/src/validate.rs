@@ -28,6 +28,7 @@ impl ClusterFile {
     fn check_bounds(&self) -> Result<(), Error> {
         let zero = [
             ("max_memory", self.max_memory == Some(0)),
+            ("move_rate", self.move_rate == 0),
             ("window.age", self.window.age.is_zero()),
             ("window.entries", self.window.entries == 0),
             ("window.bytes", self.window.bytes == 0),

@@ -77,6 +77,7 @@ impl Rig {
             replicas: options.replicas,
             leader_zones: options.leader_zones.clone(),
             max_memory: options.max_memory,
+            move_rate: ClusterFile::usual_move_rate(),
             window: options.window,
             timing: options.timing,
             nodes: self.entries().into_iter().take(options.founders()).collect(),

@@ -54,7 +54,7 @@ impl Steward {
             boot: Boot { seed: clock::entropy(), ..self.boot },
         };
         let mut shard = Shard::recover(start, log, clock::now)?;
-        direct(&mut shard, placement);
+        direct(&mut shard, placement, &self.node.cluster);
         self.node.adopt(shard);
         Ok(())
     }
@@ -104,7 +104,7 @@ impl Steward {
             self.node.disown(group);
             tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
         }
-        let is_there = self.node.with_shard(group, |shard| direct(shard, placement)).is_some();
+        let is_there = self.node.with_shard(group, |shard| direct(shard, placement, &self.node.cluster)).is_some();
         if !is_there && placement.group(group).is_held_by(self.node.me.number) {
             self.start(group, placement, None).expect("there is nothing to misread");
             tracing::info!(shard = group, "started a new replica");
@@ -112,10 +112,11 @@ impl Steward {
     }
 }
 
-fn direct(shard: &mut Shard, placement: &Placement) {
+fn direct(shard: &mut Shard, placement: &Placement, settings: &ClusterFile) {
     let placed = placement.group(shard.number());
     shard.set_home(NodeId(placement.home_node(shard.number()).number));
-    shard.aim(Target { members: ids(&placed.replicas), leaving: ids(&placed.leaving), revision: placed.revision });
+    let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
+    shard.aim(Target { members, leaving, revision: placed.revision, rate: Some(settings.move_rate) });
 }
 
 fn ids(numbers: &[u32]) -> Vec<NodeId> {

@@ -1,4 +1,5 @@
-//! When a replica may be deleted. The simulator tries moves at random; these are the cases that it seldom reaches.
+//! How fast a move copies, and when a replica may be deleted. The simulator tries moves at random; these are the cases
+//! that it seldom reaches.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,6 +7,7 @@ use std::time::Duration;
 use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_log::Batch;
 use edkv_node::shard::{Letter, Now, Output, Shard, Start, Target};
+use edkv_wire::resp::Writer;
 
 /// Nodes 0 to 2 have founded a shard, which 0 leads, and 3 waits to be added. Disks and networks take no time.
 struct Group {
@@ -14,6 +16,7 @@ struct Group {
     cut_off: BTreeSet<u32>,
     /// If set, dismissals are kept here instead of being delivered.
     held: Option<Vec<Letter>>,
+    rate: Option<u64>,
 }
 
 impl Group {
@@ -32,13 +35,14 @@ impl Group {
             shard.set_home(NodeId(0));
             shard
         };
-        let mut group = Self { shards: (0..4).map(start).collect(), now, cut_off: BTreeSet::new(), held: None };
+        let mut group =
+            Self { shards: (0..4).map(start).collect(), now, cut_off: BTreeSet::new(), held: None, rate: None };
         group.wait();
         group
     }
 
     fn aim(&mut self, members: &[u32], leaving: &[u32]) {
-        let target = Target { members: ids(members), leaving: ids(leaving), revision: 1 };
+        let target = Target { members: ids(members), leaving: ids(leaving), revision: 1, rate: self.rate };
         self.shards.iter_mut().for_each(|shard| shard.aim(target.clone()));
         self.wait();
     }
@@ -66,6 +70,26 @@ impl Group {
         }
     }
 
+    /// Writes so many values of 1 MiB.
+    fn fill(&mut self, mib: u32) {
+        let (set, value) = (edkv_store::lookup(b"set").unwrap(), vec![0; 1 << 20]);
+        for key in 0..mib {
+            let args: [&[u8]; 3] = [b"set", &key.to_le_bytes(), &value];
+            self.shards[0]
+                .execute(self.now, true, &mut Writer::default(), |keys, out| keys.run(set, &args, out))
+                .unwrap();
+        }
+        self.wait();
+    }
+
+    /// How many [waits](Self::wait) it takes to move the replica on node 2 to node 3.
+    fn waits_for_a_move(&mut self) -> Option<u32> {
+        (1..20).find(|_| {
+            self.aim(&[0, 1, 3], &[2]);
+            self.shards[0].arrival().is_some()
+        })
+    }
+
     fn voters(&self) -> Vec<u32> {
         self.shards[0].replica().ledger().roster().voters().map(|member| member.id.0).collect()
     }
@@ -73,6 +97,23 @@ impl Group {
 
 fn ids(numbers: &[u32]) -> Vec<NodeId> {
     numbers.iter().copied().map(NodeId).collect()
+}
+
+#[test]
+fn a_move_keeps_to_its_rate() {
+    for (rate, waits) in [(None, 1), (Some(2 << 20), 3), (Some(1 << 20), 6)] {
+        let mut group = Group { rate, ..Group::new() };
+        group.fill(12);
+        assert_eq!(group.waits_for_a_move(), Some(waits), "at {rate:?} bytes a second");
+    }
+}
+
+/// At this rate the pause between two parts is longer than either end will wait.
+#[test]
+fn a_move_that_cannot_finish_at_its_rate_goes_faster() {
+    let mut group = Group { rate: Some(256 << 10), ..Group::new() };
+    group.fill(4);
+    assert!(group.waits_for_a_move().is_some());
 }
 
 #[test]
@@ -114,7 +155,7 @@ fn a_late_dismissal_does_not_delete_a_replica_that_votes_again() {
     let late = group.held.take().unwrap().pop().unwrap();
 
     // The leader takes it back, on news that node 2 itself has not had.
-    group.shards[0].aim(Target { members: ids(&[0, 1, 2]), leaving: ids(&[3]), revision: 2 });
+    group.shards[0].aim(Target { members: ids(&[0, 1, 2]), leaving: ids(&[3]), revision: 2, rate: None });
     group.wait();
     group.shards[2].receive(group.now, NodeId(0), late);
     group.wait();

@@ -230,10 +230,10 @@ impl Shard {
         self.steer(now);
         self.catch_up();
         let expire_at = self.expire(now);
-        self.drive_transfers(now, may_transfer);
+        let next_part_at = self.drive_transfers(now, may_transfer);
         self.gather_writes();
         self.replica.poll_messages(now.time, &mut self.output.messages);
-        self.replica.deadline().min(expire_at)
+        self.replica.deadline().min(expire_at).min(next_part_at)
     }
 
     /// Brings the keys level with the protocol. It must follow every step, before any client is served.

@@ -22,6 +22,8 @@ pub struct Target {
     pub leaving: Vec<NodeId>,
     /// Names this target in [`Shard::arrival`].
     pub revision: u64,
+    /// The bytes a second at which a new member is sent its snapshot, if there is a limit.
+    pub rate: Option<u64>,
 }
 
 /// A leader's word that the addressee is not in the roster that stood committed at `commit`.
@@ -34,6 +36,8 @@ pub struct Dismissal {
 #[derive(Default)]
 pub(super) struct Moving {
     target: Option<Target>,
+    /// How many snapshots it has begun to send to new members, since it was given this target.
+    copies_begun: u32,
     /// When a replica that is not wanted may next ask to go.
     next_request: Time,
     /// A term that this replica led, and an index by which the last change of members had committed.
@@ -46,7 +50,7 @@ impl Shard {
     /// Says where the shard should be. Until this is first called, its members are left as they are.
     pub fn aim(&mut self, target: Target) {
         if self.moving.target.as_ref() != Some(&target) {
-            self.moving.target = Some(target);
+            (self.moving.target, self.moving.copies_begun) = (Some(target), 0);
             self.stir(Urgency::News);
         }
     }
@@ -75,6 +79,15 @@ impl Shard {
     /// How many voters the target has.
     pub(super) fn members_wanted(&self) -> usize {
         self.moving.target.as_ref().map_or(0, |target| target.members.len())
+    }
+
+    /// The bytes a second at which to send `to` the snapshot that is about to begin. A voter has no limit, since the shard
+    /// is a copy short until it has caught up. Each new attempt goes twice as fast: a copy that the shard's writes
+    /// outrun would otherwise begin again for ever.
+    pub(super) fn next_copy_rate(&mut self, to: NodeId) -> Option<u64> {
+        let rate = self.moving.target.as_ref()?.rate.filter(|_| !self.replica.roster().is_voter(to))?;
+        self.moving.copies_begun += 1;
+        rate.checked_mul(1u64.checked_shl(self.moving.copies_begun - 1)?)
     }
 
     /// The target's members, if all of them vote and this replica is not one: it must hand over to be removed.

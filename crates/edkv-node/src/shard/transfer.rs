@@ -2,7 +2,8 @@
 //!
 //! The leader reads it from its keys in memory. The follower adds each part to a second store and to its log, and says
 //! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Nothing is
-//! sent twice: a transfer that stalls is given up, and the protocol asks for a new one.
+//! sent twice: a transfer that stalls is given up, and the protocol asks for a new one. A transfer for a
+//! [move](super::moving) is in no hurry, and also keeps to a rate.
 //!
 //! A backup is restored the same way, as a transfer from the replica's own node, which ends by
 //! [refounding](super::refounding) the shard.
@@ -58,6 +59,10 @@ pub(super) struct Outgoing {
     ordered: u64,
     stored: u64,
     progressed_at: Time,
+    /// In bytes a second.
+    rate: Option<u64>,
+    /// When the rate allows another part.
+    next_part_at: Time,
 }
 
 /// Makes a snapshot's parts, in order. Reading keys takes a while, so it is done away from the shard's lock.
@@ -70,6 +75,8 @@ pub(super) struct Source {
 
 struct Rest {
     made: u64,
+    /// The size of the last part that was made.
+    last_bytes: u64,
     keys: Snapshot,
     offer: Option<Offer>,
 }
@@ -87,13 +94,35 @@ impl Source {
     pub(super) fn next_part(&self) -> Option<(NodeId, Letter)> {
         let rest = &mut *self.rest.lock();
         let mut chunk = Vec::new();
+        let has_keys = rest.made > 0 && rest.keys.next_chunk(&mut chunk);
+        rest.last_bytes = chunk.len() as u64;
         let part = match rest.made {
             0 => Part::Begin,
-            _ if rest.keys.next_chunk(&mut chunk) => Part::Keys(chunk),
+            _ if has_keys => Part::Keys(chunk),
             _ => Part::End(Box::new(rest.offer.take()?)),
         };
         rest.made += 1;
         Some((self.to, Letter::Part { transfer: self.transfer, number: rest.made - 1, part }))
+    }
+}
+
+impl Outgoing {
+    /// Orders the parts that are due, and returns when the next will be.
+    fn order(&mut self, now: Time, parts: &mut Vec<Source>) -> Time {
+        while self.ordered < self.stored + PARTS_IN_FLIGHT {
+            if now < self.next_part_at {
+                return self.next_part_at;
+            }
+            self.ordered += 1;
+            parts.push(self.source.clone());
+            // A part's size is known only once it is made, so each waits for the one before. The least pause makes sure
+            // that it has been.
+            if let Some(rate) = self.rate {
+                let nanos = self.source.rest.lock().last_bytes * 1_000_000_000 / rate;
+                self.next_part_at = now + Duration::from_nanos(nanos.max(1));
+            }
+        }
+        Time::NEVER
     }
 }
 
@@ -110,7 +139,8 @@ impl Shard {
     }
 
     /// Ends the transfers that are finished or have stalled, starts one if it may, and orders the parts that are due.
-    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool) {
+    /// Returns when more will be.
+    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool) -> Time {
         let patience: Duration = self.replica.config().lease * PATIENCE_IN_LEASES;
         if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > patience) {
             self.output.garbage.push(Box::new(stalled));
@@ -128,20 +158,16 @@ impl Shard {
         if self.outgoing.is_none() && may_start {
             self.outgoing = self.start_transfer(now);
         }
-        if let Some(outgoing) = &mut self.outgoing {
-            while outgoing.ordered < outgoing.stored + PARTS_IN_FLIGHT {
-                outgoing.ordered += 1;
-                self.output.parts.push(outgoing.source.clone());
-            }
-        }
+        self.outgoing.as_mut().map_or(Time::NEVER, |outgoing| outgoing.order(now.time, &mut self.output.parts))
     }
 
     fn start_transfer(&mut self, now: Now) -> Option<Outgoing> {
         let to = self.replica.snapshot_wanted(now.time)?;
         let offer = Some(self.replica.offer_snapshot(to, self.store.memory() as u64)?);
-        let rest = Arc::new(Mutex::new(Rest { made: 0, keys: self.store.snapshot(), offer }));
+        let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, keys: self.store.snapshot(), offer }));
         let source = Source { to, transfer: TransferId(self.rng.u64(..)), rest };
-        Some(Outgoing { source, ordered: 0, stored: 0, progressed_at: now.time })
+        let rate = self.next_copy_rate(to);
+        Some(Outgoing { source, ordered: 0, stored: 0, progressed_at: now.time, rate, next_part_at: now.time })
     }
 
     pub(super) fn parts_stored(&mut self, now: Now, transfer: TransferId, parts: u64) {

@@ -37,7 +37,7 @@ impl Placements {
     }
 
     fn publish(&mut self, members: Vec<NodeId>, leaving: Vec<NodeId>) {
-        self.targets.push(Target { members, leaving, revision: self.targets.len() as u64 });
+        self.targets.push(Target { members, leaving, revision: self.targets.len() as u64, rate: None });
     }
 }
 
