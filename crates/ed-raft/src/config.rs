@@ -13,6 +13,9 @@ pub struct Config {
     pub spread: Duration,
     /// Whether this replica campaigns before the others, because the host would rather see it lead.
     pub favoured: bool,
+    /// Whether it may campaign with an empty log, and so found the group. A host that is not yet sure that the group is
+    /// new holds this back.
+    pub may_found: bool,
     /// The bound on speculation.
     pub window: Window,
     /// The most entry bytes in one message or write, unless a single entry is larger.
@@ -23,14 +26,14 @@ pub struct Config {
     pub buffer_bytes: u64,
 }
 
-/// A leader takes no write while its uncommitted tail is at any of these bounds.
+/// A leader takes no write that would carry its uncommitted tail past any of these bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Window {
     /// The age of the oldest entry: the longest span of acknowledgements that one failure can erase.
     pub age: Duration,
     /// The number of entries.
     pub entries: u64,
-    /// Their size.
+    /// Their size. A write that is larger than this by itself is taken only when it will be alone in the tail.
     pub bytes: u64,
 }
 
@@ -54,6 +57,7 @@ impl Default for Config {
             heartbeat: Duration::from_millis(25),
             spread: Duration::from_millis(50),
             favoured: false,
+            may_found: true,
             window: Window::default(),
             batch_bytes: 256 << 10,
             in_flight_bytes: 2 << 20,

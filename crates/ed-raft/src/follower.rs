@@ -22,6 +22,8 @@ pub(crate) struct Follower {
     leaders_commit: Index,
     /// See [`Append::floor`].
     pub(crate) floor: Index,
+    /// Whether the leader has said [farewell](Body::Farewell).
+    pub(crate) is_spared: bool,
 }
 
 impl Follower {
@@ -51,7 +53,7 @@ impl Follower {
         local.log.commit_to(append.commit.min(self.held));
         // Otherwise the answer goes when the entries are flushed, which is all that the leader is waiting to hear.
         self.owes_answer |= is_heartbeat || self.held <= local.disk.flushed();
-        if self.leaders_commit == Index(0) && self.held == local.log.last().index {
+        if self.held == local.log.last().index {
             local.join_founding();
         }
         local.try_prove();

@@ -54,15 +54,17 @@ impl Role {
             }
             (Body::Answer(answer), Self::Leader(leader)) => leader.on_answer(local, now, header, answer),
             (Body::Canvass(canvass), _) => self.on_canvass(local, now, header, canvass),
-            (Body::Vote { pre, candidate: named }, Self::Candidate(candidate))
+            (Body::Vote { pre, candidate: named, release }, Self::Candidate(candidate))
                 if pre == candidate.pre && named == local.standing().incarnation =>
             {
+                local.learn(release.filter(|_| is_own_history));
                 candidate.on_vote(header);
                 self.tally(local, now);
             }
             (Body::Release { release, successor }, Self::Follower(_)) if is_own_history => {
                 self.on_release(local, now, release, successor)
             }
+            (Body::Farewell, Self::Follower(follower)) => follower.is_spared = true,
             _ => {}
         }
     }
@@ -179,7 +181,9 @@ impl Role {
     }
 
     fn campaign(&mut self, local: &mut Local, now: Time, pre: bool) {
-        if local.is_bound(now) || (pre && local.retiring) || !local.log.roster().is_voter(local.id) {
+        let has_log = local.log.last().index > Index(0);
+        let is_eligible = local.log.roster().is_voter(local.id) && (has_log || local.config.may_found);
+        if local.is_bound(now) || (pre && local.retiring) || !is_eligible {
             *self = Self::Follower(Follower::default());
             return local.await_campaign(now);
         }

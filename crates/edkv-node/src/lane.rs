@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ed_raft::{NodeId, Term, Time};
 use edkv_log::Batch;
@@ -52,9 +53,19 @@ impl Lane {
         let inbox = &node.lanes[number];
         let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
         loop {
+            let began = clock::now().time;
             lane.read_news();
             let due = lane.round();
             inbox.sleep_until(&alarm, due).await;
+            lane.report_stall(due.max(began));
+        }
+    }
+
+    /// An election that follows a stall is no fault of the network's, and the operator needs to know which it was.
+    fn report_stall(&self, due: Time) {
+        let late = clock::now().time - due;
+        if late > self.node.cluster.timing.lease / 2 {
+            tracing::warn!(lane = self.number, "stalled for {late:.0?}: the machine is paused or short of processor");
         }
     }
 
@@ -73,12 +84,14 @@ impl Lane {
     fn round(&mut self) -> Time {
         let now = clock::now();
         let mut transfers = self.shards.values().filter(|tended| tended.transferring).count();
+        let mut longest_wait = Duration::ZERO;
         self.shards.retain(|&number, tended| {
             if tended.due > now.time {
                 return true;
             }
             let collect = |shard: &mut Shard| {
                 shard.note_congestion(|peer| self.links.is_congested(peer));
+                longest_wait = longest_wait.max(shard.replica().tail(now.time).unwrap_or_default().age);
                 Tended::after(shard.collect(now, transfers < MAX_TRANSFERS, &mut self.output), shard)
             };
             let collected = self.node.with_shard_quietly(number, collect);
@@ -92,6 +105,7 @@ impl Lane {
             collected.is_some()
         });
         self.links.flush();
+        self.node.lanes[self.number].note_wait(longest_wait, now.time);
         self.node.log.submit(&mut self.batch, &mut self.tokens);
         self.shards.values().map(|tended| tended.due).fold(self.links.review(now.time), Time::min)
     }
@@ -118,6 +132,9 @@ impl Tended {
     fn report(&self, before: Self, node: &Node) {
         if self.leading.is_some() && self.leading != before.leading {
             node.metrics.elections.inc();
+        }
+        if let Some(reign) = before.reign.filter(|_| before.leading.is_some() && self.leading.is_none()) {
+            tracing::info!(shard = reign.shard, epoch = reign.epoch.0, "no longer leading");
         }
         if let Some(reign) = self.reign.filter(|_| self.reign != before.reign) {
             node.leaders.learn(reign);

@@ -17,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use crate::charter::{Charter, Origin};
+use crate::charter::{Charter, Origin, call_the_roll};
 use crate::crew::Crew;
 use crate::door::{LaneDoor, admit_clients, admit_peers};
 use crate::inbox::Inbox;
@@ -132,6 +132,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
             tokio::spawn(http::serve(node.clone(), listener));
         }
         tokio::spawn(peers::gossip(node.clone()));
+        tokio::spawn(call_the_roll(node.clone()));
         tokio::spawn(registry::plan_for_ever(node.clone()));
         tracing::info!(node = node.me.id, client = node.me.client, "started");
 
@@ -236,6 +237,8 @@ async fn stop(node: &Node) {
     node.each_shard(warn_of_unreplicated).for_each(drop);
     // Requests that are on their way get a redirection, where a closed connection would leave their outcome unknown.
     sleep(lease / 2).await;
+    // A term may have begun meanwhile, on a vote that this node gave just before it retired.
+    wait_until(lease * 4, has_retired).await;
     wait_until(lease * 4, || node.log.is_flushed()).await;
 }
 

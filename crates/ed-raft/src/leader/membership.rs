@@ -46,6 +46,14 @@ impl Leader {
         }
     }
 
+    /// Declares the group founded, once every founder has said that its disk is no longer empty.
+    pub(super) fn finish_founding(&self, local: &mut Local) {
+        let have_all_spoken = || self.followers.values().all(|progress| progress.standing.is_some());
+        if !local.log.is_founded() && have_all_spoken() && self.losses(local) == 0 {
+            local.append(Payload::Founded);
+        }
+    }
+
     pub(crate) fn change(&mut self, local: &mut Local, now: Time, change: Change) -> Result<(), ChangeError> {
         self.serving(local, now)?;
         let roster = local.log.roster();
@@ -72,7 +80,9 @@ impl Leader {
     /// Whether the group could rely on `member` at once: it is proved, answers, can vote, and has flushed nearly
     /// all that is committed.
     pub(super) fn is_fit(&self, local: &Local, now: Time, member: &Member) -> bool {
-        let Some(progress) = self.followers.get(&member.id) else { return member.is_proved_by(local.standing()) };
+        let Some(progress) = self.followers.get(&member.id) else {
+            return member.is_proved_by(local.standing()) && !local.retiring;
+        };
         let commit = local.log.commit();
         let is_close = progress.flushed >= local.log.base().index
             && local.log.bytes(progress.flushed, commit) <= local.config.batch_bytes;

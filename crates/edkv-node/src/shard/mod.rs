@@ -126,6 +126,9 @@ pub struct Shard {
     urgency: Urgency,
     /// How many times a write has met a full window.
     backpressure: u64,
+    /// A write was too large for the room that was left. The window counts as full until it has emptied, or smaller
+    /// writes could keep that one out for ever.
+    is_making_room: bool,
     rng: fastrand::Rng,
 }
 
@@ -227,10 +230,10 @@ impl Shard {
         self.steer(now);
         self.catch_up();
         let expire_at = self.expire(now);
-        self.drive_transfers(now, may_transfer);
+        let next_part_at = self.drive_transfers(now, may_transfer);
         self.gather_writes();
         self.replica.poll_messages(now.time, &mut self.output.messages);
-        self.replica.deadline().min(expire_at)
+        self.replica.deadline().min(expire_at).min(next_part_at)
     }
 
     /// Brings the keys level with the protocol. It must follow every step, before any client is served.
@@ -245,6 +248,7 @@ impl Shard {
             Err(error) => panic!("shard {} cannot apply a committed entry: {error}", self.number),
         }
         self.replica.applied();
+        self.is_making_room &= leading.is_some() && self.replica.last() != self.replica.ledger().last();
         self.review_withholding();
     }
 

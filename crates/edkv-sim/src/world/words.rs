@@ -68,6 +68,7 @@ impl Display for Words<'_, Message> {
                     Payload::Data(_) => f.write_str(" put"),
                     Payload::Settle { previous, .. } => write!(f, " settle({previous:?})"),
                     Payload::Roster(_) => f.write_str(" roster"),
+                    Payload::Founded => f.write_str(" founded"),
                 })
             }
             Body::Answer(answer) => match answer.outcome {
@@ -82,6 +83,7 @@ impl Display for Words<'_, Message> {
             Body::Release { release: Release(last), successor } => {
                 write!(f, "released at {} to {successor:?}", Words(last))
             }
+            Body::Farewell => f.write_str("farewell"),
             Body::Outdated => f.write_str("outdated"),
             Body::Pulse(stamp) => write!(f, "round {}: pulse", stamp.round),
         }
