@@ -164,7 +164,7 @@ impl Log {
         let slots = self.slots.range(self.count_to(self.applied)..self.count_to(self.commit()));
         slots.zip(1..).filter_map(|(slot, count)| match &slot.entry.payload {
             Payload::Data(data) => Some((self.applied + count, data)),
-            Payload::Settle { .. } | Payload::Roster(_) => None,
+            _ => None,
         })
     }
 

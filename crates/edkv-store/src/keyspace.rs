@@ -11,6 +11,7 @@ use hashbrown::HashTable;
 
 use crate::effect::{Change, Kind};
 use crate::fields::Fields;
+use crate::garbage::Garbage;
 use crate::queue::SharedQueue;
 use crate::record::{Record, Value};
 use crate::table::{Hasher, Key, Table};
@@ -48,25 +49,6 @@ pub(crate) enum Undo {
     Displaced { hash: NonZeroU64, record: Record },
     /// The shard held these keys.
     Flushed(Box<Table>),
-}
-
-/// Memory that may take long to free, such as all the keys of a flushed shard. Drop it after letting go of the
-/// store's lock. It is nearly always empty.
-#[derive(Default)]
-pub struct Garbage(Vec<Undo>);
-
-impl Garbage {
-    /// Keeps `undo` if it is large, and frees it now if not.
-    pub(crate) fn collect(&mut self, undo: Undo) {
-        if matches!(undo, Undo::Flushed(_) | Undo::Displaced { record: Record::Large(_), .. }) {
-            self.0.push(undo);
-        }
-    }
-
-    /// Whether there is nothing to free.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
 }
 
 impl Keyspace {
@@ -115,15 +97,6 @@ impl Keyspace {
         self.undo_log.push_back(Speculation { index, undo });
     }
 
-    /// Asks for what committing the oldest `count` changes will free.
-    pub(crate) fn prefetch_undos(&self, count: usize) {
-        for speculation in self.undo_log.iter().take(count) {
-            if let Undo::Created { record, .. } | Undo::Displaced { record, .. } = &speculation.undo {
-                record.prefetch_count();
-            }
-        }
-    }
-
     /// Makes the oldest speculative entry, `index`, permanent.
     pub(crate) fn commit(&mut self, index: u64, garbage: &mut Garbage) {
         while let Some(Speculation { undo, .. }) = self.undo_log.pop_front_if(|oldest| oldest.index == index) {
@@ -133,7 +106,7 @@ impl Keyspace {
                 write.remove();
             }
             self.displaced_memory -= undo.memory();
-            garbage.collect(undo);
+            garbage.keep(undo);
         }
         if self.last_flush == index {
             self.last_flush = 0;

@@ -26,6 +26,7 @@
 mod commands;
 mod effect;
 mod fields;
+mod garbage;
 mod glob;
 mod keyspace;
 mod leaf;
@@ -41,7 +42,7 @@ mod watch;
 
 pub use commands::{COMMANDS, Spec, lookup};
 pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed};
-pub use keyspace::Garbage;
+pub use garbage::Garbage;
 pub use prefetch::{PREFETCH_KEYS, Prefetch};
 pub use scan::{CURSOR_BITS, Scan};
 pub use snapshot::Snapshot;

@@ -22,10 +22,6 @@ impl<T: Clone> SharedQueue<T> {
         (self.older.len() * RUN_LEN + self.newest.capacity()) * size_of::<T>()
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
-        self.older.iter().flat_map(|run| run.iter()).chain(&self.newest)
-    }
-
     pub(crate) fn front(&self) -> Option<&T> {
         self.older.front().map_or(self.newest.front(), |run| run.front())
     }

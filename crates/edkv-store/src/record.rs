@@ -60,9 +60,9 @@ impl Record {
         }
     }
 
-    pub(crate) fn prefetch(&self) {
+    pub(crate) fn prefetch(&self, len: usize) {
         if let Self::Packed(bytes) = self {
-            fetch_shared(bytes);
+            fetch_shared(bytes, len);
         }
     }
 

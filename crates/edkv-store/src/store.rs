@@ -3,9 +3,10 @@
 use edkv_wire::resp::Writer;
 
 use crate::commands::Spec;
-use crate::effect::{Change, Effect, Malformed, decode, keys, validate};
-use crate::keyspace::{Garbage, Keyspace, apply};
-use crate::prefetch::{PREFETCH_KEYS, Prefetch, fetch_shared, prefetch_all};
+use crate::effect::{Change, Effect, Malformed, decode, validate};
+use crate::garbage::Garbage;
+use crate::keyspace::{Keyspace, apply};
+use crate::prefetch::{PREFETCH_KEYS, Prefetch, WHOLE, prefetch_changes};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 use crate::table::Hasher;
@@ -106,7 +107,9 @@ impl Store {
     ) -> Result<Garbage, CommitError> {
         let mut garbage = Garbage::default();
         while effects.clone().next().is_some() {
-            self.prefetch_commits(effects.clone().take(PREFETCH_KEYS).map(|(_, effect)| effect));
+            if self.keyspace.oldest_speculation().is_none() {
+                prefetch_changes(&self.keyspace.table, effects.clone().map(|(_, effect)| effect));
+            }
             for (index, effect) in effects.by_ref().take(PREFETCH_KEYS) {
                 match self.keyspace.oldest_speculation() {
                     Some(oldest) if oldest == index => self.keyspace.commit(index, &mut garbage),
@@ -118,20 +121,11 @@ impl Store {
         Ok(garbage)
     }
 
-    fn prefetch_commits<'a>(&self, effects: impl Iterator<Item = &'a Effect> + Clone) {
-        if self.keyspace.oldest_speculation().is_some() {
-            self.keyspace.prefetch_undos(effects.count());
-        } else {
-            effects.clone().for_each(fetch_shared);
-            prefetch_all(&self.keyspace.table, effects.flat_map(|effect| keys(effect)));
-        }
-    }
-
     fn apply(&mut self, effect: &Effect, garbage: &mut Garbage) -> Result<(), Malformed> {
         validate(effect)?;
         for (change, encoded) in decode::<Change>(effect) {
             let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
-            garbage.collect(apply(&mut self.keyspace.table, &change, record));
+            garbage.keep_if_large(apply(&mut self.keyspace.table, &change, record));
         }
         self.watches.notice(effect);
         Ok(())
@@ -139,7 +133,7 @@ impl Store {
 
     /// Says that `key` will soon be used. Do so for several keys, and then take turns to [`Self::prefetch`] them.
     pub fn expect(&self, key: &[u8]) -> Prefetch {
-        let mut prefetch = Prefetch { hash: self.keyspace.table.key(key).hash, steps: 0 };
+        let mut prefetch = Prefetch::new(self.keyspace.table.key(key), WHOLE);
         self.prefetch(&mut prefetch);
         prefetch
     }

@@ -244,7 +244,8 @@ impl Shard {
         }
         match self.store.commit_all(self.replica.unapplied().map(|(index, effect)| (index.0, effect))) {
             Ok(garbage) if garbage.is_empty() => {}
-            Ok(garbage) => self.output.garbage.push(Box::new(garbage)),
+            Ok(garbage) if garbage.is_large() => self.output.garbage.push(Box::new(garbage)),
+            Ok(garbage) => self.output.displaced.push(garbage),
             Err(error) => panic!("shard {} cannot apply a committed entry: {error}", self.number),
         }
         self.replica.applied();

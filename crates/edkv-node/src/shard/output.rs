@@ -5,6 +5,7 @@ use std::task::Waker;
 
 use ed_raft::{Message, NodeId};
 use edkv_log::Batch;
+use edkv_store::Garbage;
 
 use super::records::Record;
 use super::transfer::Source;
@@ -20,6 +21,8 @@ pub struct Output {
     /// Each stands for the next part of a snapshot.
     pub(super) parts: Vec<Source>,
     pub(super) woken: Vec<Waker>,
+    /// What committed writes had displaced. Freeing it is most of the cost of a commit.
+    pub(super) displaced: Vec<Garbage>,
     pub(super) garbage: Vec<Box<dyn Send>>,
 }
 
@@ -52,6 +55,7 @@ impl Output {
                 LogEntry::Forget => batch.forget(shard),
             }
         }
+        self.displaced.clear();
         self.token.take()
     }
 

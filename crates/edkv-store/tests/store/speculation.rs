@@ -89,7 +89,7 @@ fn freeing_a_flushed_shard_is_left_to_the_caller() {
     leader.run("SET a 1");
     leader.commit_all();
     let effect = leader.store.flush(leader.context).unwrap().effect.unwrap();
-    assert!(!leader.store.commit(2, &effect).unwrap().is_empty());
+    assert!(leader.store.commit(2, &effect).unwrap().is_large());
 }
 
 #[test]
