@@ -14,7 +14,7 @@ check = unittest.TestCase()
 client = edkv.Client(sys.argv[1], timeout=60, reply_timeout=60, suspect_after=0.5)
 
 
-def have_leader(fault):
+def do_to_leader(fault):
     print(fault, flush=True)
     sys.stdin.readline()
 
@@ -24,7 +24,7 @@ def count_through_a_handover():
     scope.mark_all()
     count = 0
     with ThreadPoolExecutor() as threads:
-        handover = threads.submit(have_leader, "step down")
+        handover = threads.submit(do_to_leader, "step down")
         while not handover.done():
             count += 1
             check.assertEqual(client.command("INCR", "rides"), count)
@@ -35,10 +35,10 @@ def lose_a_put_in_a_crash():
     client.put("{981}fare", "1250", ttl=600, durable=True)
     writer, reader = client.scope(), client.scope()
     writer.get("{981}fare")
-    have_leader("cut off")
+    do_to_leader("cut off")
     tip = writer.put("{981}tip", "200")
     check.assertEqual(reader.get("{981}tip").value, b"200")
-    have_leader("crash")
+    do_to_leader("crash")
 
     for scope, survivors in ((writer, [True, False]), (reader, [False]), (reader, [False])):
         with check.assertRaises(edkv.Lost) as caught:

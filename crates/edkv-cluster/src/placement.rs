@@ -179,7 +179,7 @@ impl Placement {
         self.group(group).replicas.iter().filter_map(|&number| self.node(number))
     }
 
-    /// The same, and during a move also the nodes that it is leaving.
+    /// The nodes that should hold `group`, and during a move also those that it is leaving.
     pub fn holders(&self, group: u32) -> impl Iterator<Item = &Node> {
         self.group(group).holders().filter_map(|number| self.node(number))
     }

@@ -26,7 +26,7 @@ impl Connection {
         Self::open_as(address, timeout, &Credentials::default())
     }
 
-    /// The same, and logs in.
+    /// Connects as [`Connection::open`] does, and logs in.
     pub fn open_as(address: SocketAddr, timeout: Duration, credentials: &Credentials) -> Result<Self> {
         let tcp = dial(address, timeout)?;
         let stream: Box<dyn Pipe> = match &credentials.tls {

@@ -48,7 +48,7 @@ impl Authority {
         self.sign(name, CertificateParams::new([name.to_owned()])?)
     }
 
-    /// The same, but it ran out long ago.
+    /// Signs a certificate that ran out long ago.
     pub fn issue_expired(&self, name: &str) -> Result<Issued> {
         let mut params = CertificateParams::new([name.to_owned()])?;
         params.not_after = date_time_ymd(2020, 1, 1);
@@ -74,7 +74,7 @@ pub struct Secrets {
     pub authority: Authority,
     /// The file that holds the password for data.
     pub password_file: PathBuf,
-    /// The same for administration.
+    /// The file that holds the password for administration.
     pub admin_password_file: PathBuf,
     /// What a client needs to read and write keys.
     pub data: Credentials,

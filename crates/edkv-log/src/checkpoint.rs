@@ -45,14 +45,7 @@ impl Checkpoints {
     pub fn create(&self, group: Group, id: u64) -> Result<CheckpointWriter> {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
         let (buffer, checksum) = header(&name);
-        Ok(CheckpointWriter {
-            file: self.disk.create(&name)?,
-            disk: self.disk.clone(),
-            name,
-            buffer,
-            size: 0,
-            checksum,
-        })
+        Ok(CheckpointWriter { file: self.disk.create(&name)?, disk: self.disk.clone(), buffer, size: 0, checksum })
     }
 }
 
@@ -60,7 +53,6 @@ impl Checkpoints {
 pub struct CheckpointWriter {
     disk: Arc<dyn Disk>,
     file: Box<dyn File>,
-    name: String,
     /// What follows the first `size` bytes. It is kept until it is synced, so an error leaves no hole behind.
     buffer: Vec<u8>,
     size: u64,
@@ -83,11 +75,6 @@ impl CheckpointWriter {
         self.flush(self.buffer.len())?;
         self.disk.sync()?;
         Ok(self.size)
-    }
-
-    /// Gives the checkpoint up and deletes its file.
-    pub fn abandon(self) -> Result<()> {
-        Ok(self.disk.remove(&self.name)?)
     }
 
     /// Saves the first `length` bytes of the buffer.

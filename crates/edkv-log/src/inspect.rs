@@ -60,7 +60,7 @@ pub fn inspect(disk: &dyn Disk) -> Result<Report> {
     Survey::take(disk, None).map(|survey| report(&survey))
 }
 
-/// The same, together with all that a start would replay. The witness is not consulted.
+/// Like [`inspect`], but also returns all that a start would replay. The witness is not consulted.
 pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
     let survey = Survey::take(&*disk, None)?;
     let report = report(&survey);

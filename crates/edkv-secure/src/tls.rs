@@ -91,7 +91,7 @@ impl Connector {
         Ok(Stream::Tls(Box::new(tls.into())))
     }
 
-    /// The same for a caller that does its own I/O.
+    /// Begins a connection to `name`, for a caller that does its own I/O.
     pub fn begin(&self, name: &str) -> io::Result<ClientConnection> {
         ClientConnection::new(self.0.clone(), server_name(name)?).map_err(io::Error::other)
     }

@@ -51,7 +51,7 @@ pub(crate) enum Outlook {
     Electing,
     /// They do not. These voters are missing.
     Waiting(Vec<String>),
-    /// The same, and those that answered hold nothing, as before a first start.
+    /// These voters are missing, and those that answered hold nothing, as at a first start.
     Blank(Vec<String>),
     /// Half or more of its disks are known to have lost data.
     DisksLost,

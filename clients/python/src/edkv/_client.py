@@ -39,6 +39,9 @@ class Client:
         password: str | None = None,
         tls_ca: str | None = None,
     ) -> None:
+        for seed in seeds:
+            if not seed.rpartition(":")[2].isdigit():
+                raise ValueError(f"{seed!r} is not host:port")
         pool = Pool(reply_timeout, suspect_after, password, tls_ca)
         self._router = Router(seeds or ("127.0.0.1:7000",), pool, timeout, suspect_after, dial)
         # Short enough that a healthy node never seems silent.

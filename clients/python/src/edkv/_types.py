@@ -13,7 +13,11 @@ _RECEIPT = re.compile(r"([0-9a-fA-F]{1,16})-([0-9]+)-([0-9]+)-([0-9]+)")
 
 
 def encode(data: Data) -> bytes:
-    return data.encode() if isinstance(data, str) else data
+    if isinstance(data, str):
+        return data.encode()
+    if not isinstance(data, bytes | bytearray | memoryview):
+        raise TypeError(f"keys and values are str or bytes, not {type(data).__name__}")
+    return data
 
 
 @dataclass(frozen=True)

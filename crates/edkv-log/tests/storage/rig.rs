@@ -79,10 +79,11 @@ impl Rig {
 
     /// Starts, and follows the script until the first error.
     pub(crate) fn run(&mut self, script: &[Step]) -> Result<()> {
-        script.iter().try_fold(self.start().map(drop)?, |(), &step| self.step(step))
+        self.start()?;
+        script.iter().try_for_each(|&step| self.step(step))
     }
 
-    /// Opens the log without believing it.
+    /// Opens the log, but leaves what the rig expects of it as it is, so that a test can compare the two.
     pub(crate) fn open(&mut self) -> Result<Recovered> {
         self.log = None;
         self.last_entropy += 1;
@@ -119,7 +120,7 @@ impl Rig {
 
     /// Whether each group's state is one that it once had.
     pub(crate) fn once_had(&self, state: &State) -> bool {
-        state.iter().all(|(group, items)| self.lives.iter().any(|life| life.0 == *group && life.1.starts_with(items)))
+        state.iter().all(|(group, items)| self.lives.iter().any(|(of, life)| of == group && life.starts_with(items)))
     }
 
     /// Flushes one record to group 0.
@@ -172,7 +173,7 @@ impl Rig {
         let item: Vec<u8> = self.last_item.to_le_bytes().into_iter().cycle().take(size).collect();
         self.batch.record(group, |bytes| bytes.extend(&item));
         let items = self.written.entry(group).or_default();
-        self.lives.retain(|life| life.0 != group || life.1 != *items);
+        self.lives.retain(|(of, life)| *of != group || life != items);
         items.push(item);
         self.lives.push((group, items.clone()));
     }

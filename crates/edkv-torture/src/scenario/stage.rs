@@ -146,7 +146,7 @@ impl<'a> Stage<'a> {
         self.wait_until_ready()
     }
 
-    /// The same for a fault that should have ended no process.
+    /// Like [`Stage::recover`], but starts no node: it is for a fault that should have ended none.
     pub(super) fn heal(&self) -> Result<()> {
         self.cluster.heal();
         self.wait_until_ready()

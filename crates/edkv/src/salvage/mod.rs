@@ -140,7 +140,7 @@ impl<'a> NodeConnection<'a> {
         answer.with_context(|| format!("{} failed at {}", args[0].escape_ascii(), self.node.id))
     }
 
-    /// The same for words, and a reply that must be text.
+    /// Sends words, and returns a reply that must be text.
     async fn ask(&mut self, words: &[&str]) -> Result<String> {
         let reply = self.call(&words.iter().map(|word| word.as_bytes()).collect::<Vec<_>>()).await?;
         Ok(String::from_utf8(reply.with_context(|| format!("the reply to {} is not text", words[0]))?)?)

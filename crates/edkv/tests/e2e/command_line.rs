@@ -1,12 +1,12 @@
 //! `edkv put`, `get`, `del`, `sync`, `fate` and `status`: their output and their exit codes.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, wait_for};
 use serde_json::Value;
 
-use crate::support::{EDKV, address, ready_to_lose, small, start};
+use crate::support::{EDKV, address, complaint, ready_to_lose, small, start};
 
 struct Printed {
     stdout: String,
@@ -40,6 +40,8 @@ fn a_key_is_put_synced_read_and_deleted() -> Result<()> {
     assert_eq!(json(&cluster, "del trip --durable", 0)?["deleted"], true);
     assert_eq!(json(&cluster, "get trip", 3)?["value"], Value::Null);
     edkv(&cluster, "del trip", 3)?;
+    edkv(&cluster, "put balance -5", 0)?;
+    assert_eq!(edkv(&cluster, "get balance", 0)?.stdout, "-5");
 
     assert!(edkv(&cluster, "sync trip", 2)?.stderr.contains("malformed receipt"));
     assert_eq!(json(&cluster, "fate 1-0-1-1", 2)?["error"], "rejected");
@@ -86,6 +88,33 @@ fn status_follows_a_cluster_from_healthy_to_gone() -> Result<()> {
 
     cluster.node("b0").kill();
     assert!(edkv(&cluster, "get trip", 6)?.stderr.contains("--addr"));
+    Ok(())
+}
+
+#[test]
+fn status_says_that_a_first_start_needs_every_node() -> Result<()> {
+    let cluster = Cluster::prepare(small())?;
+    ["a0", "b0"].into_iter().try_for_each(|id| cluster.node(id).start())?;
+    wait_for("both nodes to answer", || {
+        let table = edkv(&cluster, "status", 6)?.stdout;
+        ensure!(table.contains("once all of its nodes have started, so start c0."), "{table}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_directory_without_data_does_not_pass_for_a_sound_one() -> Result<()> {
+    let empty = tempfile::tempdir()?;
+    assert!(complaint(Command::new(EDKV).arg("inspect").arg(empty.path()))?.contains("holds no node's data"));
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_has_gone_is_no_failure() -> Result<()> {
+    // The script is longer than a pipe holds, so some of it is written after the pipe has closed.
+    let mut child = Command::new(EDKV).args(["completions", "bash"]).stdout(Stdio::piped()).spawn()?;
+    drop(child.stdout.take());
+    assert!(child.wait()?.success());
     Ok(())
 }
 
