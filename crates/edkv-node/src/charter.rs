@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use crate::node::Node;
+use crate::placing::Host;
 use crate::shard::Shard;
 use crate::{Error, clock, peers};
 

@@ -12,9 +12,9 @@ use ed_raft::{NodeId, Term, Time};
 use edkv_log::Batch;
 
 use crate::clock;
-use crate::leaders::Reign;
 use crate::node::Node;
 use crate::peers::Links;
+use crate::placing::Reign;
 use crate::shard::{FlushToken, Output, Shard};
 
 /// The most snapshots that a lane sends at once. They share its connections with everything else.
@@ -113,19 +113,7 @@ impl Lane {
 
 impl Tended {
     fn after(due: Time, shard: &Shard) -> Self {
-        let (replica, epoch) = (shard.replica(), shard.replica().ledger().last().term);
-        let settled_leader = replica.leader().filter(|_| epoch == replica.term());
-        Self {
-            due,
-            transferring: shard.is_transferring(),
-            leading: replica.leading(),
-            reign: settled_leader.map(|leader| Reign {
-                shard: shard.number(),
-                epoch,
-                leader,
-                arrival: shard.arrival(),
-            }),
-        }
+        Self { due, transferring: shard.is_transferring(), leading: shard.replica().leading(), reign: Reign::of(shard) }
     }
 
     /// Tells the rest of the node what has changed.

@@ -13,8 +13,8 @@
 //! appends to the log in memory, and writes the reply: no other thread, no disk and no peer is on its path. Afterwards
 //! the shard's *lane* collects what is new, sends it to the peers and hands it to the log thread.
 //!
-//! Which shards a node holds can change while it runs. The `registry` keeps the placement, gossip spreads it, each node
-//! keeps a copy in its `charter`, and its `steward` acts on it.
+//! Which shards a node holds can change while it runs. [`placing`] decides that, each node keeps a copy of the placement
+//! in its `charter`, and its `steward` acts on it.
 //!
 //! No connection reaches a client thread or a lane until the `door` knows whose it is.
 
@@ -31,11 +31,10 @@ mod http;
 mod inbox;
 mod inspect;
 mod lane;
-mod leaders;
 mod metrics;
 mod node;
 pub mod peers;
-mod registry;
+pub mod placing;
 mod security;
 mod serve;
 mod session;

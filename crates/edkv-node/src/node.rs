@@ -5,17 +5,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 
 use ed_raft::{NodeId, Term};
-use edkv_cluster::{ClusterFile, Duty, Placement, Update};
+use edkv_cluster::{ClusterFile, Duty, Placement};
 use edkv_wire::status::NodeStatus;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::clock;
 use crate::inbox::Inbox;
-use crate::leaders::Leaders;
 use crate::metrics::Metrics;
+use crate::placing::{Host, Leaders};
 use crate::security::Security;
-use crate::shard::{Shard, Urgency};
+use crate::shard::{Now, Shard, Urgency};
 use crate::storage::LogQueue;
 
 /// How far a shard's memory may drift before a client's thread, and not only its lane, updates the node's total. All
@@ -101,48 +101,9 @@ impl Node {
         self.placement.subscribe()
     }
 
-    /// Takes in a peer's news of the placement.
-    pub(crate) fn hear(&self, update: Update) {
-        self.placement().updated(update).into_iter().for_each(|placement| self.learn(placement));
-    }
-
-    /// Takes up a durable placement, unless it has a later one.
-    pub(crate) fn learn(&self, mut placement: Placement) {
-        placement.take_addresses(&self.cluster);
-        if placement.has_removed(&self.me.id) {
-            self.removed.notify_one();
-        }
-        self.placement.send_if_modified(|known| {
-            (placement.version > known.version).then(|| *known = Arc::new(placement)).is_some()
-        });
-    }
-
     /// The registry's number as a group.
     pub(crate) fn registry(&self) -> u32 {
         self.cluster.shards
-    }
-
-    /// Whether it has a replica of `group`.
-    pub(crate) fn holds(&self, group: u32) -> bool {
-        self.with_shard_quietly(group, |_| ()).is_some()
-    }
-
-    /// Takes on a replica.
-    pub(crate) fn adopt(&self, shard: Shard) {
-        let number = shard.number();
-        *self.slots[number as usize].shard.lock() = Some(Box::new(shard));
-        self.lane_of(number).stir(number, Urgency::News);
-    }
-
-    /// Drops a replica that [is gone](Shard::is_gone).
-    pub(crate) fn disown(&self, group: u32) {
-        let slot = &self.slots[group as usize];
-        let mut held = slot.shard.lock();
-        let gone = held.take();
-        self.count_memory(slot, 0, 0);
-        drop(held);
-        self.log.discard(vec![Box::new(gone)]);
-        self.lane_of(group).stir(group, Urgency::News);
     }
 
     /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its lane if that left work to do.
@@ -249,5 +210,61 @@ impl Node {
             copies: self.cluster.replicas,
             replicas: self.each_shard(|shard| shard.status(clock::now(), name_of)).collect(),
         }
+    }
+}
+
+impl Host for Node {
+    fn id(&self) -> NodeId {
+        self.id()
+    }
+
+    fn settings(&self) -> &ClusterFile {
+        &self.cluster
+    }
+
+    fn now(&self) -> Now {
+        clock::now()
+    }
+
+    fn entropy(&self) -> u64 {
+        clock::entropy()
+    }
+
+    fn placement(&self) -> Arc<Placement> {
+        self.placement()
+    }
+
+    fn leaders(&self) -> &Leaders {
+        &self.leaders
+    }
+
+    fn with_replica<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+        self.with_shard(group, visit)
+    }
+
+    fn learn(&self, mut placement: Placement) {
+        placement.take_addresses(&self.cluster);
+        if placement.has_removed(&self.me.id) {
+            self.removed.notify_one();
+        }
+        self.placement.send_if_modified(|known| {
+            (placement.version > known.version).then(|| *known = Arc::new(placement)).is_some()
+        });
+    }
+
+    fn adopt(&self, shard: Shard) {
+        let number = shard.number();
+        *self.slots[number as usize].shard.lock() = Some(Box::new(shard));
+        self.lane_of(number).stir(number, Urgency::News);
+    }
+
+    fn disown(&self, group: u32) {
+        let slot = &self.slots[group as usize];
+        let mut held = slot.shard.lock();
+        let gone = held.take();
+        self.count_memory(slot, 0, 0);
+        drop(held);
+        self.log.discard(vec![Box::new(gone)]);
+        self.lane_of(group).stir(group, Urgency::News);
     }
 }

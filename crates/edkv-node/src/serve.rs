@@ -25,9 +25,9 @@ use crate::lane::Lane;
 use crate::node::Node;
 use crate::security::{Port, Security};
 use crate::shard::{RecoveryError, Shard};
-use crate::steward::Steward;
+use crate::steward::{Steward, plan_for_ever};
 use crate::threads::{self, Slice};
-use crate::{clock, http, peers, registry, storage};
+use crate::{clock, http, peers, storage};
 
 /// Replicating a put takes about a third of the time that answering it does.
 const CLIENT_THREADS_PER_LANE: usize = 3;
@@ -133,7 +133,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
         }
         tokio::spawn(peers::gossip(node.clone()));
         tokio::spawn(call_the_roll(node.clone()));
-        tokio::spawn(registry::plan_for_ever(node.clone()));
+        tokio::spawn(plan_for_ever(node.clone()));
         tracing::info!(node = node.me.id, client = node.me.client, "started");
 
         let told_to_stop = async {
@@ -174,7 +174,7 @@ fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error>
     let waiting = Mutex::new(groups.into_iter());
     let work = || -> Result<(), Error> {
         while let Some(group) = { waiting.lock().next() } {
-            steward.start(group, &placement, Some(&recovered)).map_err(|error| Error::Recover(group, error))?;
+            steward.start(group, &placement, &recovered).map_err(|error| Error::Recover(group, error))?;
         }
         Ok(())
     };

@@ -1,6 +1,5 @@
-//! The steward keeps a node's replicas in line with the placement. It starts those that the node should have, tells
-//! each where its shard should be, and drops those that their shards have dismissed. It also sets aside the keys of
-//! any whose history has been superseded.
+//! The steward gives [`placing`] its clock and its disk. It saves each placement and then has the replicas tended, and
+//! it runs the planner. It also sets aside the keys of any replica whose history has been superseded.
 
 use std::io;
 use std::path::PathBuf;
@@ -8,17 +7,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use ed_raft::{Boot, Config, NodeId, Window};
-use edkv_cluster::{ClusterFile, Placement};
+use ed_raft::Boot;
+use edkv_cluster::Placement;
 use edkv_log::Recovered;
 
+use crate::backup;
 use crate::charter::Charter;
 use crate::node::Node;
-use crate::shard::{RecoveryError, Shard, Start, Target};
-use crate::{backup, clock};
+use crate::placing::{self, Planning};
+use crate::shard::{RecoveryError, Shard};
 
 /// How often it looks round while the placement stays the same.
 const ROUND_EVERY: Duration = Duration::from_millis(250);
+/// How often the registry's leader looks for moves to end and to begin.
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Steward {
     node: Arc<Node>,
@@ -39,24 +41,8 @@ impl Steward {
     }
 
     /// Starts the replica of `group`, from whatever `log` holds for it.
-    pub(crate) fn start(
-        &self,
-        group: u32,
-        placement: &Placement,
-        log: Option<&Recovered>,
-    ) -> Result<(), RecoveryError> {
-        let founders = &placement.group(group).founders;
-        let start = Start {
-            shard: group,
-            node: self.node.id(),
-            founders: if founders.contains(&self.node.me.number) { ids(founders) } else { Vec::new() },
-            config: protocol_config(&self.node.cluster),
-            boot: Boot { seed: clock::entropy(), ..self.boot },
-        };
-        let mut shard = Shard::recover(start, log, clock::now)?;
-        direct(&mut shard, placement, &self.node.cluster);
-        self.node.adopt(shard);
-        Ok(())
+    pub(crate) fn start(&self, group: u32, placement: &Placement, log: &Recovered) -> Result<(), RecoveryError> {
+        placing::start_replica(&*self.node, group, placement, self.boot, Some(log))
     }
 
     /// Returns only if the disk fails.
@@ -64,24 +50,18 @@ impl Steward {
         let (mut placements, mut is_quiet) = (self.node.placements(), false);
         loop {
             let placement = placements.borrow_and_update().clone();
-            // News is on disk before it is acted on. A founder that deleted its replica and then forgot why would
-            // start it again as if the shard were new. News of other nodes can wait for a lull.
-            if placement.version > self.saved && (is_quiet || self.is_concerned(&placement)) {
+            // News of other nodes can wait for a lull.
+            if placement.version > self.saved && (is_quiet || placing::concerns(&*self.node, &placement, self.saved)) {
                 let (charter, data) = (Charter::new(&self.node.cluster, &placement), self.data.clone());
                 tokio::task::spawn_blocking(move || charter.save(&data)).await??;
                 self.saved = placement.version;
             }
             if !self.node.stopping.load(Ordering::Relaxed) {
                 self.set_aside_superseded().await?;
-                placement.groups().for_each(|(group, _)| self.tend(group, &placement));
+                placing::tend_replicas(&*self.node, &placement, self.boot);
             }
             is_quiet = tokio::time::timeout(ROUND_EVERY, placements.changed()).await.is_err();
         }
-    }
-
-    fn is_concerned(&self, placement: &Placement) -> bool {
-        let mut changed = placement.groups().filter(|(_, placed)| placed.revision > self.saved);
-        changed.any(|(group, placed)| placed.is_held_by(self.node.me.number) || self.node.holds(group))
     }
 
     /// A superseded replica may hold the only copy of some synced puts. So nothing ever deletes these files.
@@ -98,39 +78,15 @@ impl Steward {
         }
         Ok(())
     }
-
-    fn tend(&self, group: u32, placement: &Placement) {
-        if self.node.with_shard(group, |shard| shard.is_gone()) == Some(true) {
-            self.node.disown(group);
-            tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
-        }
-        let is_there = self.node.with_shard(group, |shard| direct(shard, placement, &self.node.cluster)).is_some();
-        if !is_there && placement.group(group).is_held_by(self.node.me.number) {
-            self.start(group, placement, None).expect("there is nothing to misread");
-            tracing::info!(shard = group, "started a new replica");
-        }
-    }
 }
 
-fn direct(shard: &mut Shard, placement: &Placement, settings: &ClusterFile) {
-    let placed = placement.group(shard.number());
-    shard.set_home(NodeId(placement.home_node(shard.number()).number));
-    let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
-    shard.aim(Target { members, leaving, revision: placed.revision, rate: Some(settings.move_rate) });
-}
-
-fn ids(numbers: &[u32]) -> Vec<NodeId> {
-    numbers.iter().copied().map(NodeId).collect()
-}
-
-fn protocol_config(cluster: &ClusterFile) -> Config {
-    let (timing, window) = (&cluster.timing, &cluster.window);
-    Config {
-        lease: timing.lease,
-        heartbeat: timing.heartbeat,
-        spread: timing.lease / 4,
-        window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
-        may_found: false,
-        ..Config::default()
+/// Runs the planner whenever this node leads the registry.
+pub(crate) async fn plan_for_ever(node: Arc<Node>) {
+    let (mut placements, mut planning) = (node.placements(), Planning::default());
+    loop {
+        let is_here = |placement: &Arc<Placement>| placement.registry.is_held_by(node.me.number);
+        drop(placements.wait_for(is_here).await);
+        tokio::time::sleep(REVIEW_EVERY).await;
+        planning.review(&*node);
     }
 }

@@ -1,14 +1,13 @@
 //! What peers say to each other, once they have shaken hands. `framing` tells one [`Frame`] from the next.
 
-use edkv_cluster::Update;
 use serde::{Deserialize, Serialize};
 
 use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
-use crate::leaders::Reign;
+use crate::placing::News;
 use crate::shard::Letter;
 
 /// Raised whenever a frame's encoding changes. Nodes of different versions refuse each other.
-pub(super) const VERSION: u32 = 2;
+pub(super) const VERSION: u32 = 3;
 /// Room for the largest entry, twice over.
 const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
 
@@ -22,10 +21,8 @@ pub enum Frame {
         /// What it says.
         letter: Letter,
     },
-    /// News of leaders.
-    Reigns(Vec<Reign>),
-    /// News of the placement.
-    Placement(Update),
+    /// Of leaders and of the placement.
+    News(News),
 }
 
 impl Frame {

@@ -1,7 +1,4 @@
-//! Spreading news of leaders and of the placement, so that any node can point a client to any shard.
-//!
-//! Each node tells four neighbours whatever it learns, and when it connects, all that they may lack. When nothing
-//! changes, nothing is sent.
+//! Carrying [news](crate::placing::News) to a node's neighbours. When nothing changes, nothing is sent.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -17,6 +14,7 @@ use super::Frame;
 use super::handshake::dial;
 use super::opening::send;
 use crate::node::Node;
+use crate::placing::{Briefing, neighbours};
 
 /// The pause after each frame, in which a failover's many changes gather into the next. The loss of a zone sets every
 /// node talking at once, just when the network can least afford it, and this is what bounds that.
@@ -28,7 +26,7 @@ const FAREWELL: Duration = Duration::from_secs(1);
 pub(crate) async fn gossip(node: Arc<Node>) {
     let (mut placements, mut tasks, mut attended) = (node.placements(), JoinSet::new(), BTreeSet::new());
     loop {
-        for neighbour in neighbours(&placements.borrow_and_update(), node.me.number) {
+        for neighbour in neighbours(&placements.borrow_and_update(), node.id()) {
             if attended.insert(neighbour) {
                 tasks.spawn(attend(node.clone(), neighbour));
             }
@@ -50,32 +48,22 @@ async fn attend(node: Arc<Node>, neighbour: NodeId) -> NodeId {
         }
     };
     let parting = async {
-        let has_parted = |placement: &Arc<Placement>| !neighbours(placement, node.me.number).contains(&neighbour);
+        let has_parted = |placement: &Arc<Placement>| !neighbours(placement, node.id()).contains(&neighbour);
         drop(node.placements().wait_for(has_parted).await);
         tokio::time::sleep(FAREWELL).await;
     };
     tokio::select! { () = telling => neighbour, () = parting => neighbour }
 }
 
-/// The node in place `i` tells those in places `3i + 1` to `3i + 3`, so news crosses 1,000 nodes in seven steps, and
-/// comes to each from three far-apart places. It also tells the next in line, which keeps small clusters connected.
-fn neighbours(placement: &Placement, me: u32) -> BTreeSet<NodeId> {
-    let nodes = &placement.nodes;
-    let i = nodes.partition_point(|node| node.number < me);
-    let numbers = [i + 1, 3 * i + 1, 3 * i + 2, 3 * i + 3].map(|place| nodes[place % nodes.len()].number);
-    numbers.into_iter().filter(|&number| number != me).map(NodeId).collect()
-}
-
 async fn tell(node: &Node, neighbour: NodeId) -> io::Result<()> {
-    let (mut stream, mut their_version) = dial(node, neighbour, 0, || ()).await;
-    let (mut table, mut placements, mut told) = (node.leaders.subscribe(), node.placements(), 0);
+    let (mut stream, their_version) = dial(node, neighbour, 0, || ()).await;
+    let (mut table, mut placements) = (node.leaders.subscribe(), node.placements());
+    let mut briefing = Briefing::new(their_version);
     loop {
-        let (mut packet, placement) = (Vec::new(), placements.borrow_and_update().clone());
-        if let Some(update) = placement.since(their_version) {
-            Frame::Placement(update).encode(&mut packet);
-            their_version = placement.version;
-        }
-        Frame::Reigns(table.borrow_and_update().since(&mut told)).encode(&mut packet);
+        table.mark_unchanged();
+        placements.mark_unchanged();
+        let mut packet = Vec::new();
+        Frame::News(briefing.next(node)).encode(&mut packet);
         send(&mut stream, &packet).await?;
         tokio::time::sleep(GATHER).await;
         tokio::select! {

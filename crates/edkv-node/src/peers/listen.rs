@@ -28,8 +28,7 @@ pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: Strea
                 Frame::Letter { shard, letter } => {
                     node.with_shard(shard, |shard| shard.receive(now, caller.node, letter));
                 }
-                Frame::Reigns(reigns) => reigns.into_iter().for_each(|reign| node.leaders.learn(reign)),
-                Frame::Placement(update) => node.hear(update),
+                Frame::News(news) => news.tell(&*node),
             }
             if clock::now().time - now.time > TURN {
                 tokio::task::yield_now().await;

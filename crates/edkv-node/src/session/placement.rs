@@ -1,7 +1,7 @@
 //! The commands behind `edkv node`: reading the placement, and giving orders about it. Both speak JSON.
 
 use super::{Args, Session, Stop, bad_input};
-use crate::registry::{self, Outcome};
+use crate::placing::{self, Outcome};
 
 impl Session<'_> {
     /// `ED.PLACEMENT`: the latest that this node has heard of.
@@ -14,7 +14,7 @@ impl Session<'_> {
     /// `ED.PLACE order`: a version in which the order is in force, or `PENDING` if it should be given again.
     pub(super) fn place(&mut self, args: Args) -> Result<(), Stop> {
         let order = serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad order: {error}")))?;
-        match registry::receive(self.node, &order) {
+        match placing::take_order(self.node, &order) {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),
             Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),

@@ -1,0 +1,58 @@
+//! Who tells whom what, so that any node can point a client to any shard.
+//!
+//! Each node tells four neighbours whatever it learns, and when it connects, all that they may lack.
+
+use std::collections::BTreeSet;
+
+use ed_raft::NodeId;
+use edkv_cluster::{Placement, Update};
+use serde::{Deserialize, Serialize};
+
+use super::{Host, Reign};
+
+/// What one node has learnt since it last spoke to another.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct News {
+    placement: Option<Update>,
+    reigns: Vec<Reign>,
+}
+
+/// How much a neighbour has been told over one connection. Nothing is repeated, so a connection must lose nothing.
+pub struct Briefing {
+    placement_version: u64,
+    leaders_version: u64,
+}
+
+/// The node in place `i` tells those in places `3i + 1` to `3i + 3`, so news crosses 1,000 nodes in seven steps, and
+/// comes to each from three far-apart places. It also tells the next in line, which keeps small clusters connected.
+pub fn neighbours(placement: &Placement, me: NodeId) -> BTreeSet<NodeId> {
+    let nodes = &placement.nodes;
+    let i = nodes.partition_point(|node| node.number < me.0);
+    let numbers = [i + 1, 3 * i + 1, 3 * i + 2, 3 * i + 3].map(|place| nodes[place % nodes.len()].number);
+    numbers.into_iter().map(NodeId).filter(|&id| id != me).collect()
+}
+
+impl Briefing {
+    /// For a neighbour that has just said which version of the placement it has.
+    pub fn new(placement_version: u64) -> Self {
+        Self { placement_version, leaders_version: 0 }
+    }
+
+    /// What `host` knows and has not yet told.
+    pub fn next(&mut self, host: &impl Host) -> News {
+        let known = host.placement();
+        let placement = known.since(self.placement_version);
+        self.placement_version = self.placement_version.max(known.version);
+        News { placement, reigns: host.leaders().since(&mut self.leaders_version) }
+    }
+}
+
+impl News {
+    /// Has `host` take it in.
+    pub fn tell(self, host: &impl Host) {
+        if let Some(placement) = self.placement.and_then(|update| host.placement().updated(update)) {
+            host.learn(placement);
+        }
+        self.reigns.into_iter().for_each(|reign| host.leaders().learn(reign));
+    }
+}

@@ -1,0 +1,76 @@
+//! Keeping a node's replicas in line with the placement: starting those that it should have, telling each where its
+//! shard should be, and dropping those that their shards have dismissed.
+
+use ed_raft::{Boot, Config, NodeId, Window};
+use edkv_cluster::{ClusterFile, Placement};
+use edkv_log::Recovered;
+
+use super::Host;
+use crate::shard::{RecoveryError, Shard, Start, Target};
+
+/// Whether `placement` changes anything for `host` since version `saved`. If so, it must be on disk before it is acted
+/// on: a founder that deleted its replica and then forgot why would start it again as if the shard were new.
+pub fn concerns(host: &impl Host, placement: &Placement, saved: u64) -> bool {
+    let mut changed = placement.groups().filter(|(_, placed)| placed.revision > saved);
+    changed.any(|(group, placed)| placed.is_held_by(host.id().0) || host.with_replica(group, |_| ()).is_some())
+}
+
+/// Starts the replica of `group`, from whatever `log` holds for it. `boot` is what the log found out about the disk.
+pub fn start_replica(
+    host: &impl Host,
+    group: u32,
+    placement: &Placement,
+    boot: Boot,
+    log: Option<&Recovered>,
+) -> Result<(), RecoveryError> {
+    let founders = &placement.group(group).founders;
+    let start = Start {
+        shard: group,
+        node: host.id(),
+        founders: if founders.contains(&host.id().0) { ids(founders) } else { Vec::new() },
+        config: protocol_config(host.settings()),
+        boot: Boot { seed: host.entropy(), ..boot },
+    };
+    let mut shard = Shard::recover(start, log, || host.now())?;
+    direct(&mut shard, placement, host.settings());
+    host.adopt(shard);
+    Ok(())
+}
+
+/// Starts, aims and drops replicas as `placement` asks.
+pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
+    for (group, placed) in placement.groups() {
+        if host.with_replica(group, |shard| shard.is_gone()) == Some(true) {
+            host.disown(group);
+            tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
+        }
+        let is_there = host.with_replica(group, |shard| direct(shard, placement, host.settings())).is_some();
+        if !is_there && placed.is_held_by(host.id().0) {
+            start_replica(host, group, placement, boot, None).expect("there is nothing to misread");
+            tracing::info!(shard = group, "started a new replica");
+        }
+    }
+}
+
+fn direct(shard: &mut Shard, placement: &Placement, settings: &ClusterFile) {
+    let placed = placement.group(shard.number());
+    shard.set_home(NodeId(placement.home_node(shard.number()).number));
+    let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
+    shard.aim(Target { members, leaving, revision: placed.revision, rate: Some(settings.move_rate) });
+}
+
+fn ids(numbers: &[u32]) -> Vec<NodeId> {
+    numbers.iter().copied().map(NodeId).collect()
+}
+
+fn protocol_config(cluster: &ClusterFile) -> Config {
+    let (timing, window) = (&cluster.timing, &cluster.window);
+    Config {
+        lease: timing.lease,
+        heartbeat: timing.heartbeat,
+        spread: timing.lease / 4,
+        window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
+        may_found: false,
+        ..Config::default()
+    }
+}
