@@ -1,6 +1,5 @@
 //! A node's life: bind, recover, start the threads, accept connections, and on SIGTERM hand over and stop.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -27,7 +26,7 @@ use crate::security::{Port, Security};
 use crate::shard::{RecoveryError, Shard};
 use crate::steward::{Steward, plan_for_ever};
 use crate::threads::{self, Slice};
-use crate::{clock, http, peers, storage};
+use crate::{clock, http, peers, placing, storage};
 
 /// Replicating a put takes about a third of the time that answering it does.
 const CLIENT_THREADS_PER_LANE: usize = 3;
@@ -169,9 +168,7 @@ fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error>
     tracing::info!("{}", recovered.finding);
     let placement = node.placement();
     let steward = Steward::new(node.clone(), options.data.clone(), &recovered).map_err(|e| Error::Disk(e.into()))?;
-    // A replica that the placement has no use for is started too. Only its shard can say that it may go.
-    let groups = BTreeSet::from_iter(placement.groups_on(node.me.number).chain(recovered.groups()));
-    let waiting = Mutex::new(groups.into_iter());
+    let waiting = Mutex::new(placing::groups_to_start(&**node, &placement, &recovered).into_iter());
     let work = || -> Result<(), Error> {
         while let Some(group) = { waiting.lock().next() } {
             steward.start(group, &placement, &recovered).map_err(|error| Error::Recover(group, error))?;

@@ -9,10 +9,11 @@
 //! ```
 //!
 //! From the top down: `scenario` is what the seed decides at the start; `world` is time, the network, the clients and
-//! the faults; a `host` is the code under test on one machine; `check` is what must hold. `docs/simulator.md` tells
-//! how to use it, and what it does not try.
+//! the faults; a `host` is the code under test on one machine; `check` is what must hold. `cluster` is a second,
+//! wider and gentler world, for changes of placement. `docs/simulator.md` tells how to use it, and what it does not try.
 
 mod check;
+mod cluster;
 mod dice;
 mod host;
 mod model;
@@ -40,6 +41,8 @@ pub enum Target {
     Node,
     /// The same, with an operator who backs a shard up, restores it and recovers it.
     Salvage,
+    /// A cluster of such nodes, with the registry, the planner and the gossip, and an operator who changes it.
+    Cluster,
 }
 
 /// What came of one seed.
@@ -61,6 +64,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::Raft => World::<Bare>::new(seed, trace, identity).run(),
         Target::Node => World::<Node>::new(seed, trace, identity).run(),
         Target::Salvage => World::<Node>::new(seed, trace, Scenario::for_salvage).run_salvage(),
+        Target::Cluster => cluster::run(seed, trace),
     };
     Report { target, seed, violations, tally }
 }

@@ -8,7 +8,8 @@ use std::process::Command;
 
 use edkv_sim::{Count, Tally, Target, run, sweep};
 
-const TARGETS: [(Target, u64); 3] = [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000)];
+const TARGETS: [(Target, u64); 4] =
+    [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000), (Target::Cluster, 100)];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn pass(target: Target, first: u64, seeds: u64) -> Tally {
@@ -25,6 +26,9 @@ fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
         let tally = pass(target, 0, seeds);
         for &(count, words) in Count::ALL {
             let is_expected = match count {
+                Count::Orders | Count::Removals | Count::FaultsAmidMoves => target == Target::Cluster,
+                Count::Moves | Count::Puts | Count::Syncs | Count::Gets if target == Target::Cluster => true,
+                _ if target == Target::Cluster => false,
                 Count::Moves | Count::Deletions => target == Target::Node,
                 Count::Backups | Count::Restores | Count::Recoveries | Count::Supersessions => {
                     target == Target::Salvage

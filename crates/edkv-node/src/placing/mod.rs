@@ -20,7 +20,7 @@ use edkv_cluster::{ClusterFile, Placement};
 pub use self::leaders::{Leaders, Reign};
 pub use self::news::{Briefing, News, neighbours};
 pub use self::registry::{Outcome, Planning, take_order};
-pub use self::replicas::{concerns, start_replica, tend_replicas};
+pub use self::replicas::{concerns, groups_to_start, start_replica, tend_replicas};
 use crate::shard::{Now, Shard};
 
 /// A node, as this module needs it. Other threads may use it between any two calls.

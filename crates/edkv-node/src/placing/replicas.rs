@@ -1,6 +1,8 @@
 //! Keeping a node's replicas in line with the placement: starting those that it should have, telling each where its
 //! shard should be, and dropping those that their shards have dismissed.
 
+use std::collections::BTreeSet;
+
 use ed_raft::{Boot, Config, NodeId, Window};
 use edkv_cluster::{ClusterFile, Placement};
 use edkv_log::Recovered;
@@ -13,6 +15,12 @@ use crate::shard::{RecoveryError, Shard, Start, Target};
 pub fn concerns(host: &impl Host, placement: &Placement, saved: u64) -> bool {
     let mut changed = placement.groups().filter(|(_, placed)| placed.revision > saved);
     changed.any(|(group, placed)| placed.is_held_by(host.id().0) || host.with_replica(group, |_| ()).is_some())
+}
+
+/// The groups whose replicas a node starts with. One that the placement has no use for is among them, since only its
+/// shard can say that it may go.
+pub fn groups_to_start(host: &impl Host, placement: &Placement, log: &Recovered) -> BTreeSet<u32> {
+    placement.groups_on(host.id().0).chain(log.groups()).collect()
 }
 
 /// Starts the replica of `group`, from whatever `log` holds for it. `boot` is what the log found out about the disk.

@@ -4,6 +4,7 @@
 mod invariants;
 mod promises;
 
+use std::any::Any;
 use std::fmt;
 
 pub(crate) use invariants::Invariants;
@@ -32,6 +33,8 @@ pub enum Rule {
     Durable,
     /// A replica is never deleted while it is a voter.
     Deletion,
+    /// Every node has the same placement for each version, and it keeps the replicas of a group in different zones.
+    Placement,
     /// Once a recovered or restored history has served, no other serves, and no receipt of another is confirmed.
     Superseded,
     /// Once the faults end, every member recovers and the group serves.
@@ -64,6 +67,11 @@ impl Violations {
         if !holds {
             self.report(rule, detail);
         }
+    }
+
+    pub(crate) fn report_panic(&mut self, panic: &dyn Any) {
+        let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        self.report(Rule::NoPanic, || words.unwrap_or("a panic").to_owned());
     }
 
     pub(crate) fn report(&mut self, rule: Rule, detail: impl FnOnce() -> String) {

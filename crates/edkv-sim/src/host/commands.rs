@@ -76,7 +76,8 @@ pub(crate) fn values_in(chunks: &[Vec<u8>]) -> Vec<Option<i64>> {
     values
 }
 
-fn call(transaction: &mut Transaction, command: &str, out: &mut Writer) -> Option<i64> {
+/// Runs a command whose reply is a number, or nothing.
+pub(crate) fn call(transaction: &mut Transaction, command: &str, out: &mut Writer) -> Option<i64> {
     let args: Vec<&[u8]> = command.split(' ').map(str::as_bytes).collect();
     let start = out.len();
     transaction.run(lookup(args[0]).expect("the store has the command"), &args, out);

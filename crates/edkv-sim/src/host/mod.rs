@@ -9,11 +9,12 @@ mod node_disk;
 use std::fmt::Display;
 
 pub(crate) use bare::Bare;
-pub(crate) use commands::{chunks_of, values_in};
+pub(crate) use commands::{call, chunks_of, values_in};
 use ed_raft::{Change, NodeId, Replica, Time};
 use edkv_node::shard::Target;
 use fastrand::Rng;
 pub(crate) use node::Node;
+pub(crate) use node_disk::NodeDisk;
 
 use crate::Tally;
 use crate::model::{Reply, Request};

@@ -17,7 +17,7 @@ pub(crate) struct NodeDisk {
 
 impl NodeDisk {
     /// Recovers the directory, perhaps after some attempts that crash halfway.
-    pub(super) fn open(&self, id: NodeId, options: Options, rng: &mut Rng) -> (Log, Recovered) {
+    pub(crate) fn open(&self, id: NodeId, options: Options, rng: &mut Rng) -> (Log, Recovered) {
         let owner = Owner { cluster: "simulated".into(), node: id.0 };
         let open =
             |entropy| edkv_log::open(Arc::new(self.data.clone()), Witness::on(&self.tmpfs), &owner, options, entropy);
@@ -29,7 +29,7 @@ impl NodeDisk {
     }
 
     /// Ends the process at some step of `work`, or after it.
-    pub(super) fn crash_during(&self, rng: &mut Rng, work: impl FnOnce() -> edkv_log::Result<()>) {
+    pub(crate) fn crash_during(&self, rng: &mut Rng, work: impl FnOnce() -> edkv_log::Result<()>) {
         let most = rng.pick(&[0, 2, 8, 32]);
         self.data.fail_after(rng.u64(..=most));
         // An error is the crash.

@@ -31,7 +31,7 @@ use self::moves::Placements;
 use self::network::Link;
 pub(crate) use self::watch::Moment;
 pub(crate) use self::words::Words;
-use crate::check::{Rule, Transcript, Violation, Violations, check_promises};
+use crate::check::{Transcript, Violation, Violations, check_promises};
 use crate::dice::Dice;
 use crate::host::{Host, Io};
 use crate::model::Keys;
@@ -146,8 +146,7 @@ impl<H: Host> World<H> {
             self.io.tally.count(Count::WildSeeds);
         }
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| story(self))) {
-            let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-            self.violations.report(Rule::NoPanic, || words.unwrap_or("a panic").to_owned());
+            self.violations.report_panic(&*panic);
         }
     }
 

@@ -1,0 +1,167 @@
+//! One running node: real shards, a real log, and the real [`placing`] between them. This file stands in for its threads.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ed_raft::{Boot, NodeId, Time};
+use edkv_cluster::{ClusterFile, Placement};
+use edkv_log::{Batch, Chores, Log, Options};
+use edkv_node::peers::Frame;
+use edkv_node::placing::{self, Host, Leaders, Planning, Reign};
+use edkv_node::shard::{FlushToken, Now, Output, Shard};
+use fastrand::Rng;
+
+use crate::host::NodeDisk;
+
+const LOG: Options = Options { segment_bytes: 64 << 10, min_log_bytes: 128 << 10 };
+
+pub(super) struct Process {
+    pub(super) node: Node,
+    boot: Boot,
+    log: Log,
+    batch: Batch,
+    tokens: Vec<(u32, FlushToken)>,
+    planning: Planning,
+}
+
+/// What the threads of a real node share.
+pub(super) struct Node {
+    id: NodeId,
+    settings: ClusterFile,
+    pub(super) time: Cell<Time>,
+    rng: RefCell<Rng>,
+    placement: RefCell<Arc<Placement>>,
+    leaders: Leaders,
+    pub(super) shards: RefCell<BTreeMap<u32, Shard>>,
+}
+
+impl Process {
+    pub(super) fn start(
+        id: NodeId,
+        settings: &ClusterFile,
+        placement: Arc<Placement>,
+        disk: &NodeDisk,
+        time: Time,
+        rng: &mut Rng,
+    ) -> Self {
+        let (log, recovered) = disk.open(id, LOG, rng);
+        let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
+        let node = Node {
+            id,
+            settings: settings.clone(),
+            time: time.into(),
+            rng: rng.fork().into(),
+            leaders: Leaders::new(placement.groups().count()),
+            placement: placement.clone().into(),
+            shards: RefCell::default(),
+        };
+        for group in placing::groups_to_start(&node, &placement, &recovered) {
+            placing::start_replica(&node, group, &placement, boot, Some(&recovered)).expect("a shard recovers");
+        }
+        Self { node, boot, log, batch: Batch::new(), tokens: Vec::new(), planning: Planning::default() }
+    }
+
+    /// It ends somewhere in a write.
+    pub(super) fn die(mut self, disk: &NodeDisk, rng: &mut Rng) {
+        disk.crash_during(rng, || self.log.write([&self.batch]));
+    }
+
+    pub(super) fn receive(&self, from: NodeId, frame: Frame) {
+        let node = &self.node;
+        match frame {
+            Frame::Letter { shard, letter } => _ = node.with_replica(shard, |it| it.receive(node.now(), from, letter)),
+            Frame::News(news) => news.tell(node),
+        }
+    }
+
+    /// A lane's round. Returns what it has to send.
+    pub(super) fn round(&mut self) -> Vec<(NodeId, Frame)> {
+        let (mut frames, mut output) = (Vec::new(), Output::default());
+        for (&shard, replica) in self.node.shards.borrow_mut().iter_mut() {
+            replica.collect(self.node.now(), true, &mut output);
+            Reign::of(replica).into_iter().for_each(|reign| self.node.leaders.learn(reign));
+            let send = |to, letter| frames.push((to, Frame::Letter { shard, letter }));
+            self.tokens.extend(output.deliver(shard, &mut self.batch, send).map(|token| (shard, token)));
+        }
+        frames
+    }
+
+    pub(super) fn flush(&mut self) {
+        if !self.batch.is_empty() {
+            self.log
+                .write([&self.batch])
+                .and_then(|()| self.log.chores().map_or(Ok(()), Chores::run))
+                .expect("it works");
+            self.batch.clear();
+        }
+        for (shard, token) in self.tokens.drain(..) {
+            self.node.with_replica(shard, |shard| shard.flushed(self.node.now(), token));
+        }
+    }
+
+    /// The steward's round. `saved` is the placement on its disk.
+    pub(super) fn tend(&self, saved: &mut Arc<Placement>, is_quiet: bool) {
+        let placement = self.node.placement();
+        if is_quiet || placing::concerns(&self.node, &placement, saved.version) {
+            *saved = placement.clone();
+        }
+        placing::tend_replicas(&self.node, &placement, self.boot);
+    }
+
+    pub(super) fn plan(&mut self) {
+        if self.node.placement().registry.is_held_by(self.node.id.0) {
+            self.planning.review(&self.node);
+        }
+    }
+
+    /// Whether each replica that it should have is proved and has caught up.
+    pub(super) fn is_ready(&self) -> bool {
+        let is_ready = |group| self.node.with_replica(group, |shard| shard.replica().is_ready(self.node.time.get()));
+        self.node.placement().groups_on(self.node.id.0).all(|group| is_ready(group) == Some(true))
+    }
+}
+
+impl Host for Node {
+    fn id(&self) -> NodeId {
+        self.id
+    }
+
+    fn settings(&self) -> &ClusterFile {
+        &self.settings
+    }
+
+    fn now(&self) -> Now {
+        Now { time: self.time.get(), unix_ms: 0 }
+    }
+
+    fn entropy(&self) -> u64 {
+        self.rng.borrow_mut().u64(..)
+    }
+
+    fn placement(&self) -> Arc<Placement> {
+        self.placement.borrow().clone()
+    }
+
+    fn learn(&self, placement: Placement) {
+        if placement.version > self.placement().version {
+            self.placement.replace(placement.into());
+        }
+    }
+
+    fn leaders(&self) -> &Leaders {
+        &self.leaders
+    }
+
+    fn with_replica<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+        self.shards.borrow_mut().get_mut(&group).map(visit)
+    }
+
+    fn adopt(&self, shard: Shard) {
+        self.shards.borrow_mut().insert(shard.number(), shard);
+    }
+
+    fn disown(&self, group: u32) {
+        self.shards.borrow_mut().remove(&group);
+    }
+}
