@@ -10,7 +10,9 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Follower {
     pub(crate) leader: Option<NodeId>,
-    /// That leader's. Another history may have a leader in the same term, and a blank replica listens to both.
+    /// Whom it has voted for, until that one leads or has had its time. Clients are sent there to wait.
+    pub(crate) leader_to_be: Option<NodeId>,
+    /// The leader's. Another history may have a leader in the same term, and a blank replica listens to both.
     history: Option<History>,
     /// The log is known to be the leader's up to here. Beyond it may lie a tail from another term.
     held: Index,
@@ -32,7 +34,7 @@ impl Follower {
         if self.history != leader.history {
             *self = Self { history: leader.history, ..Self::default() };
         }
-        self.leader = Some(leader.from);
+        (self.leader, self.leader_to_be) = (Some(leader.from), None);
         local.promise(now);
     }
 

@@ -155,15 +155,14 @@ impl Replica {
     fn as_leader(&self) -> Result<&Leader, Refusal> {
         match &self.role {
             Role::Leader(leader) => Ok(leader),
-            _ => Err(Refusal::NotLeader(self.leader())),
+            role => Err(role.refusal()),
         }
     }
 
     fn as_leader_mut(&mut self) -> Result<(&mut Leader, &mut Local), Refusal> {
-        let known = self.leader();
         match &mut self.role {
             Role::Leader(leader) => Ok((leader, &mut self.local)),
-            _ => Err(Refusal::NotLeader(known)),
+            role => Err(role.refusal()),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::candidate::{self, Candidate};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::Local;
-use crate::{Answer, Body, Canvass, Header, Index, Message, NodeId, Offer, Outcome, Release, Time};
+use crate::{Answer, Body, Canvass, Header, Index, Message, NodeId, Offer, Outcome, Refusal, Release, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Role {
@@ -93,6 +93,15 @@ impl Role {
         }
     }
 
+    /// What a replica that does not lead tells clients.
+    pub(crate) fn refusal(&self) -> Refusal {
+        match self {
+            Self::Follower(follower) => Refusal::NotLeader(follower.leader.or(follower.leader_to_be)),
+            Self::Candidate(candidate) if !candidate.pre => Refusal::Campaigning,
+            _ => Refusal::NotLeader(None),
+        }
+    }
+
     pub(crate) fn deadline(&self, local: &Local) -> Time {
         match self {
             Self::Follower(_) => local.campaign_at,
@@ -162,7 +171,10 @@ impl Role {
         // Stand back and let it finish. But of two whose pre-votes cross, the one with the better claim goes on.
         let has_better_claim = (canvass.last, local.id) < (local.log.last(), from.from);
         match self {
-            Self::Follower(_) => local.await_campaign(now),
+            Self::Follower(follower) => {
+                follower.leader_to_be = (!canvass.pre).then_some(from.from);
+                local.await_campaign(now);
+            }
             Self::Candidate(own) if own.pre && !(canvass.pre && has_better_claim) => {
                 self.stand_down(local, now);
                 local.await_campaign(now);

@@ -11,7 +11,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::Connection;
 use crate::connection::read_more;
-use crate::router::{BATCH_BYTES, Dial, Router, TICK};
+use crate::router::{BATCH_BYTES, Dial, NUDGE, Router, TICK};
 
 /// The kernel retries a lost SYN only after a second, so starting afresh finds a healed network sooner.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,12 +33,13 @@ impl Driver {
     async fn run(self) {
         let bell = self.0.lock().bell();
         let mut links = JoinSet::new();
-        let mut ticks = interval(TICK);
+        let (mut ticks, mut nudges) = (interval(TICK), interval(NUDGE));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        nudges.set_missed_tick_behavior(MissedTickBehavior::Skip);
         while !self.0.lock().is_finished() {
-            let (dials, busy) = {
+            let (dials, busy, hopeful) = {
                 let mut router = self.0.lock();
-                (router.take_dials(), router.is_busy())
+                (router.take_dials(), router.is_busy(), router.is_hopeful())
             };
             for dial in dials {
                 links.spawn(run_link(self.0.clone(), dial));
@@ -46,6 +47,7 @@ impl Driver {
             tokio::select! {
                 () = bell.notified() => {}
                 _ = ticks.tick(), if busy => self.0.lock().tick(Instant::now()),
+                _ = nudges.tick(), if hopeful => self.0.lock().nudge(Instant::now()),
                 Some(ended) = links.join_next() => if ended.is_err() { return },
             }
         }

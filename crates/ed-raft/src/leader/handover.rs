@@ -19,7 +19,7 @@ pub(super) struct Handover {
 }
 
 impl Leader {
-    /// The voters that could take over at once, the best placed first.
+    /// The voters that could take over at once, the best placed first: the least behind, and of those the nearest.
     pub(crate) fn successors(&self, local: &Local, now: Time) -> Vec<NodeId> {
         let roster = local.log.roster();
         if self.serving(local, now).is_err() || !self.has_fit_majority(local, now, roster) {
@@ -27,7 +27,7 @@ impl Leader {
         }
         let fit = roster.voters().filter(|member| member.id != local.id && self.is_fit(local, now, member));
         let mut successors: Vec<NodeId> = fit.map(|member| member.id).collect();
-        successors.sort_by_key(|&id| self.lag(local, id));
+        successors.sort_by_key(|&id| (self.lag(local, id), self.followers[&id].round_trip));
         successors
     }
 

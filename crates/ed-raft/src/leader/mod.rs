@@ -20,9 +20,12 @@ use crate::{Data, Ending, Entry, History, Index, NodeId, Payload, Receipt, Relea
 /// Why a replica will not answer a client just now. Nothing has been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Refusal {
-    /// It does not lead. It names the leader if it knows one.
+    /// It does not lead. It names the leader if it knows one, or else the candidate that it has just voted for.
     #[error("this replica does not lead")]
     NotLeader(Option<NodeId>),
+    /// It has won its pre-vote or been handed a release, and will most likely lead within a round trip.
+    #[error("this replica is being elected")]
+    Campaigning,
     /// Its settle entry has not committed yet.
     #[error("the new leader is settling")]
     Settling,

@@ -4,6 +4,7 @@
 //! before, the leader *rewinds*. If that takes it past the entries in memory, the follower needs a snapshot.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::local::Local;
 use crate::log::Log;
@@ -18,6 +19,8 @@ pub(super) struct Progress {
     /// The same, leaving out pulses. It falls behind when the log's way there or back is slow.
     pub(super) followed: Stamp,
     pub(super) phase: Phase,
+    /// The least time that it has taken to answer.
+    pub(super) round_trip: Duration,
     /// Its disk holds the leader's log up to here.
     pub(super) flushed: Index,
     /// The log up to here has been sent, though it may not have arrived.
@@ -50,6 +53,7 @@ impl Progress {
             answered: None,
             followed: Stamp::default(),
             phase: Phase::Starting,
+            round_trip: Duration::MAX,
             flushed: Index(0),
             sent,
             in_flight: VecDeque::new(),

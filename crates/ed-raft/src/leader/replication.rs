@@ -64,6 +64,7 @@ impl Leader {
             progress.standing = Some(sender.standing);
             progress.answered = Some(answer.stamp);
             progress.phase = answer.phase;
+            progress.round_trip = progress.round_trip.min(now - answer.stamp.sent);
         }
         if answer.outcome != Outcome::Present {
             progress.followed = progress.followed.max(answer.stamp);

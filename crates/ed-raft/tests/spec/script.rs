@@ -175,6 +175,7 @@ impl Group {
                 "roster" => running(show::roster),
                 "parting" => show::parting(self.replica(host.id), host.clock).to_owned(),
                 "disk" => show::disk(host),
+                "redirect" => show::redirection(host),
                 _ => return false,
             };
             self.story.push(format!("{}: {text}", show::name(host.id)));

@@ -1,6 +1,6 @@
 //! How things are spelled in a script's output.
 
-use ed_raft::{Body, Data, Ending, Entry, Fate, NodeId, Payload, Replica, RoleName, Status, Time};
+use ed_raft::{Body, Data, Ending, Entry, Fate, NodeId, Payload, Refusal, Replica, RoleName, Status, Time};
 
 use crate::host::{Host, Packet, Process};
 
@@ -62,6 +62,15 @@ pub(crate) fn log(process: &Process) -> String {
 
 pub(crate) fn disk(host: &Host) -> String {
     format!("stores {}", values(host.disk.snapshot.iter().chain(data(&host.disk.stored.entries))))
+}
+
+/// What a client would be told to do.
+pub(crate) fn redirection(host: &Host) -> String {
+    match host.get() {
+        Ok(_) => "serves".to_owned(),
+        Err(Refusal::NotLeader(Some(leader))) => format!("sends clients to {}", name(leader)),
+        Err(refusal) => refusal.to_string(),
+    }
 }
 
 pub(crate) fn epochs(Process { replica, .. }: &Process) -> String {

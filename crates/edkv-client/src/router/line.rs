@@ -16,6 +16,8 @@ use crate::{Cause, Error};
 const MAX_IN_FLIGHT: usize = 4096;
 /// After repeated refusals one call goes ahead alone. Each answer then makes room for this many more.
 const RECOVERY_STEP: usize = 16;
+/// For this many rounds of refusals, a line takes them for a handover or an election, which will be over in a moment.
+const HOPEFUL_ROUNDS: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LineId(usize);
@@ -69,7 +71,7 @@ pub(super) struct Line {
     trouble: Option<Cause>,
     /// How many rounds in a row have ended with bounced calls.
     bad_rounds: u32,
-    /// Whether it sends nothing until the next tick.
+    /// Whether it sends nothing until the next tick, or nudge if it is hopeful.
     pub(super) resting: bool,
 }
 
@@ -95,6 +97,11 @@ impl Line {
 
     pub(super) fn is_troubled(&self) -> bool {
         self.trouble.is_some()
+    }
+
+    /// Whether it rests, and should do so only briefly.
+    pub(super) fn is_hopeful(&self) -> bool {
+        self.resting && self.bad_rounds <= HOPEFUL_ROUNDS
     }
 
     pub(super) fn in_flight(&self) -> usize {

@@ -22,7 +22,7 @@ pub(crate) use self::link::Dial;
 use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::map::Map;
 use self::map::NodeId;
-pub(crate) use self::watch::TICK;
+pub(crate) use self::watch::{NUDGE, TICK};
 use crate::call::{Call, Decoded, Lane};
 use crate::{Cause, Error, Options, Response};
 
@@ -38,6 +38,8 @@ pub(crate) struct Router {
     bell: Arc<Notify>,
     /// Whether the driver is to tick. Set by any call, and cleared by a tick that finds none.
     busy: bool,
+    /// Whether the driver is to nudge.
+    hopeful: bool,
     life: Life,
     surveyed_at: Option<Instant>,
     nodes_asked_at: Option<Instant>,
@@ -62,6 +64,7 @@ impl Router {
             map,
             bell,
             busy: false,
+            hopeful: false,
             life: Life::InUse,
             surveyed_at: None,
             nodes_asked_at: None,
@@ -82,6 +85,10 @@ impl Router {
 
     pub(crate) fn is_busy(&self) -> bool {
         self.busy
+    }
+
+    pub(crate) fn is_hopeful(&self) -> bool {
+        self.hopeful
     }
 
     pub(crate) fn is_finished(&self) -> bool {
@@ -197,6 +204,9 @@ impl Router {
                 let line = LineId::of(&call);
                 self.conclude(call, id.node, reply);
                 self.dispatch(line, now);
+                if self.lines[line].is_hopeful() && !std::mem::replace(&mut self.hopeful, true) {
+                    self.bell.notify_one();
+                }
             }
             (Awaited::Nodes, Ok(decoded)) => self.map.learn_nodes(&decoded.reply),
             (Awaited::Shards, Ok(decoded)) => self.learn_shards(&decoded.reply, now),

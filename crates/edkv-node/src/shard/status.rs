@@ -62,6 +62,7 @@ impl Shard {
                 "its window is full, so writes are refused: a majority of its replicas, or this node's disk, is slow"
             }
             Err(Refusal::NoLease) => "its leader hears from no majority; check the other replicas and the network",
+            Err(Refusal::Campaigning) => "it is electing a leader; this should pass at once",
             Err(Refusal::Settling) => "its new leader is waiting for a majority to flush; this should pass at once",
             Err(Refusal::HandingOver) => "its leader is handing over; this should pass at once",
             // A member that is removed is not told. It just hears no more.
