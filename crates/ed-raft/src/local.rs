@@ -113,6 +113,10 @@ impl Local {
         self.promise = (self.term(), now + self.config.lease);
         self.interregnum = Interregnum::default();
         self.campaign_after(self.promise.1);
+        // A leader's will can overtake the last things that it said.
+        if self.hard.release == Some(Release::posthumous(self.term())) {
+            self.campaign_at = now;
+        }
     }
 
     pub(crate) fn is_starting(&self, now: Time) -> bool {

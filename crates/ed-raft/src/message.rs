@@ -46,7 +46,7 @@ pub enum Body {
         /// The latest release that the voter knows of. The candidate may have been down when it was given.
         release: Option<Release>,
     },
-    /// From a leader that has stopped serving.
+    /// From a leader that has stopped serving, or on behalf of one that has died.
     Release {
         /// Where its term ended.
         release: Release,
@@ -79,6 +79,14 @@ impl Body {
 /// It is a fact for ever, and whoever learns it is free of every promise made to that term and to earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Release(pub Position);
+
+impl Release {
+    /// The release in a [will](crate::Replica::will), which is written before anybody knows where `term` will end. It
+    /// names an entry that no log holds, so the epoch ends cut, and it gives way to any release that says more.
+    pub(crate) fn posthumous(term: Term) -> Self {
+        Self(Position { term, index: Index(0) })
+    }
+}
 
 /// When a leader sent a message. Followers echo the latest that they have seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

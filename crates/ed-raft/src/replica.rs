@@ -185,6 +185,14 @@ impl Replica {
         self.role.abdicate(&mut self.local, now);
     }
 
+    /// What to send once this replica's process is dead, so that its followers need not wait out their promises. It
+    /// holds for the whole term, and does no harm later. The epoch ends cut.
+    ///
+    /// **Only proof of death will do.** If the process is merely silent, it may go on serving beside its successor.
+    pub fn will(&self) -> Vec<Message> {
+        self.as_leader().map(|leader| leader.will(&self.local)).unwrap_or_default()
+    }
+
     /// Whether it leads, and no majority will be left once those who are [retiring](Self::retire) have gone. The host
     /// should stop serving, and [`abdicate`](Self::abdicate) as soon as everything has committed.
     pub fn is_deserted(&self, now: Time) -> bool {

@@ -188,6 +188,9 @@ impl Role {
         match successor {
             Some(id) if id == local.id && release == Release(local.log.last()) => self.campaign(local, now, false),
             Some(_) => {}
+            // Nobody knows who has the best log, so all try at once, and their pre-votes sort it out.
+            None if release == Release::posthumous(local.term()) && local.interregnum.stood_back => {}
+            None if release == Release::posthumous(local.term()) => local.campaign_at = now,
             None => local.campaign_after(now),
         }
     }

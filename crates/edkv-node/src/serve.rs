@@ -3,6 +3,7 @@
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::door::{LaneDoor, admit_clients, admit_peers};
 use crate::inbox::Inbox;
 use crate::lane::Lane;
 use crate::node::Node;
+use crate::peers::Executor;
 use crate::security::{Port, Security};
 use crate::shard::{RecoveryError, Shard};
 use crate::steward::{Steward, plan_for_ever};
@@ -96,7 +98,10 @@ pub enum Error {
 
 /// Runs a node until SIGTERM or SIGINT, or until it is removed or its disk fails. Some threads outlive the call: exit
 /// after it.
-pub fn serve(options: Options) -> Result<(), Error> {
+///
+/// `executor` must run [`execute_will`](peers::execute_will), as a direct child. Without one, the followers of a node
+/// that has died wait out their promises.
+pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
     let runtime = threads::runtime()?;
     let tls = options.security.peer_tls.as_ref();
     let Charter { settings, placement } =
@@ -133,6 +138,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
         tokio::spawn(peers::gossip(node.clone()));
         tokio::spawn(call_the_roll(node.clone()));
         tokio::spawn(plan_for_ever(node.clone()));
+        let executor = executor.and_then(|command| Executor::appoint(&node, command));
         tracing::info!(node = node.me.id, client = node.me.client, "started");
 
         let told_to_stop = async {
@@ -142,6 +148,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
                 () = node.removed.notified() => tracing::warn!("{}", Error::Removed(node.me.id.clone())),
             }
             stop(&node).await;
+            executor.into_iter().for_each(Executor::dismiss);
         };
         tokio::select! {
             Some(error) = disk_failure.recv() => Err(Error::Disk(error)),

@@ -46,6 +46,7 @@ counts! {
     Partitions "partitions and stalled links",
     Pauses "pauses",
     Crashes "crashes",
+    Wills "wills sent for dead leaders",
     Reboots "reboots",
     PowerCuts "power cuts of every machine",
     OldDisks "old disks",

@@ -76,6 +76,9 @@ enum Command {
     /// Carry part of the network of a large `edkv dev`, which starts this itself
     #[command(hide = true)]
     Relay,
+    /// Tell the other nodes if the `edkv serve` that started this dies
+    #[command(hide = true)]
+    Executor(serve::ExecutorArgs),
 }
 
 fn main() -> ExitCode {
@@ -98,6 +101,7 @@ fn main() -> ExitCode {
         Command::Recover(args) => salvage::recover::run(args),
         Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => completions(shell),
+        Command::Executor(args) => serve::run_executor(&args).map(|()| ExitCode::SUCCESS),
         Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {

@@ -3,6 +3,7 @@
 use std::env;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Result, ensure};
 use edkv_node::Security;
@@ -49,15 +50,8 @@ pub(crate) struct SecurityFlags {
     /// Its private key
     #[arg(long, env = "EDKV_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
-    /// Speak only mutual TLS to other nodes, with this PEM certificate for the name NODE.CLUSTER.edkv
-    #[arg(long, env = "EDKV_PEER_CERT", value_name = "FILE", requires = "peer_key")]
-    peer_cert: Option<PathBuf>,
-    /// Its private key
-    #[arg(long, env = "EDKV_PEER_KEY", value_name = "FILE", requires = "peer_ca")]
-    peer_key: Option<PathBuf>,
-    /// The authorities that sign the certificates of this cluster's nodes
-    #[arg(long, env = "EDKV_PEER_CA", value_name = "FILE", requires = "peer_cert")]
-    peer_ca: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) peer: PeerFlags,
     /// Listen beyond loopback even without a password or peer certificates
     #[arg(long)]
     insecure: bool,
@@ -71,11 +65,40 @@ impl SecurityFlags {
         ensure!(!admin_passwords.iter().any(is_shared), "a password for administration must not be one for data too");
 
         let client_tls = identity(&self.tls_cert, &self.tls_key)?.map(|identity| Acceptor::new(&identity, None));
-        let peer_tls = match identity(&self.peer_cert, &self.peer_key)?.zip(self.peer_ca.as_deref()) {
-            Some((identity, ca)) => Some(PeerTls::new(node, &identity, &Authorities::load(ca)?)?),
-            None => None,
-        };
+        let peer_tls = self.peer.load(node)?;
         Ok(Security { data_passwords, admin_passwords, client_tls, peer_tls, insecure: self.insecure })
+    }
+}
+
+/// Those of a node's that its executor needs too.
+#[derive(clap::Args)]
+pub(crate) struct PeerFlags {
+    /// Speak only mutual TLS to other nodes, with this PEM certificate for the name NODE.CLUSTER.edkv
+    #[arg(long, env = "EDKV_PEER_CERT", value_name = "FILE", requires = "peer_key")]
+    peer_cert: Option<PathBuf>,
+    /// Its private key
+    #[arg(long, env = "EDKV_PEER_KEY", value_name = "FILE", requires = "peer_ca")]
+    peer_key: Option<PathBuf>,
+    /// The authorities that sign the certificates of this cluster's nodes
+    #[arg(long, env = "EDKV_PEER_CA", value_name = "FILE", requires = "peer_cert")]
+    peer_ca: Option<PathBuf>,
+}
+
+impl PeerFlags {
+    pub(crate) fn load(&self, node: &str) -> Result<Option<PeerTls>> {
+        let Some((identity, ca)) = identity(&self.peer_cert, &self.peer_key)?.zip(self.peer_ca.as_deref()) else {
+            return Ok(None);
+        };
+        Ok(Some(PeerTls::new(node, &identity, &Authorities::load(ca)?)?))
+    }
+
+    /// Gives `command` these flags, and no password.
+    pub(crate) fn pass_to(&self, command: &mut Command) {
+        let flags = [("--peer-cert", &self.peer_cert), ("--peer-key", &self.peer_key), ("--peer-ca", &self.peer_ca)];
+        for (flag, path) in flags {
+            command.args(path.iter().flat_map(|path| [flag.as_ref(), path.as_os_str()]));
+        }
+        command.env_remove(PASSWORD).env_remove(ADMIN_PASSWORD);
     }
 }
 

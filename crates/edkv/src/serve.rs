@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,7 +11,7 @@ use edkv_cluster::ClusterFile;
 use edkv_node::Origin;
 use tracing_subscriber::EnvFilter;
 
-use crate::secrets::SecurityFlags;
+use crate::secrets::{PeerFlags, SecurityFlags};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -45,8 +46,18 @@ pub(crate) struct Args {
     /// CPU [default: 200us, or 0s with fewer than four cores]
     #[arg(long, value_name = "TIME", env = "EDKV_LINGER", value_parser = humantime::parse_duration)]
     linger: Option<Duration>,
+    /// Start no executor, the small second process that tells the other nodes at once if this one dies
+    #[arg(long, env = "EDKV_NO_EXECUTOR")]
+    no_executor: bool,
     #[command(flatten)]
     security: SecurityFlags,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ExecutorArgs {
+    node: String,
+    #[command(flatten)]
+    peer: PeerFlags,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -61,12 +72,13 @@ pub(crate) fn run(args: Args) -> Result<()> {
         std::process::abort();
     }));
 
+    let executor = (!args.no_executor).then(|| executor_for(&args));
     let origin = match args.cluster {
         Some(path) => Origin::File(Box::new(ClusterFile::load(path)?)),
         None => Origin::Join(args.join),
     };
     let cores = std::thread::available_parallelism()?.get();
-    Ok(edkv_node::serve(edkv_node::Options {
+    let options = edkv_node::Options {
         origin,
         security: args.security.load(&args.node)?,
         node: args.node,
@@ -77,5 +89,18 @@ pub(crate) fn run(args: Args) -> Result<()> {
         listen_http: args.listen_http,
         linger: args.linger.unwrap_or(if cores >= 4 { Duration::from_micros(200) } else { Duration::ZERO }),
         threads: args.threads.or(NonZeroUsize::new(cores * 3 / 4)).unwrap_or(NonZeroUsize::MIN),
-    })?)
+    };
+    Ok(edkv_node::serve(options, executor)?)
+}
+
+fn executor_for(args: &Args) -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap_or_default());
+    command.arg("executor");
+    args.security.peer.pass_to(&mut command);
+    command.args(["--", &args.node]);
+    command
+}
+
+pub(crate) fn run_executor(args: &ExecutorArgs) -> Result<()> {
+    Ok(edkv_node::peers::execute_will(args.peer.load(&args.node)?)?)
 }

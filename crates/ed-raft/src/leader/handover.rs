@@ -77,6 +77,11 @@ impl Leader {
         (self.followers.get(&successor)?.sent >= last.index).then(|| local.message(successor, body))
     }
 
+    pub(crate) fn will(&self, local: &Local) -> Vec<Message> {
+        let body = Body::Release { release: Release::posthumous(local.term()), successor: None };
+        self.followers.keys().map(|&id| local.message(id, body.clone())).collect()
+    }
+
     /// Tells the followers that it is giving up, so that any that can still hear it need not wait out their promises.
     pub(crate) fn abdicate(&self, local: &mut Local) {
         for &id in self.followers.keys() {

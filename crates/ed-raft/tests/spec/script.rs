@@ -13,7 +13,7 @@ use ed_raft::{Change, ChangeError, Index, NodeId, Receipt, Replica, RoleName, St
 use goldenscript::{Command, Context, Runner};
 
 use crate::group::{Group, WaitingSync};
-use crate::host::Process;
+use crate::host::{Packet, Process};
 use crate::network::{Filter, is_a, kind_named};
 use crate::show;
 
@@ -136,6 +136,12 @@ impl Group {
         let obey: fn(&mut Self, NodeId) = match *verb {
             "start" => |group, id| group.host(id).start(),
             "crash" => |group, id| group.host(id).crash(),
+            // It crashes, and its will is sent.
+            "kill" => |group, id| {
+                let will = group.replica(id).will();
+                group.host(id).crash();
+                will.into_iter().for_each(|message| group.network.send(Packet::Message(message)));
+            },
             "power_off" => |group, id| group.host(id).power_off(),
             "wipe" => |group, id| group.host(id).wipe(),
             "damage" => |group, id| group.host(id).damage(),

@@ -67,9 +67,8 @@ pub(super) async fn dial(node: &Node, to: NodeId, lane: usize, mut failed: impl 
 async fn call(node: &Node, to: NodeId, lane: usize) -> io::Result<(Stream, u64)> {
     let placement = node.placement();
     let peer = placement.node(to.0).ok_or(io::ErrorKind::NotFound)?;
-    let details = format!("{:x} {lane} {}", fingerprint(node), node.me.number);
     let (tls, names) = (node.security.peer_tls.as_ref(), [&*node.cluster.name, &node.me.id, &peer.id]);
-    let mut stream = place_call(&peer.peer, tls, names, &details).await?;
+    let mut stream = place_call(&peer.peer, tls, names, &details(node, lane)).await?;
     // If it does not like this node's certificate, this is where that shows.
     let answer = read_line(&mut stream).await.map_err(|error| blame_tls("the call", error))?;
     if answer.strip_prefix("refused: ") == Some(REMOVED) {
@@ -79,6 +78,11 @@ async fn call(node: &Node, to: NodeId, lane: usize) -> io::Result<(Stream, u64)>
         Some(Ok(version)) => Ok((stream, version)),
         _ => Err(refusal(format!("it answered {answer:?}"))),
     }
+}
+
+/// What a node says of itself when `lane` calls a peer.
+pub(super) fn details(node: &Node, lane: usize) -> String {
+    format!("{:x} {lane} {}", fingerprint(node), node.me.number)
 }
 
 /// Asks the node at `address` for its charter, if its placement is of version `least` or later.

@@ -3,16 +3,22 @@
 //! A connection carries frames one way, from the node that dialled it. Each lane dials the nodes that share a shard
 //! with this one (`links`). Besides those, a node dials four neighbours, through whom news of leaders and of the
 //! placement reaches the whole cluster (`gossip`). So the number of its connections does not grow with the cluster.
+//!
+//! If the node dies, its `executor` makes one last call to each follower, with its `will`.
 
+mod executor;
 mod frame;
 mod gossip;
 mod handshake;
 mod links;
 mod listen;
 mod opening;
+mod will;
 
+pub use self::executor::execute_will;
 pub use self::frame::Frame;
 pub(crate) use self::gossip::gossip;
 pub(crate) use self::handshake::{Caller, answer, inquire};
 pub(crate) use self::links::Links;
 pub(crate) use self::listen::listen_to;
+pub(crate) use self::will::Executor;

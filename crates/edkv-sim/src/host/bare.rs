@@ -70,6 +70,10 @@ impl Host for Bare {
         self.unflushed.into_iter().take(kept as usize).for_each(|record| disk.store(record));
     }
 
+    fn packet(_: usize, message: Message) -> Packet {
+        Packet::Message(message)
+    }
+
     fn receive(&mut self, _: NodeId, packet: Packet, io: &mut Io<Packet>) {
         match packet {
             Packet::Message(message) => self.replica.step(io.now, message),

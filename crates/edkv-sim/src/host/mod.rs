@@ -10,7 +10,7 @@ use std::fmt::Display;
 
 pub(crate) use bare::Bare;
 pub(crate) use commands::{call, chunks_of, values_in};
-use ed_raft::{Change, NodeId, Replica, Time};
+use ed_raft::{Change, Message, NodeId, Replica, Time};
 use edkv_node::shard::Target;
 use fastrand::Rng;
 pub(crate) use node::Node;
@@ -42,6 +42,8 @@ pub(crate) trait Host: Sized {
     /// Ends the process, perhaps in the middle of a write.
     fn die(self, disk: &mut Self::Disk, rng: &mut Rng);
 
+    /// The packet that carries a message of the protocol.
+    fn packet(shard: usize, message: Message) -> Self::Packet;
     fn receive(&mut self, from: NodeId, packet: Self::Packet, io: &mut Io<Self::Packet>);
     fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Self::Packet>);
     /// Asks that `successor` should lead.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Wake;
 
-use ed_raft::{Boot, Change, Cut, History, Index, NodeId, Receipt, Refusal, Replica, Term, Time};
+use ed_raft::{Boot, Change, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_log::{Batch, Chores, Log, Options};
 use edkv_node::shard::{
     Awaited, Checkpoint, FlushToken, Letter, Now, Output, Question, Shard, Start, Target, Verdict, Wait,
@@ -106,6 +106,10 @@ impl Host for Node {
             self.chores.drain(..).try_for_each(Chores::run)?;
             self.checkpoint.map_or(Ok(()), |(_, mut checkpoint)| checkpoint.write(&self.log.checkpoints()))
         });
+    }
+
+    fn packet(shard: usize, message: Message) -> Packet {
+        Packet(shard, Letter::Raft(message))
     }
 
     fn receive(&mut self, from: NodeId, Packet(number, letter): Packet, io: &mut Io<Packet>) {

@@ -31,6 +31,8 @@ pub(crate) enum Fault {
     /// An orderly stop, with a limit on the time it may take, and a restart.
     Stop,
     Crash,
+    /// A crash that the process's executor outlives.
+    Kill,
     Reboot,
     PowerCut,
     OldDisk,
@@ -46,10 +48,10 @@ pub(crate) enum Fault {
 
 impl Fault {
     #[rustfmt::skip]
-    pub(crate) const ALL: [Self; 18] = [
+    pub(crate) const ALL: [Self; 19] = [
         Self::Isolate, Self::Split, Self::Fray, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
         Self::Crash, Self::Reboot, Self::PowerCut, Self::OldDisk, Self::EmptyDisk, Self::DamagedDisk, Self::Replace,
-        Self::HandOver, Self::ChangeMembers, Self::Disaster,
+        Self::HandOver, Self::ChangeMembers, Self::Disaster, Self::Kill,
     ];
 }
 
@@ -75,6 +77,10 @@ impl<H: Host> World<H> {
                 self.agenda.plan(self.agenda.now + span / 2, Event::Stop(id));
             }
             Fault::Crash => self.crash(id),
+            Fault::Kill => {
+                self.execute_wills(id);
+                self.crash(id);
+            }
             Fault::Reboot => self.reboot(id),
             Fault::PowerCut => {
                 self.io.tally.count(Count::PowerCuts);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ed_raft::{Change, NodeId, Time};
+use ed_raft::{Change, Message, NodeId, Time};
 
 use super::clock::{Clock, HONEST_RATES};
 use super::disks::DataLoss;
@@ -35,6 +35,8 @@ pub(super) struct Process<H> {
     is_flushing: bool,
     /// Each replica as it was after the last input.
     pub(super) seen: Vec<Seen>,
+    /// Each replica's will, as it was when that last settled a term. An executor's copy may be as stale as this.
+    pub(super) wills: Vec<Vec<Message>>,
 }
 
 pub(super) enum Input<P> {
@@ -78,6 +80,7 @@ impl<H: Host> World<H> {
             wakes_at: Time::NEVER,
             is_flushing: false,
             seen: vec![Default::default(); self.scenario.shards],
+            wills: vec![Vec::new(); self.scenario.shards],
         });
         if self.scenario.moves {
             (0..self.scenario.shards).for_each(|shard| self.aim(id, shard, 0));
@@ -90,6 +93,18 @@ impl<H: Host> World<H> {
         let machine = &mut self.machines[id.0 as usize];
         if let Some(process) = machine.process.take() {
             process.host.die(&mut machine.disk, &mut self.io.rng);
+        }
+    }
+
+    /// Sends a process's wills, as its executor would: soon, or after being held up itself.
+    pub(super) fn execute_wills(&mut self, id: NodeId) {
+        let Some(process) = &self.machine(id).process else { return };
+        let wills = process.wills.clone();
+        let longest = if self.io.rng.percent(80) { self.scenario.latency } else { self.scenario.config.lease * 8 };
+        let sent = self.agenda.now + self.io.rng.scaled(longest, 4);
+        for (shard, will) in wills.into_iter().enumerate().filter(|(_, will)| !will.is_empty()) {
+            self.io.tally.count(Count::Wills);
+            will.into_iter().for_each(|message| self.send_apart(id, message.to, H::packet(shard, message), sent));
         }
     }
 

@@ -41,6 +41,14 @@ impl<H: Host> World<H> {
         }
     }
 
+    /// The same, on a connection of its own, which keeps no order with the rest.
+    pub(super) fn send_apart(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
+        if !self.unlucky(self.scenario.loss) {
+            let arrives = sent + self.io.rng.scaled(self.scenario.latency, 1);
+            self.agenda.plan(arrives, Event::Arrival { from, to, packet, sent });
+        }
+    }
+
     fn dispatch(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
         let mut arrives = sent + self.io.rng.scaled(self.scenario.latency, 1);
         if self.unlucky(self.scenario.stragglers) {

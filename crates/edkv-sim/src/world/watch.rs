@@ -115,6 +115,9 @@ impl<H: Host> World<H> {
             invariants.on_elected(replica, &mut self.violations);
             self.io.tally.count(Count::Elections);
         }
+        if seen.commit.term > before.commit.term && replica.leading().is_some() {
+            process.wills[shard] = replica.will();
+        }
         if moment == Some(Moment::Released) {
             self.io.tally.count(Count::Handovers);
         }
