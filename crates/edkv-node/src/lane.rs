@@ -3,22 +3,28 @@
 //! In each *round* it collects from those that have something to do. All that they have for one peer leaves in one
 //! packet, and all that they have for the disk in one batch. It has its own links to each peer, and reads the
 //! links of the peers' lanes.
+//!
+//! Heartbeats wake a lane a hundred times a second, however few shards they are for. So a shard that has stored nothing
+//! for a while *rests* on the first lane, and the others can sleep. It goes back to its own when it has work.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Term, Time};
+use ed_raft::{Term, Time};
 use edkv_log::Batch;
 
 use crate::clock;
 use crate::node::Node;
 use crate::peers::Links;
 use crate::placing::Reign;
-use crate::shard::{FlushToken, Output, Shard};
+use crate::shard::{FlushToken, Now, Output, Shard};
 
 /// The most snapshots that a lane sends at once. They share its connections with everything else.
 const MAX_TRANSFERS: usize = 2;
+/// The lane that idle shards rest on, and how long they are idle first.
+const RESTING_LANE: usize = 0;
+const REST_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Lane {
     node: Arc<Node>,
@@ -28,13 +34,31 @@ pub(crate) struct Lane {
     output: Output,
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
+    /// The shards to pass on when the round is over, each with its next lane.
+    leaving: Vec<(u32, usize)>,
 }
 
 /// What a lane remembers of a shard between rounds.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Tended {
     due: Time,
     transferring: bool,
+    /// When it came to this lane, or last had more to do than heartbeats.
+    worked_at: Time,
+}
+
+/// What a lane keeps count of during a round.
+struct Round {
+    now: Now,
+    /// How many snapshots it is sending.
+    transfers: usize,
+    /// The age of the oldest speculative write that it has met.
+    longest_wait: Duration,
+}
+
+/// Who leads a shard, as its lane last told the rest of the node.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Leadership {
     leading: Option<Term>,
     reign: Option<Reign>,
 }
@@ -49,6 +73,7 @@ impl Lane {
             output: Output::default(),
             batch: Batch::new(),
             tokens: Vec::new(),
+            leaving: Vec::new(),
         };
         let inbox = &node.lanes[number];
         let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
@@ -75,45 +100,72 @@ impl Lane {
             self.node.with_shard(shard, |shard| shard.flushed(now, token));
         }
         for (shard, due) in inbox.take_stirred() {
-            let tended = self.shards.entry(shard).or_default();
-            tended.due = tended.due.min(due);
+            // One that has gone to another lane since was stirred again there, and collected from in full.
+            if self.node.lane_of(shard) == self.number {
+                let tended =
+                    self.shards.entry(shard).or_insert(Tended { due, transferring: false, worked_at: now.time });
+                tended.due = tended.due.min(due);
+            }
         }
     }
 
     /// Collects from every shard that is due, and returns when the next one will be.
     fn round(&mut self) -> Time {
         let now = clock::now();
-        let mut transfers = self.shards.values().filter(|tended| tended.transferring).count();
-        let mut longest_wait = Duration::ZERO;
-        self.shards.retain(|&number, tended| {
-            if tended.due > now.time {
-                return true;
-            }
-            let collect = |shard: &mut Shard| {
-                shard.note_congestion(|peer| self.links.is_congested(peer));
-                longest_wait = longest_wait.max(shard.replica().tail(now.time).unwrap_or_default().age);
-                Tended::after(shard.collect(now, transfers < MAX_TRANSFERS, &mut self.output), shard)
-            };
-            let collected = self.node.with_shard_quietly(number, collect);
-            let before = std::mem::replace(tended, collected.unwrap_or_default());
-            transfers = transfers + usize::from(tended.transferring) - usize::from(before.transferring);
-            tended.report(before, &self.node);
-
-            let send = |to: NodeId, letter| self.links.send(to, number, letter);
-            self.tokens.extend(self.output.deliver(number, &mut self.batch, send).map(|token| (number, token)));
-            self.node.log.discard(self.output.take_garbage());
-            collected.is_some()
-        });
+        let mut shards = std::mem::take(&mut self.shards);
+        let transfers = shards.values().filter(|tended| tended.transferring).count();
+        let mut round = Round { now, transfers, longest_wait: Duration::ZERO };
+        shards.retain(|&number, tended| tended.due > now.time || self.tend(number, tended, &mut round));
+        self.shards = shards;
         self.links.flush();
-        self.node.lanes[self.number].note_wait(longest_wait, now.time);
+        self.node.lanes[self.number].note_wait(round.longest_wait, now.time);
         self.node.log.submit(&mut self.batch, &mut self.tokens);
+        // Only now, so that a shard's records reach the log in order.
+        self.leaving.drain(..).for_each(|(shard, lane)| self.node.pass_to_lane(shard, lane));
         self.shards.values().map(|tended| tended.due).fold(self.links.review(now.time), Time::min)
+    }
+
+    /// Collects from one shard, and returns whether that is still this lane's.
+    fn tend(&mut self, number: u32, tended: &mut Tended, round: &mut Round) -> bool {
+        let (now, own_lane) = (round.now, self.node.own_lane_of(number));
+        // A snapshot's parts must all take one connection.
+        let may_transfer = round.transfers < MAX_TRANSFERS && own_lane == self.number;
+        round.transfers -= usize::from(tended.transferring);
+        let collect = |shard: &mut Shard| {
+            shard.note_congestion(|peer| self.links.is_congested(peer));
+            round.longest_wait = round.longest_wait.max(shard.replica().tail(now.time).unwrap_or_default().age);
+            tended.due = shard.collect(now, may_transfer, &mut self.output);
+            tended.transferring = shard.is_transferring();
+            (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
+        };
+        let collected = self.node.with_shard_quietly(number, collect);
+        let (leadership, wants_transfer) = collected.unwrap_or_default();
+        leadership.report(self.node.replace_leadership(number, leadership), &self.node);
+        if collected.is_none() {
+            return false;
+        }
+        round.transfers += usize::from(tended.transferring);
+
+        let token = self.output.deliver(number, &mut self.batch, |to, letter| self.links.send(to, number, letter));
+        self.tokens.extend(token.map(|token| (number, token)));
+        self.node.log.discard(self.output.take_garbage());
+
+        let next_lane = if token.is_some() || tended.transferring || wants_transfer {
+            tended.worked_at = now.time;
+            own_lane
+        } else if now.time - tended.worked_at > REST_AFTER {
+            RESTING_LANE
+        } else {
+            self.number
+        };
+        self.leaving.extend((next_lane != self.number).then_some((number, next_lane)));
+        next_lane == self.number
     }
 }
 
-impl Tended {
-    fn after(due: Time, shard: &Shard) -> Self {
-        Self { due, transferring: shard.is_transferring(), leading: shard.replica().leading(), reign: Reign::of(shard) }
+impl Leadership {
+    fn of(shard: &Shard) -> Self {
+        Self { leading: shard.replica().leading(), reign: Reign::of(shard) }
     }
 
     /// Tells the rest of the node what has changed.

@@ -1,7 +1,7 @@
 //! What all of a node's threads share: its shards, each behind its own lock, and what it knows of the cluster.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::Waker;
 
 use ed_raft::{NodeId, Term};
@@ -12,6 +12,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::clock;
 use crate::inbox::Inbox;
+use crate::lane::Leadership;
 use crate::metrics::Metrics;
 use crate::placing::{Host, Leaders};
 use crate::security::Security;
@@ -48,7 +49,10 @@ struct Slot {
     /// Nobody holds this for more than some tens of microseconds, and nobody holds two.
     shard: Mutex<Option<Box<Shard>>>,
     /// The one lane that collects from the shard, which keeps its records and letters in order.
-    lane: usize,
+    lane: AtomicUsize,
+    /// That lane, unless the shard is resting. News from the log always comes this way.
+    own_lane: usize,
+    leadership: Mutex<Leadership>,
     /// The shard's part of the node's `memory`. It changes only under the lock.
     counted: AtomicU64,
 }
@@ -66,10 +70,13 @@ impl Node {
         let mut dealt = 0..;
         let slot = |(group, placed): (u32, &edkv_cluster::ShardPlacement)| {
             let turn = if placed.is_held_by(me.number) { dealt.next() } else { None };
+            let own_lane = turn.unwrap_or(group as usize) % lanes.len();
             Slot {
                 shard: Mutex::new(None),
                 counted: AtomicU64::new(0),
-                lane: turn.unwrap_or(group as usize) % lanes.len(),
+                lane: AtomicUsize::new(own_lane),
+                own_lane,
+                leadership: Mutex::default(),
             }
         };
         Self {
@@ -114,7 +121,7 @@ impl Node {
         })?;
         woken.into_iter().for_each(Waker::wake);
         if after > before {
-            self.lane_of(shard).stir(shard, after);
+            self.stir(shard, after);
         }
         Some(result)
     }
@@ -157,8 +164,26 @@ impl Node {
         (0..=self.registry()).filter_map(move |group| self.with_shard(group, &mut visit))
     }
 
-    pub(crate) fn lane_of(&self, shard: u32) -> &Inbox {
-        &self.lanes[self.slots[shard as usize].lane]
+    pub(crate) fn lane_of(&self, shard: u32) -> usize {
+        self.slots[shard as usize].lane.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn own_lane_of(&self, shard: u32) -> usize {
+        self.slots[shard as usize].own_lane
+    }
+
+    /// Only the lane that has `shard` may call this, once it has delivered all that it collected.
+    pub(crate) fn pass_to_lane(&self, shard: u32, lane: usize) {
+        self.slots[shard as usize].lane.store(lane, Ordering::SeqCst);
+        self.stir(shard, Urgency::News);
+    }
+
+    pub(crate) fn replace_leadership(&self, shard: u32, leadership: Leadership) -> Leadership {
+        std::mem::replace(&mut self.slots[shard as usize].leadership.lock(), leadership)
+    }
+
+    fn stir(&self, shard: u32, urgency: Urgency) {
+        self.lanes[self.lane_of(shard)].stir(shard, urgency);
     }
 
     /// Whether writes may take more memory.
@@ -255,7 +280,7 @@ impl Host for Node {
     fn adopt(&self, shard: Shard) {
         let number = shard.number();
         *self.slots[number as usize].shard.lock() = Some(Box::new(shard));
-        self.lane_of(number).stir(number, Urgency::News);
+        self.stir(number, Urgency::News);
     }
 
     fn disown(&self, group: u32) {
@@ -265,6 +290,6 @@ impl Host for Node {
         self.count_memory(slot, 0, 0);
         drop(held);
         self.log.discard(vec![Box::new(gone)]);
-        self.lane_of(group).stir(group, Urgency::News);
+        self.stir(group, Urgency::News);
     }
 }

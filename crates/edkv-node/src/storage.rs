@@ -100,8 +100,8 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
         let began = Instant::now();
         log.write([&batch])?;
         node.metrics.flushes.observe(began.elapsed());
-        for lane in &node.lanes {
-            lane.flushed(tokens.iter().filter(|(shard, _)| std::ptr::eq(node.lane_of(*shard), lane)).copied());
+        for (number, lane) in node.lanes.iter().enumerate() {
+            lane.flushed(tokens.iter().filter(|(shard, _)| node.own_lane_of(*shard) == number).copied());
         }
         tokens.clear();
 
