@@ -32,9 +32,10 @@ impl Batching {
         Ok(self.writers.get(key.name()).await?.value)
     }
 
-    pub(super) async fn get_and_sync(&self, key: &Key) -> Result<Option<Vec<u8>>, Miss> {
+    pub(super) async fn get_and_sync(&self, key: &Key, between: impl Fn()) -> Result<Option<Vec<u8>>, Miss> {
         let scope = self.billing.scope();
         let trip = scope.get(key.name()).await?;
+        between();
         scope.sync().await?;
         Ok(trip.value)
     }

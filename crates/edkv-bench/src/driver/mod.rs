@@ -106,11 +106,11 @@ impl Driver {
         }
     }
 
-    /// Returns what the get returned, once that is durable.
-    pub(crate) async fn get_and_sync(&self, key: &Key) -> Result<Option<Vec<u8>>, Miss> {
+    /// Returns what the get returned, once that is durable. It calls `between` the two.
+    pub(crate) async fn get_and_sync(&self, key: &Key, between: impl Fn()) -> Result<Option<Vec<u8>>, Miss> {
         match self {
-            Self::Client(client) => Box::pin(client.get_and_sync(key)).await,
-            Self::Plain(plain) => Box::pin(plain.get_and_sync(key)).await,
+            Self::Client(client) => Box::pin(client.get_and_sync(key, between)).await,
+            Self::Plain(plain) => Box::pin(plain.get_and_sync(key, between)).await,
         }
     }
 }

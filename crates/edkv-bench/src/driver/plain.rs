@@ -36,7 +36,7 @@ impl Plain {
         let set: &[&[u8]] = &[b"SET", &name, value];
         match (durable, self.majority) {
             (false, _) => self.writers.call(key.shard, set, |_| None).await.map(drop),
-            (true, Majority::Wait(replicas)) => then_wait(&self.writers, key, set, replicas).await.map(drop),
+            (true, Majority::Wait(replicas)) => then_wait(&self.writers, key, set, replicas, || ()).await.map(drop),
             (true, Majority::Receipts) => {
                 self.writers.call(key.shard, &[b"ED.SET", &name, value, b"DURABLE"], |_| None).await.map(drop)
             }
@@ -48,12 +48,13 @@ impl Plain {
         Ok(value_of(reply))
     }
 
-    pub(super) async fn get_and_sync(&self, key: &Key) -> Result<Option<Vec<u8>>, Miss> {
+    pub(super) async fn get_and_sync(&self, key: &Key, between: impl Fn()) -> Result<Option<Vec<u8>>, Miss> {
         let name = key.name();
         if let Majority::Wait(replicas) = self.majority {
-            return then_wait(&self.billing, key, &[b"GET", &name], replicas).await.map(value_of);
+            return then_wait(&self.billing, key, &[b"GET", &name], replicas, between).await.map(value_of);
         }
         let sync = |reply: &Reply| {
+            between();
             let receipt = reply.as_array()?.get(1)?.as_bytes()?;
             Some(vec![b"ED.SYNC".to_vec(), name.to_vec(), receipt.to_vec()])
         };
@@ -65,8 +66,17 @@ impl Plain {
 }
 
 /// Sends `command` and then `WAIT`, which in Redis 7.0 covers all that the master had taken before the command.
-async fn then_wait(pool: &Pool, key: &Key, command: &[&[u8]], replicas: usize) -> Result<Reply, Miss> {
-    let wait = |_: &Reply| Some(vec![b"WAIT".to_vec(), replicas.to_string().into_bytes(), b"0".to_vec()]);
+async fn then_wait(
+    pool: &Pool,
+    key: &Key,
+    command: &[&[u8]],
+    replicas: usize,
+    between: impl Fn(),
+) -> Result<Reply, Miss> {
+    let wait = |_: &Reply| {
+        between();
+        Some(vec![b"WAIT".to_vec(), replicas.to_string().into_bytes(), b"0".to_vec()])
+    };
     Ok(pool.call(key.shard, command, wait).await?.0)
 }
 

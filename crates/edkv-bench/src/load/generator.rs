@@ -97,11 +97,12 @@ impl Generator {
         self.load.driver == DriverKind::Client && !waits
     }
 
-    pub(super) async fn perform(&self, op: Op, key: &Key) -> Result<(), Miss> {
+    /// If `op` is a get and a sync, it calls `between` the two.
+    pub(super) async fn perform(&self, op: Op, key: &Key, between: impl Fn()) -> Result<(), Miss> {
         match op {
             Op::Put | Op::LargePut => self.put(key, self.load.workload.durable).await,
-            Op::Get | Op::LargeGet => self.get(key, false).await,
-            Op::Sync | Op::BurstSync => self.get(key, true).await,
+            Op::Get | Op::LargeGet => self.get(key, self.driver.get(key)).await,
+            Op::Sync | Op::BurstSync => self.get(key, self.driver.get_and_sync(key, between)).await,
         }
     }
 
@@ -117,10 +118,9 @@ impl Generator {
         outcome
     }
 
-    async fn get(&self, key: &Key, then_sync: bool) -> Result<(), Miss> {
+    async fn get(&self, key: &Key, reply: impl Future<Output = Result<Option<Vec<u8>>, Miss>>) -> Result<(), Miss> {
         let get = key.ledger.lock().begin_get();
-        let value = if then_sync { self.driver.get_and_sync(key).await? } else { self.driver.get(key).await? };
-        match self.judge(key, get, value) {
+        match self.judge(key, get, reply.await?) {
             Ok(()) => {}
             Err(Wrong::Stale { .. }) if self.load.expect_losses => self.tally().lock().rolled_back += 1,
             Err(wrong) => self.report(key, wrong),

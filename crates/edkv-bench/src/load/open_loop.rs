@@ -3,6 +3,7 @@
 //! It works in *turns*. A turn starts all that has fallen due since the last one, so those requests can share packets
 //! and one reading of the clock. Between turns it collects answers. All times count from the start of the run.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::iter;
 use std::pin::pin;
@@ -12,12 +13,13 @@ use std::time::{Duration, Instant};
 use tokio::task::coop::unconstrained;
 use tokio::task::spawn_local;
 
-use super::Load;
 use super::generator::Generator;
 use super::pacer::Pacer;
 use super::queues::Queues;
 use super::schedule::{Request, Schedule};
+use super::{Load, Op};
 use crate::driver::Miss;
+use crate::report::Latency;
 
 /// Beyond this many unanswered requests in one thread, new ones are counted as misses without being sent.
 const MAX_IN_FLIGHT: usize = 100_000;
@@ -61,7 +63,7 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
             } else if in_flight(&queues) >= MAX_IN_FLIGHT {
                 refused("too many in flight")
             } else if generator.keeps_order(request.op) {
-                queues.start(load.keys.all[request.key].shard.into(), perform(&generator, request, now))
+                queues.start(load.keys.all[request.key].shard.into(), perform(&generator, request, now, || ()))
             } else {
                 spawn_local(perform_in_task(generator.clone(), request, start));
                 None
@@ -77,14 +79,22 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
     Ok(())
 }
 
-async fn perform(generator: &Generator, request: Request, started_at: Duration) -> Ended {
-    let outcome = generator.perform(request.op, &generator.load.keys.all[request.key]).await;
+async fn perform(generator: &Generator, request: Request, started_at: Duration, between: impl Fn()) -> Ended {
+    let outcome = generator.perform(request.op, &generator.load.keys.all[request.key], between).await;
     Ended { request, started_at, outcome }
 }
 
 async fn perform_in_task(generator: Rc<Generator>, request: Request, start: Instant) {
-    let ended = perform(&generator, request, start.elapsed()).await;
-    record(&generator, ended, start.elapsed());
+    let got_at = Cell::new(None);
+    let ended = perform(&generator, request, start.elapsed(), || got_at.set(Some(start.elapsed()))).await;
+    let now = start.elapsed();
+    if let Some(got_at) =
+        got_at.get().filter(|_| request.op == Op::Sync && request.due >= generator.load.workload.warm_up_time())
+    {
+        let latency = if ended.outcome.is_ok() { Latency::from(now - got_at) } else { Latency::Missed };
+        generator.tally().lock().sync_alone.record(latency, 1);
+    }
+    record(&generator, ended, now);
 }
 
 fn record(generator: &Generator, Ended { request, started_at, outcome }: Ended, now: Duration) {

@@ -141,12 +141,14 @@ impl Report {
             figures.push((format!("{name}_worst_second_p99_ms"), row.worst_second.0.millis()));
         }
         let misses: u64 = rows.iter().map(|row| row.latencies.misses()).sum();
+        let sync_alone = &self.tally.sync_alone;
         let rest = [
             ("misses", Some(misses as f64)),
             ("wrong", Some(self.tally.wrong as f64)),
             ("rolled_back", Some(self.tally.rolled_back as f64)),
             ("longest_gap_ms", self.gaps_millis().last().copied()),
             ("ready_after_s", self.ready_after.map(|time| time.as_secs_f64())),
+            ("sync_alone_p99_ms", (sync_alone.count() > 0).then(|| sync_alone.quantile(0.99).millis())),
             ("lateness_p99_ms", Some(self.tally.lateness.quantile(0.99).millis())),
             ("bench_cores", Some(self.bench_cores)),
             ("stolen_cores", Some(self.stolen_cores)),

@@ -21,6 +21,8 @@ pub struct Tally {
     pub cross_zone: Series,
     /// How long after it was due each request was started. This is part of its latency.
     pub lateness: Latencies,
+    /// The part of each steady sync's latency that came after its get had been answered.
+    pub sync_alone: Latencies,
     /// How many requests were missed for each reason.
     pub miss_reasons: BTreeMap<String, u64>,
     /// Gets that returned what they must not.
@@ -63,6 +65,7 @@ impl Tally {
             }
         }
         self.lateness.add(&other.lateness);
+        self.sync_alone.add(&other.sync_alone);
         for (reason, count) in &other.miss_reasons {
             *self.miss_reasons.entry(reason.clone()).or_default() += count;
         }

@@ -35,15 +35,14 @@ impl Report {
             PERCENTILES.iter().try_for_each(|&(_, fraction)| write!(f, "{:>10}", row.latencies.quantile(fraction)))?;
             writeln!(f, "{:>10} at {} s", row.worst_second.0, row.worst_second.1)?;
         }
-        write!(f, "  {:<41}", "of which sent late")?;
-        PERCENTILES
-            .iter()
-            .try_for_each(|&(_, fraction)| write!(f, "{:>10}", self.tally.lateness.quantile(fraction)))?;
+        let parts = [("of which sent late", &self.tally.lateness), ("a sync without its get", &self.tally.sync_alone)];
+        for (name, latencies) in parts.into_iter().filter(|(_, latencies)| latencies.count() > 0) {
+            write!(f, "  {name:<41}")?;
+            PERCENTILES.iter().try_for_each(|&(_, fraction)| write!(f, "{:>10}", latencies.quantile(fraction)))?;
+            writeln!(f)?;
+        }
         let Self { generators, bench_cores, stolen_cores, .. } = self;
-        writeln!(
-            f,
-            "\n  the benchmark: generators {generators}, cores {bench_cores:.1}, stolen_cores {stolen_cores:.2}"
-        )
+        writeln!(f, "  the benchmark: generators {generators}, cores {bench_cores:.1}, stolen_cores {stolen_cores:.2}")
     }
 
     fn write_answers(&self, f: &mut Formatter) -> fmt::Result {
