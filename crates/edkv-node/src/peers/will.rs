@@ -75,6 +75,7 @@ impl Executor {
         // In a group of its own, it is spared any signal that is meant for the node's.
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
         let mut child = command.spawn().map_err(complain).ok()?;
+        tracing::info!(pid = child.id(), "started an executor");
         let (node, pipe) = (node.clone(), child.stdin.take().expect("it was asked for"));
         tokio::spawn(async move { revise_for_ever(&node, pipe.into()).await.map_err(complain) });
         Some(Self(child))

@@ -9,6 +9,7 @@ mod client;
 mod command_line;
 mod dev;
 mod disk;
+mod executor;
 mod impostors;
 mod keyspace;
 mod libraries;

@@ -1,0 +1,70 @@
+//! The process that sends a dead node's will: it does so only after a death, and never stays behind.
+
+use std::io::{ErrorKind, Write};
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use edkv_cluster::Timing;
+use edkv_lab::{Node, Options};
+use serde_json::json;
+
+use crate::support::{EDKV, Process, Records, Router, small, start, wait_until};
+
+/// Long enough to tell a failover that waited for it from one that did not, however busy the machine is.
+const LEASE: Duration = Duration::from_secs(8);
+
+fn executor_of(node: &Node) -> Result<u32> {
+    let log = node.log();
+    let (_, rest) = log.rsplit_once("started an executor pid=").context("it has started no executor")?;
+    Ok(rest.lines().next().unwrap_or_default().parse()?)
+}
+
+/// A zombie has no command line.
+fn is_running(pid: u32) -> bool {
+    std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+}
+
+#[test]
+fn nobody_waits_for_the_lease_of_a_leader_that_was_killed() -> Result<()> {
+    let timing = Timing { lease: LEASE, ..small().timing };
+    let cluster = start(Options { timing, secure: true, ..small() })?;
+    let (mut router, records, leader) = (Router::new(&cluster), Records::small(0..50), cluster.home_node(0));
+    router.save(&records)?;
+
+    let (executor, killed_at) = (executor_of(leader)?, Instant::now());
+    leader.kill();
+    cluster.wait_for_leader(0)?;
+    assert!(killed_at.elapsed() < LEASE * 9 / 10, "it took {:?}", killed_at.elapsed());
+    router.check(&records)?;
+    wait_until("the executor to end", || Ok(!is_running(executor)))
+}
+
+#[test]
+fn a_node_that_stops_in_good_order_takes_its_executor_with_it() -> Result<()> {
+    let cluster = start(small())?;
+    let executor = executor_of(cluster.node("a0"))?;
+    assert!(is_running(executor));
+    cluster.node("a0").stop()?;
+    assert!(!is_running(executor));
+    Ok(())
+}
+
+#[test]
+fn the_end_of_its_pipe_is_not_taken_for_a_death() -> Result<()> {
+    let peer = TcpListener::bind("127.0.0.1:0")?;
+    let bequest = json!({"to": "b0", "address": peer.local_addr()?, "frames": []});
+    let lease = Duration::from_millis(500);
+    let will = json!({"cluster": "lab", "from": "a0", "details": "", "lease": lease, "bequests": [bequest]});
+
+    let mut command = Command::new(EDKV);
+    let mut executor = Process(command.args(["executor", "a0"]).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?);
+    writeln!(executor.0.stdin.take().context("it was asked for")?, "{will}")?;
+    // With no will that it could read, it would have ended well.
+    assert!(!executor.wait_for_exit()?.success());
+
+    peer.set_nonblocking(true)?;
+    assert_eq!(peer.accept().map(drop).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+    Ok(())
+}
