@@ -11,7 +11,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::Connection;
 use crate::connection::read_more;
-use crate::router::{BATCH_BYTES, Dial, NUDGE, Router, TICK};
+use crate::router::{BATCH_BYTES, Dial, RETRY, Router, TICK};
 
 /// The kernel retries a lost SYN only after a second, so starting afresh finds a healed network sooner.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,9 +33,9 @@ impl Driver {
     async fn run(self) {
         let bell = self.0.lock().bell();
         let mut links = JoinSet::new();
-        let (mut ticks, mut nudges) = (interval(TICK), interval(NUDGE));
+        let (mut ticks, mut retries) = (interval(TICK), interval(RETRY));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        nudges.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        retries.set_missed_tick_behavior(MissedTickBehavior::Skip);
         while !self.0.lock().is_finished() {
             let (dials, busy, hopeful) = {
                 let mut router = self.0.lock();
@@ -47,7 +47,7 @@ impl Driver {
             tokio::select! {
                 () = bell.notified() => {}
                 _ = ticks.tick(), if busy => self.0.lock().tick(Instant::now()),
-                _ = nudges.tick(), if hopeful => self.0.lock().nudge(Instant::now()),
+                _ = retries.tick(), if hopeful => self.0.lock().retry(Instant::now()),
                 Some(ended) = links.join_next() => if ended.is_err() { return },
             }
         }

@@ -71,7 +71,7 @@ pub(super) struct Line {
     trouble: Option<Cause>,
     /// How many rounds in a row have ended with bounced calls.
     bad_rounds: u32,
-    /// Whether it sends nothing until the next tick, or nudge if it is hopeful.
+    /// Whether it sends nothing until the next tick, or retry if it is hopeful.
     pub(super) resting: bool,
 }
 

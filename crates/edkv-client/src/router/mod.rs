@@ -22,7 +22,7 @@ pub(crate) use self::link::Dial;
 use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::map::Map;
 use self::map::NodeId;
-pub(crate) use self::watch::{NUDGE, TICK};
+pub(crate) use self::watch::{RETRY, TICK};
 use crate::call::{Call, Decoded, Lane};
 use crate::{Cause, Error, Options, Response};
 
@@ -38,7 +38,7 @@ pub(crate) struct Router {
     bell: Arc<Notify>,
     /// Whether the driver is to tick. Set by any call, and cleared by a tick that finds none.
     busy: bool,
-    /// Whether the driver is to nudge.
+    /// Whether the driver is to retry the lines that are hopeful.
     hopeful: bool,
     life: Life,
     surveyed_at: Option<Instant>,

@@ -14,7 +14,7 @@ use crate::call::Lane;
 /// How often the router looks, while it has any calls. No call that can be sent waits for a tick.
 pub(crate) const TICK: Duration = Duration::from_millis(5);
 /// How soon a line tries again after its first refusals. A whole handover takes only two or three ticks.
-pub(crate) const NUDGE: Duration = Duration::from_millis(1);
+pub(crate) const RETRY: Duration = Duration::from_millis(1);
 /// The least time between two surveys.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(15);
 /// The most nodes that one survey asks.
@@ -48,7 +48,7 @@ impl Router {
         self.busy = self.lines.iter().any(|line| !line.is_empty());
     }
 
-    pub(crate) fn nudge(&mut self, now: Instant) {
+    pub(crate) fn retry(&mut self, now: Instant) {
         self.hopeful = false;
         for id in LineId::all(self.map.shard_count()) {
             if self.lines[id].is_hopeful() {
