@@ -1,7 +1,7 @@
 //! How other threads tell a lane that it has work, and when the lane gets to it.
 //!
 //! A packet or a flush costs far more than the puts that it carries, so a leader lets writes gather. It sends them on
-//! the next *beat* of the clock, which all its shards share: a slow beat when nobody is waiting, and a quick one when a
+//! the next *beat*, which all its shards share: a slow beat when nobody is waiting, and a quick one when a
 //! sync is. A put never wakes the lane. At most it brings the lane's alarm forward.
 
 use std::io;
@@ -16,7 +16,7 @@ use crate::beat::SlowBeat;
 use crate::clock;
 use crate::shard::{FlushToken, Urgency};
 
-/// The longest that a write waits to be sent when somebody is waiting for it. A burst of syncs, however large, shares these beats.
+/// The least time between two quick beats. A lone sync waits for none, and a burst, however large, shares them.
 const QUICK_BEAT: Duration = Duration::from_micros(500);
 
 pub(crate) struct Inbox {
@@ -38,12 +38,24 @@ struct News {
     timer_at: Time,
     is_asleep: bool,
     slow_beat: SlowBeat,
+    /// The latest quick beat, which may be yet to come.
+    quick_beat: Time,
+}
+
+impl News {
+    fn next_quick_beat(&mut self, now: Time) -> Time {
+        if self.quick_beat < now {
+            self.quick_beat = now.max(self.quick_beat + QUICK_BEAT);
+        }
+        self.quick_beat
+    }
 }
 
 impl Inbox {
     pub(crate) fn new() -> io::Result<Self> {
-        let (stirred, flushed, slow_beat) = Default::default();
-        let news = News { stirred, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false, slow_beat };
+        let (stirred, flushed, slow_beat, quick_beat) = Default::default();
+        let news =
+            News { stirred, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false, slow_beat, quick_beat };
         Ok(Self { news: Mutex::new(news), bell: Notify::new(), timer: Timer::new()? })
     }
 
@@ -53,7 +65,7 @@ impl Inbox {
         let due = match urgency {
             Urgency::Idle => return,
             Urgency::Writes => clock::now().time.next_multiple_of(news.slow_beat.period()),
-            Urgency::Awaited => clock::now().time.next_multiple_of(QUICK_BEAT),
+            Urgency::Awaited => news.next_quick_beat(clock::now().time),
             Urgency::News => Time::ZERO,
         };
         news.stirred.push((shard, due));
