@@ -17,7 +17,7 @@ pub(crate) type Outcome = Result<Response<Decoded>, Error>;
 
 /// Which connections a call may use. Replies come in order, so a call that waits must not stand before one that won't.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub(crate) enum CallKind {
     /// Answered from the leader's memory, at once.
     Prompt,
     /// Answered after a majority has been heard.
@@ -99,18 +99,18 @@ pub(crate) struct Request {
     key: Range<usize>,
     pub(crate) slot: u16,
     pub(crate) shape: Shape,
-    pub(crate) lane: Lane,
+    pub(crate) kind: CallKind,
 }
 
 impl Request {
     /// `args` is a command's name, its key, and then the rest.
-    pub(crate) fn new(args: &[&[u8]], shape: Shape, lane: Lane) -> Self {
+    pub(crate) fn new(args: &[&[u8]], shape: Shape, kind: CallKind) -> Self {
         let mut bytes = Vec::with_capacity(args.iter().fold(FRAMING_BYTES, |sum, arg| sum + arg.len() + FRAMING_BYTES));
         encode_request(&mut bytes, args);
         let header = |len: usize| "$\r\n".len() + 1 + len.checked_ilog10().unwrap_or(0) as usize;
         let (name, key) = (args[0], args[1]);
         let start = header(args.len()) + header(name.len()) + name.len() + "\r\n".len() + header(key.len());
-        Self { bytes, key: start..start + key.len(), slot: edkv_wire::slot(key), shape, lane }
+        Self { bytes, key: start..start + key.len(), slot: edkv_wire::slot(key), shape, kind }
     }
 
     pub(crate) fn key(&self) -> &[u8] {

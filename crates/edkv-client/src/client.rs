@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::call::{Call, Decoded, Lane, Request, Shape};
+use crate::call::{Call, CallKind, Decoded, Request, Shape};
 use crate::router::{Map, Router};
 use crate::scope::Ticket;
 use crate::{Answer, Connection, Credentials, Error, Fate, Options, Pending, Response, Scope, driver};
@@ -124,7 +124,7 @@ impl Client {
     /// Syncs the shard of `key` from its birth, and so fails if it has ever had a cut.
     pub fn sync_whole_history(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
         let args = [b"ED.SYNC", key.as_ref(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
-        self.start(Request::new(&args, Shape::Receipt, Lane::Waiting), None, Response::receipt_only)
+        self.start(Request::new(&args, Shape::Receipt, CallKind::Waiting), None, Response::receipt_only)
     }
 
     /// The exact verdict on one receipt. It waits only while the receipt is speculative.
@@ -136,7 +136,7 @@ impl Client {
     /// connection with other calls, so it must not wait or change the connection's state.
     pub fn command(&self, name: &str, key: impl AsRef<[u8]>, rest: &[&[u8]]) -> Pending<Response<Reply>> {
         let args = [&[name.as_bytes(), key.as_ref()], rest].concat();
-        self.start(Request::new(&args, Shape::Any, Lane::Prompt), None, Response::reply)
+        self.start(Request::new(&args, Shape::Any, CallKind::Prompt), None, Response::reply)
     }
 
     /// How many shards the cluster has.
@@ -172,7 +172,7 @@ impl Client {
         };
         let text = receipt.text();
         let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
-        self.start(Request::new(&args, shape, Lane::Waiting), None, convert)
+        self.start(Request::new(&args, shape, CallKind::Waiting), None, convert)
     }
 
     pub(crate) fn start<T>(&self, request: Request, ticket: Option<Ticket>, convert: Convert<T>) -> Pending<T> {
@@ -206,15 +206,15 @@ pub(crate) fn del(key: &[u8], durable: bool) -> Request {
 }
 
 pub(crate) fn mark(key: &[u8]) -> Request {
-    Request::new(&[b"ED.MARK", key], Shape::Receipt, Lane::Prompt)
+    Request::new(&[b"ED.MARK", key], Shape::Receipt, CallKind::Prompt)
 }
 
 /// `args` ends in `DURABLE`, which is left off unless it is wanted.
 fn maybe_durable(args: &[&[u8]], durable: bool, shape: Shape) -> Request {
     if durable {
-        Request::new(args, shape, Lane::Waiting)
+        Request::new(args, shape, CallKind::Waiting)
     } else {
-        Request::new(&args[..args.len() - 1], shape, Lane::Prompt)
+        Request::new(&args[..args.len() - 1], shape, CallKind::Prompt)
     }
 }
 

@@ -10,13 +10,13 @@ use edkv_wire::resp::{Reply, encode_request};
 
 const READ_BYTES: usize = 256 << 10;
 
-trait Pipe: Read + Write + Send {}
+trait Duplex: Read + Write + Send {}
 
-impl<T: Read + Write + Send> Pipe for T {}
+impl<T: Read + Write + Send> Duplex for T {}
 
 /// A RESP connection to one node.
 pub struct Connection {
-    stream: Box<dyn Pipe>,
+    stream: Box<dyn Duplex>,
     unparsed: Vec<u8>,
 }
 
@@ -29,7 +29,7 @@ impl Connection {
     /// Connects as [`Connection::open`] does, and logs in.
     pub fn open_as(address: SocketAddr, timeout: Duration, credentials: &Credentials) -> Result<Self> {
         let tcp = dial(address, timeout)?;
-        let stream: Box<dyn Pipe> = match &credentials.tls {
+        let stream: Box<dyn Duplex> = match &credentials.tls {
             Some(tls) => Box::new(rustls::StreamOwned::new(tls.begin(&address.ip().to_string())?, tcp)),
             None => Box::new(tcp),
         };

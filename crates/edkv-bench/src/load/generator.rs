@@ -38,11 +38,11 @@ impl Generator {
 
     /// Writes this thread's share of the keys once, so that the servers are full and every get has a right answer.
     pub(crate) async fn preload(self: Rc<Self>) -> anyhow::Result<()> {
-        let mut lanes = JoinSet::new();
-        for lane in 0..PRELOAD_IN_FLIGHT {
+        let mut writers = JoinSet::new();
+        for writer in 0..PRELOAD_IN_FLIGHT {
             let this = self.clone();
-            lanes.spawn_local(async move {
-                let keys = this.load.keys.all.iter().skip(this.index * PRELOAD_IN_FLIGHT + lane);
+            writers.spawn_local(async move {
+                let keys = this.load.keys.all.iter().skip(this.index * PRELOAD_IN_FLIGHT + writer);
                 let keys = keys.step_by(this.load.generators() * PRELOAD_IN_FLIGHT);
                 for key in keys.clone() {
                     this.insist_on_put(key, false).await?;
@@ -50,7 +50,7 @@ impl Generator {
                 if this.load.expect_losses { this.make_permanent(keys).await } else { Ok(()) }
             });
         }
-        lanes.join_all().await.into_iter().collect()
+        writers.join_all().await.into_iter().collect()
     }
 
     /// A failover may have erased some of the preload, or may yet, and a key with no value would pass for a wrong answer.

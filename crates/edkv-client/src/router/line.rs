@@ -1,4 +1,4 @@
-//! The calls for one shard in one lane, and how their order survives a refusal.
+//! The calls of one kind for one shard, and how their order survives a refusal.
 //!
 //! When a call is refused, later ones may already be on their way, and the node may accept those. So the line stops
 //! sending, and collects the *bounced* calls until every reply is in. Then they go back to its head, in order. A
@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
-use super::LANES;
+use super::CALL_KINDS;
 use super::link::LinkId;
-use crate::call::{Call, Lane, Outcome};
+use crate::call::{Call, CallKind, Outcome};
 use crate::{Cause, Error};
 
 /// The most calls that a line has on the wire.
@@ -24,19 +24,19 @@ pub(super) struct LineId(usize);
 
 impl LineId {
     pub(super) fn of(call: &Call) -> Self {
-        Self(call.shard as usize * LANES.len() + call.request.lane as usize)
+        Self(call.shard as usize * CALL_KINDS.len() + call.request.kind as usize)
     }
 
     pub(super) fn all(shards: usize) -> impl Iterator<Item = Self> {
-        (0..shards * LANES.len()).map(Self)
+        (0..shards * CALL_KINDS.len()).map(Self)
     }
 
     pub(super) fn shard(self) -> u32 {
-        (self.0 / LANES.len()) as u32
+        (self.0 / CALL_KINDS.len()) as u32
     }
 
-    pub(super) fn lane(self) -> Lane {
-        LANES[self.0 % LANES.len()]
+    pub(super) fn kind(self) -> CallKind {
+        CALL_KINDS[self.0 % CALL_KINDS.len()]
     }
 }
 

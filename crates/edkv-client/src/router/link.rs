@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use super::line::LineId;
 use super::map::NodeId;
 use crate::Options;
-use crate::call::{Call, Lane, Shape};
+use crate::call::{Call, CallKind, Shape};
 
 /// The most waiting links to one node. If more of its shards wait at once, they share.
 const MAX_WAITING_LINKS: usize = 64;
@@ -63,7 +63,7 @@ impl Awaited {
 }
 
 pub(super) struct Link {
-    pub(super) lane: Lane,
+    pub(super) kind: CallKind,
     pub(super) greeted: bool,
     /// The lines that have asked to be taken from. One may since have gone elsewhere.
     pub(super) due: VecDeque<LineId>,
@@ -97,7 +97,7 @@ impl Link {
     pub(super) fn gathers(&mut self, now: Instant) -> bool {
         let since = |sent: Option<&(Awaited, Instant)>| sent.map_or(Duration::ZERO, |&(_, at)| now - at);
         let (oldest, latest) = (since(self.awaited.front()), since(self.awaited.back()));
-        let is_slow = self.lane == Lane::Prompt && oldest >= SLOW.0 && self.awaited.len() >= SLOW.1;
+        let is_slow = self.kind == CallKind::Prompt && oldest >= SLOW.0 && self.awaited.len() >= SLOW.1;
         self.gathering = is_slow && latest * WRITES_PER_ROUND_TRIP < oldest;
         self.gathering
     }
@@ -193,30 +193,30 @@ impl Links {
     }
 
     /// The link to `node` for a line that has none, opened if need be.
-    pub(super) fn choose(&mut self, node: NodeId, address: &str, lane: Lane, now: Instant) -> LinkId {
-        self.best(node, lane).unwrap_or_else(|| self.open(node, address, lane, now))
+    pub(super) fn choose(&mut self, node: NodeId, address: &str, kind: CallKind, now: Instant) -> LinkId {
+        self.best(node, kind).unwrap_or_else(|| self.open(node, address, kind, now))
     }
 
     pub(super) fn has_prompt_link(&self, node: NodeId) -> bool {
-        self.best(node, Lane::Prompt).is_some()
+        self.best(node, CallKind::Prompt).is_some()
     }
 
     /// The open link that will do, if there is one.
-    fn best(&self, node: NodeId, lane: Lane) -> Option<LinkId> {
+    fn best(&self, node: NodeId, kind: CallKind) -> Option<LinkId> {
         let of_node = self.links.range(LinkId { node, serial: 0 }..=LinkId { node, serial: u64::MAX });
-        let mut in_lane = of_node.filter(|(_, link)| link.lane == lane);
-        let existing = match lane {
-            Lane::Prompt => in_lane.next(),
-            Lane::Waiting => in_lane.clone().find(|(_, link)| link.is_free()).or_else(|| {
-                let full = in_lane.clone().count() >= MAX_WAITING_LINKS;
+        let mut of_kind = of_node.filter(|(_, link)| link.kind == kind);
+        let existing = match kind {
+            CallKind::Prompt => of_kind.next(),
+            CallKind::Waiting => of_kind.clone().find(|(_, link)| link.is_free()).or_else(|| {
+                let full = of_kind.clone().count() >= MAX_WAITING_LINKS;
                 // The one that spoke last is the least likely to be stuck.
-                in_lane.max_by_key(|(_, link)| link.quiet_since).filter(|_| full)
+                of_kind.max_by_key(|(_, link)| link.quiet_since).filter(|_| full)
             }),
         };
         existing.map(|(&id, _)| id)
     }
 
-    fn open(&mut self, node: NodeId, address: &str, lane: Lane, now: Instant) -> LinkId {
+    fn open(&mut self, node: NodeId, address: &str, kind: CallKind, now: Instant) -> LinkId {
         let (id, bell) = (LinkId { node, serial: self.next_serial }, Arc::new(Notify::new()));
         self.next_serial += 1;
         self.dials.push(Dial {
@@ -231,7 +231,7 @@ impl Links {
         let (due, awaited, questions) = Default::default();
         self.links.insert(
             id,
-            Link { lane, greeted: false, gathering: false, due, awaited, questions, quiet_since: now, bell },
+            Link { kind, greeted: false, gathering: false, due, awaited, questions, quiet_since: now, bell },
         );
         id
     }
@@ -244,7 +244,7 @@ mod tests {
     /// When a link writes, in microseconds, if it has a question for every ten and each is answered after `round_trip`.
     fn writes(round_trip: Duration) -> Vec<u64> {
         let (mut links, start) = (Links::new(Options::default(), Arc::default()), Instant::now());
-        let id = links.open(NodeId(0), "a0", Lane::Prompt, start);
+        let id = links.open(NodeId(0), "a0", CallKind::Prompt, start);
         let link = links.get_mut(id).unwrap();
         let writes = (0..20_000).step_by(10).filter(|&micros| {
             let now = start + Duration::from_micros(micros);

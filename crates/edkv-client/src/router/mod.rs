@@ -1,6 +1,6 @@
 //! Every decision about a call, free of I/O.
 //!
-//! A call waits in a [`Line`], of which each shard has one for each [`Lane`]. When a line has something to send, it
+//! A call waits in a [`Line`], of which each shard has one for each [`CallKind`]. When a line has something to send, it
 //! becomes *due* on a [`Link`] to the shard's leader, and rings that link's task. The task takes the calls of all its
 //! due lines at once, which batches them without a timer. A line that cannot send is simply not due, so it is in
 //! nobody's way. `watch` deals with all that takes time to notice.
@@ -23,7 +23,7 @@ use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::map::Map;
 use self::map::NodeId;
 pub(crate) use self::watch::{RETRY, TICK};
-use crate::call::{Call, Decoded, Lane};
+use crate::call::{Call, CallKind, Decoded};
 use crate::{Cause, Error, Options, Response};
 
 /// A link takes no more calls once it has this much to write.
@@ -135,7 +135,7 @@ impl Router {
             Some(link) if link.node == leader => link,
             // The old leader's replies come first, or what it refuses would land behind what is sent now.
             Some(_) if line.in_flight() > 0 => return,
-            _ => self.links.choose(leader, self.map.address(leader), id.lane(), now),
+            _ => self.links.choose(leader, self.map.address(leader), id.kind(), now),
         };
         line.fall_due(link);
         self.links.add_due(link, id, now);
@@ -269,5 +269,5 @@ impl Router {
     }
 }
 
-/// The lanes, in the order of a shard's lines.
-const LANES: [Lane; 2] = [Lane::Prompt, Lane::Waiting];
+/// The kinds of call, in the order of a shard's lines.
+const CALL_KINDS: [CallKind; 2] = [CallKind::Prompt, CallKind::Waiting];

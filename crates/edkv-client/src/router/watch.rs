@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::Router;
 use super::line::LineId;
 use super::link::LinkId;
-use crate::call::Lane;
+use crate::call::CallKind;
 
 /// How often the router looks, while it has any calls. No call that can be sent waits for a tick.
 pub(crate) const TICK: Duration = Duration::from_millis(5);
@@ -62,7 +62,7 @@ impl Router {
         let Some(link) = self.links.get(id) else { return };
         let (silence, idleness) = (link.silence(now), link.idleness(now));
         // Silence on a waiting link may only mean that its shard is slow to commit.
-        if link.lane == Lane::Prompt && silence > self.options.suspect_after {
+        if link.kind == CallKind::Prompt && silence > self.options.suspect_after {
             self.map.set_suspect(id.node, true);
         }
         if silence > self.options.reply_timeout || idleness > IDLE_TIMEOUT {
@@ -116,7 +116,7 @@ impl Router {
             asked.push(self.map.random_node());
         }
         for node in asked {
-            let link = self.links.choose(node, self.map.address(node), Lane::Prompt, now);
+            let link = self.links.choose(node, self.map.address(node), CallKind::Prompt, now);
             self.links.get_mut(link).expect("it was just chosen").survey(with_nodes);
         }
     }
@@ -126,7 +126,7 @@ impl Router {
         let leaders = in_doubt.iter().filter_map(|&shard| self.map.suspect_leader(shard));
         let unlinked: BTreeSet<_> = leaders.filter(|&node| !self.links.has_prompt_link(node)).collect();
         for node in fastrand::choose_multiple(unlinked, SURVEY_DIALS) {
-            self.links.choose(node, self.map.address(node), Lane::Prompt, now);
+            self.links.choose(node, self.map.address(node), CallKind::Prompt, now);
         }
     }
 }
@@ -154,7 +154,7 @@ mod tests {
         let map = Map::new((0..SHARDS).map(node).collect(), (0..SHARDS).map(shard).collect()).unwrap();
         let mut router = Router::new(map, Options::default());
         for shard in 0..SHARDS {
-            let request = Request::new(&[b"ED.GET", b"key"], Shape::Value, Lane::Prompt);
+            let request = Request::new(&[b"ED.GET", b"key"], Shape::Value, CallKind::Prompt);
             let (deadline, caller) = (now + IDLE_TIMEOUT, oneshot::channel().0);
             router.submit(Call { request, shard, deadline, caller, ticket: None }, now);
         }

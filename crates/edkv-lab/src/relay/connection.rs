@@ -9,7 +9,7 @@ use mio::{Interest, Registry, Token};
 use parking_lot::RwLock;
 
 use super::Route;
-use super::lane::Lane;
+use super::pipe::Pipe;
 use crate::Network;
 
 const CALLER: usize = 0;
@@ -24,8 +24,8 @@ const STRANGER: &str = "";
 
 pub(super) struct Connection {
     ends: [TcpStream; 2],
-    /// `lanes[end]` carries what `ends[end]` sends. Both stand still until `from` is known.
-    lanes: [Lane; 2],
+    /// `pipes[end]` carries what `ends[end]` sends. Both stand still until `from` is known.
+    pipes: [Pipe; 2],
     from: Option<String>,
     to: String,
     /// When its worker means to give it the next turn.
@@ -35,7 +35,7 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(caller: TcpStream, target: TcpStream, route: &Route) -> Self {
         let (from, to) = (route.from.clone(), route.to.clone());
-        Self { ends: [caller, target], lanes: [Lane::new(), Lane::new()], from, to, alarm: None }
+        Self { ends: [caller, target], pipes: [Pipe::new(), Pipe::new()], from, to, alarm: None }
     }
 
     pub(super) fn register(&mut self, registry: &Registry, token: impl Fn(usize) -> Token) -> io::Result<()> {
@@ -48,48 +48,48 @@ impl Connection {
     pub(super) fn note(&mut self, end: usize, event: &Event) {
         let has_closed = event.is_read_closed() || event.is_error();
         if event.is_readable() || has_closed {
-            self.lanes[end].note_sender_readable(has_closed);
+            self.pipes[end].note_sender_readable(has_closed);
         }
         if event.is_writable() || event.is_error() {
-            self.lanes[1 - end].note_receiver_writable();
+            self.pipes[1 - end].note_receiver_writable();
         }
     }
 
     pub(super) fn reconsider(&mut self, network: &Network) {
         if let Some(from) = &self.from {
-            self.lanes[CALLER].conditions = network.conditions(from, &self.to);
-            self.lanes[TARGET].conditions = network.conditions(&self.to, from);
+            self.pipes[CALLER].conditions = network.conditions(from, &self.to);
+            self.pipes[TARGET].conditions = network.conditions(&self.to, from);
         }
     }
 
     /// Reads what has come and writes what is due. Returns when to call again, if no event comes first.
     pub(super) fn take_turn(&mut self, scratch: &mut [u8], network: &RwLock<Network>) -> Option<Instant> {
         for end in [CALLER, TARGET] {
-            self.lanes[end].receive(&self.ends[end], scratch);
+            self.pipes[end].receive(&self.ends[end], scratch);
         }
         if self.from.is_none() {
-            self.from = caller_named_in(&self.lanes[CALLER]);
+            self.from = caller_named_in(&self.pipes[CALLER]);
             self.reconsider(&network.read());
         }
         for end in [CALLER, TARGET] {
-            self.lanes[end].deliver(&self.ends[1 - end]);
+            self.pipes[end].deliver(&self.ends[1 - end]);
         }
-        self.lanes.iter().filter_map(Lane::next_turn).min()
+        self.pipes.iter().filter_map(Pipe::next_turn).min()
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.lanes.iter().all(Lane::is_finished)
+        self.pipes.iter().all(Pipe::is_finished)
     }
 }
 
 /// `None` while it is too early to tell.
-fn caller_named_in(lane: &Lane) -> Option<String> {
-    let start: Vec<u8> = lane.held().take(MAX_GREETING_BYTES).collect();
+fn caller_named_in(pipe: &Pipe) -> Option<String> {
+    let start: Vec<u8> = pipe.held().take(MAX_GREETING_BYTES).collect();
     if start.starts_with(GREETING_START) && start.contains(&b'\n') {
         return Some(String::from_utf8_lossy(&start).split_whitespace().nth(3).unwrap_or(STRANGER).to_owned());
     }
     let may_yet_greet = start.iter().zip(GREETING_START).all(|(got, expected)| got == expected)
         && start.len() < MAX_GREETING_BYTES
-        && !lane.sender_has_closed();
+        && !pipe.sender_has_closed();
     (!may_yet_greet).then(|| STRANGER.to_owned())
 }

@@ -1,6 +1,6 @@
 //! A TCP relay that gives loopback the delays and failures of a [`Network`], with no help from either end.
 //!
-//! One thread accepts, and deals each [`connection`] to a [`worker`]. A connection is two [`lane`]s, one each way,
+//! One thread accepts, and deals each [`connection`] to a [`worker`]. A connection is two [`pipe`]s, one each way,
 //! in which bytes wait until they are due.
 //!
 //! A cut is a black hole, as it is under real TCP: nobody is told, nothing arrives, not even a close, and the sender's
@@ -9,7 +9,7 @@
 mod acceptor;
 mod connection;
 mod fleet;
-mod lane;
+mod pipe;
 mod worker;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};

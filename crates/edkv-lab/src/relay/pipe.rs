@@ -10,13 +10,13 @@ use mio::net::TcpStream;
 
 use crate::network::Conditions;
 
-/// What a lane may hold while it flows: a gigabyte a second for 4 ms.
+/// What a pipe may hold while it flows: a gigabyte a second for 4 ms.
 const MAX_FLOWING_BYTES: usize = 4 << 20;
 
 /// What it may take in while it is cut, congested or not being read. Beyond this the sender's writes block.
 const MAX_STALLED_BYTES: usize = 64 << 10;
 
-/// A congested lane moves in small steps, so that it trickles and does not come in bursts.
+/// A congested pipe moves in small steps, so that it trickles and does not come in bursts.
 const CONGESTED_READ_BYTES: usize = 4 << 10;
 
 const MAX_CHUNKS_PER_WRITE: usize = 64;
@@ -44,18 +44,18 @@ enum Receiver {
     Finished,
 }
 
-pub(super) struct Lane {
+pub(super) struct Pipe {
     pub(super) conditions: Conditions,
     chunks: VecDeque<Chunk>,
     held_bytes: usize,
-    /// A congested lane delivers nothing more until then.
+    /// A congested pipe delivers nothing more until then.
     busy_until: Instant,
     sender: Sender,
     receiver: Receiver,
 }
 
-impl Lane {
-    /// A lane that is cut until it is told otherwise.
+impl Pipe {
+    /// A pipe that is cut until it is told otherwise.
     pub(super) fn new() -> Self {
         Self {
             conditions: Conditions { is_cut: true, delay: Duration::ZERO, bytes_per_second: None },
