@@ -1,11 +1,12 @@
 //! The threads that serve clients: as few as the load needs, and those kept awake.
 //!
 //! Waking a thread costs more than a put does, and now and then takes a millisecond. A load that is spread thinly over
-//! many threads has them all sleeping between requests. So every connection starts on the first thread. A thread that
-//! is getting full passes some of its connections to one that is not, and passes them back when the rush is over. And
-//! a thread whose requests are coming thick and fast polls briefly for the next before it sleeps.
+//! many threads has them all sleeping between requests. So every connection starts on the first thread, and others
+//! come on duty only as the [`rota`] calls for them. A thread whose requests are coming thick and fast polls briefly
+//! for the next before it sleeps.
 
-mod pace;
+mod load;
+mod rota;
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -20,39 +21,32 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
-use self::pace::{Load, Pace};
+use self::load::Meter;
+use self::rota::{Plan, Rota};
 use crate::threads::{self, Slice};
 
 /// How many connections may wait for the thread that will serve them.
 const MAX_WAITING: usize = 256;
+/// A thread polls only while it works for this share of the time anyway, which bounds the waste.
+const DENSE: f32 = 0.3;
 
 /// All that there is to do for one client. It may be polled on one thread and then on another.
 pub(crate) type Connection = Pin<Box<dyn Future<Output = io::Result<()>> + Send>>;
 
-pub(crate) struct Crew(Vec<Member>);
-
-struct Member {
-    connections: mpsc::Sender<Connection>,
-    load: Mutex<Load>,
+pub(crate) struct Crew {
+    threads: Vec<mpsc::Sender<Connection>>,
+    rota: Mutex<Rota>,
 }
 
 impl Crew {
     /// Starts `count` threads, each of which polls for up to `linger` before it sleeps.
     pub(crate) fn start(count: NonZeroUsize, linger: Duration) -> io::Result<Arc<Self>> {
-        let (senders, receivers): (Vec<_>, Vec<_>) = (0..count.get()).map(|_| mpsc::channel(MAX_WAITING)).unzip();
-        let member = |connections| Member { connections, load: Mutex::new(Load::none(Instant::now())) };
-        let crew = Arc::new(Self(senders.into_iter().map(member).collect()));
+        let (threads, receivers): (Vec<_>, Vec<_>) = (0..count.get()).map(|_| mpsc::channel(MAX_WAITING)).unzip();
+        let crew = Arc::new(Self { threads, rota: Mutex::new(Rota::new(count.get(), Instant::now())) });
         for (number, connections) in receivers.into_iter().enumerate() {
             let crew = crew.clone();
             threads::spawn_event_loop(format!("client-{number}"), Slice::CLIENTS, connections, move || {
-                let pace = RefCell::new(Pace::new(Instant::now()));
-                let thread = Rc::new(Thread {
-                    crew,
-                    number,
-                    pace,
-                    is_lingering: Cell::new(false),
-                    start_lingering: Notify::new(),
-                });
+                let thread = Rc::new(Thread::new(crew, number));
                 tokio::task::spawn_local(thread.clone().linger(linger));
                 move |connection| thread.clone().attend(connection)
             })?;
@@ -66,41 +60,48 @@ impl Crew {
 
     async fn pass(&self, connection: Connection, to: usize) {
         // A thread outlives its senders, so this cannot fail.
-        let _ = self.0[to].connections.send(connection).await;
-    }
-
-    /// Records the load of thread `number`, and returns every thread's.
-    fn compare(&self, number: usize, load: Load) -> Vec<Load> {
-        *self.0[number].load.lock() = load;
-        self.0.iter().map(|member| *member.load.lock()).collect()
+        let _ = self.threads[to].send(connection).await;
     }
 }
 
 struct Thread {
     crew: Arc<Crew>,
     number: usize,
-    pace: RefCell<Pace>,
+    meter: RefCell<Meter>,
+    plan: RefCell<Plan>,
+    last_turn_ended: Cell<Instant>,
+    is_dense: Cell<bool>,
     is_lingering: Cell<bool>,
     start_lingering: Notify,
 }
 
 impl Thread {
+    fn new(crew: Arc<Crew>, number: usize) -> Self {
+        let now = Instant::now();
+        Self {
+            crew,
+            number,
+            meter: RefCell::new(Meter::new(now)),
+            plan: RefCell::new(Plan::Keep),
+            last_turn_ended: Cell::new(now),
+            is_dense: Cell::new(false),
+            is_lingering: Cell::new(false),
+            start_lingering: Notify::new(),
+        }
+    }
+
     /// Gives a connection its turns, until it ends or goes to another thread.
     async fn attend(self: Rc<Self>, mut connection: Connection) -> io::Result<()> {
-        let mut last_period = None;
+        let mut meter = Meter::new(Instant::now());
         let moved_to = poll_fn(|cx| {
             let began = Instant::now();
             if let Poll::Ready(ended) = connection.as_mut().poll(cx) {
                 return Poll::Ready(ended.map(|()| None));
             }
-            let (mut pace, now) = (self.pace.borrow_mut(), Instant::now());
-            if let Some(load) = pace.count_turn(began, now) {
-                pace.plan(self.number, &self.crew.compare(self.number, load), now);
-            }
-            if pace.is_dense() && !self.is_lingering.replace(true) {
-                self.start_lingering.notify_one();
-            }
-            pace.place(&mut last_period).map_or(Poll::Pending, |to| Poll::Ready(Ok(Some(to))))
+            let ended = Instant::now();
+            self.count_turn(began, ended);
+            let to = meter.count_turn(began, ended).and_then(|share| self.plan.borrow_mut().place(share));
+            to.map_or(Poll::Pending, |to| Poll::Ready(Ok(Some(to))))
         });
         if let Some(to) = moved_to.await? {
             self.crew.pass(connection, to).await;
@@ -108,12 +109,23 @@ impl Thread {
         Ok(())
     }
 
+    fn count_turn(&self, began: Instant, ended: Instant) {
+        self.last_turn_ended.set(ended);
+        if let Some(share) = self.meter.borrow_mut().count_turn(began, ended) {
+            let (load, plan) = self.crew.rota.lock().report(self.number, share, ended);
+            self.plan.replace(plan);
+            self.is_dense.set(load.usual > DENSE);
+        }
+        if self.is_dense.get() && !self.is_lingering.replace(true) {
+            self.start_lingering.notify_one();
+        }
+    }
+
     /// Keeps the event loop from sleeping: for as long as a task is ready to run, it only glances at its sockets.
     async fn linger(self: Rc<Self>, limit: Duration) {
-        let is_worthwhile = |pace: &Pace| pace.is_dense() && pace.last_turn_ended().elapsed() < limit;
         while !limit.is_zero() {
             self.start_lingering.notified().await;
-            while is_worthwhile(&self.pace.borrow()) {
+            while self.is_dense.get() && self.last_turn_ended.get().elapsed() < limit {
                 tokio::task::yield_now().await;
             }
             self.is_lingering.set(false);

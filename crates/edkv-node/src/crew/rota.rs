@@ -1,0 +1,162 @@
+//! Which client threads are on duty, and who should pass work to whom.
+//!
+//! Those on duty are always the first few. Their number follows the total load, and among them the load is kept level:
+//! the tail of the latency is that of the busiest.
+
+use std::time::{Duration, Instant};
+
+use super::load::Load;
+
+/// When the threads on duty have just been this busy, on average, one more joins them for a `TRIAL`.
+const FULL: f32 = 0.8;
+const TRIAL: Duration = Duration::from_millis(500);
+/// A thread stays for a `LULL` after those before it would last have been busier than this without it. That is long,
+/// because a rush that has come once tends to come again.
+const COMFORTABLE: f32 = 0.7;
+const LULL: Duration = Duration::from_secs(5);
+/// Two threads' loads may differ by this much.
+const UNEVEN: f32 = 0.2;
+
+pub(super) struct Rota {
+    loads: Vec<Load>,
+    /// Until when each thread, and so every thread before it, is on duty.
+    wanted_until: Vec<Instant>,
+}
+
+/// What one thread does with its connections, for one period.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Plan {
+    Keep,
+    /// Pass on connections that make up about `surplus` of its load.
+    Shed {
+        to: usize,
+        surplus: f32,
+    },
+    /// Deal them all out to the first `threads`.
+    Leave {
+        threads: usize,
+        dealt: usize,
+    },
+}
+
+impl Rota {
+    pub(super) fn new(threads: usize, now: Instant) -> Self {
+        Self { loads: vec![Load::none(now); threads], wanted_until: vec![now; threads] }
+    }
+
+    /// Takes in that `share` of thread `me`'s last period was work. Returns its load, and its plan for the next.
+    pub(super) fn report(&mut self, me: usize, share: f32, now: Instant) -> (Load, Plan) {
+        self.loads[me] = self.loads[me].followed_by(share, now);
+        let loads: Vec<_> = self.loads.iter().map(|load| load.as_of(now)).collect();
+        let (latest, usual) = loads.iter().fold((0.0, 0.0), |sum, load| (sum.0 + load.latest, sum.1 + load.usual));
+
+        self.want((usual / COMFORTABLE) as usize, now + LULL);
+        self.want((latest / FULL) as usize, now + TRIAL);
+        let threads = 1 + self.wanted_until.iter().rposition(|&until| until > now).unwrap_or(0);
+
+        let idlest = (0..threads).min_by(|&a, &b| loads[a].latest.total_cmp(&loads[b].latest)).unwrap_or(0);
+        let plan = if me >= threads {
+            Plan::Leave { threads, dealt: 0 }
+        } else if loads[me].latest - loads[idlest].latest > UNEVEN {
+            Plan::Shed { to: idlest, surplus: loads[me].latest - latest / threads as f32 }
+        } else {
+            Plan::Keep
+        };
+        (loads[me], plan)
+    }
+
+    fn want(&mut self, thread: usize, until: Instant) {
+        let thread = thread.min(self.wanted_until.len() - 1);
+        self.wanted_until[thread] = self.wanted_until[thread].max(until);
+    }
+}
+
+impl Plan {
+    /// Where a connection should go, if anywhere, given the `share` of a thread that it takes.
+    pub(super) fn place(&mut self, share: f32) -> Option<usize> {
+        match self {
+            // A heavier one would leave the two threads about as uneven as they are, and come straight back.
+            Self::Shed { to, surplus } if share < *surplus * 1.5 => {
+                *surplus -= share;
+                Some(*to)
+            }
+            Self::Leave { threads, dealt } => {
+                *dealt += 1;
+                Some(*dealt % *threads)
+            }
+            Self::Shed { .. } | Self::Keep => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::load::PERIOD;
+    use super::*;
+
+    /// Eight threads, and connections that each take a known share of whichever thread they are on.
+    struct Model {
+        rota: Rota,
+        now: Instant,
+        threads: [Vec<f32>; 8],
+        moves: usize,
+    }
+
+    impl Model {
+        fn new(connections: &[f32]) -> Self {
+            let (now, mut threads) = (Instant::now(), <[Vec<f32>; 8]>::default());
+            threads[0] = connections.to_vec();
+            Self { rota: Rota::new(threads.len(), now), now, threads, moves: 0 }
+        }
+
+        /// Runs for `span` with each connection `times` as busy as usual. Returns the loads of the threads in use.
+        fn run(&mut self, span: Duration, times: f32) -> Vec<f32> {
+            let demand = |connections: &Vec<f32>| connections.iter().sum::<f32>() * times;
+            for _ in 0..span.div_duration_f32(PERIOD) as u32 {
+                self.now += PERIOD;
+                for me in 0..self.threads.len() {
+                    let asked = demand(&self.threads[me]);
+                    let (_, mut plan) = self.rota.report(me, asked.min(0.88), self.now);
+                    for connection in std::mem::take(&mut self.threads[me]) {
+                        let to = plan.place(connection * times * (0.88 / asked).min(1.0));
+                        self.moves += usize::from(to.is_some());
+                        self.threads[to.unwrap_or(me)].push(connection);
+                    }
+                }
+            }
+            self.threads.iter().map(demand).filter(|&load| load > 0.0).collect()
+        }
+    }
+
+    #[test]
+    fn a_load_that_one_thread_can_carry_stays_on_it() {
+        assert_eq!(Model::new(&[0.006; 100]).run(LULL, 1.0).len(), 1);
+    }
+
+    #[test]
+    fn a_heavy_load_is_soon_spread_evenly_and_then_left_alone() {
+        let mut model = Model::new(&[0.006; 300]);
+        let loads = model.run(20 * PERIOD, 1.0);
+        assert!(loads.len() == 3 && loads.iter().all(|&load| load < 0.75), "{loads:?}");
+        let moves = model.moves;
+        model.run(LULL * 2, 1.0);
+        assert_eq!(model.moves, moves);
+    }
+
+    #[test]
+    fn light_connections_leave_a_heavy_one_and_it_stays_put() {
+        let mut model = Model::new(&[0.85, 0.02, 0.02, 0.02]);
+        model.run(LULL, 1.0);
+        assert_eq!((model.threads[0].as_slice(), model.moves), ([0.85].as_slice(), 3));
+    }
+
+    #[test]
+    fn a_thread_leaves_soon_after_a_blip_and_long_after_a_rush() {
+        let mut model = Model::new(&[0.005; 100]);
+        assert_eq!(model.run(4 * PERIOD, 2.0).len(), 2);
+        assert_eq!(model.run(TRIAL * 2, 1.0).len(), 1);
+        assert_eq!(model.run(TRIAL * 2, 2.0).len(), 2);
+        assert_eq!(model.run(LULL / 2, 1.0).len(), 2);
+        assert_eq!(model.run(LULL, 1.0).len(), 1);
+    }
+}
