@@ -62,9 +62,6 @@ pub struct Options {
     pub linger: Duration,
     /// Who may connect.
     pub security: Security,
-    /// Has the allocator give free memory back to the system now. Recovery leaves much, and an allocator that got to it
-    /// in its own time would do so in the middle of some client's put.
-    pub release_memory: fn(),
 }
 
 /// Why a node could not start, or had to stop.
@@ -132,7 +129,6 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
         let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes));
         let (log, steward) = recover(&node, &options)?;
-        (options.release_memory)();
         let mut disk_failure = start_storage(&node, log)?;
         tokio::spawn(admit_peers(node.clone(), peer_listener, start_lanes(&node)?));
         tokio::spawn(admit_clients(node.clone(), client_listener, Crew::start(options.threads, options.linger)?));

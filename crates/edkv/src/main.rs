@@ -1,5 +1,6 @@
 //! The `edkv` command line. Each subcommand has a module, which parses its flags and calls into a library crate.
 
+mod allocator;
 mod bench;
 mod dev;
 mod inspect;
@@ -19,9 +20,6 @@ mod torture;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded, replicated key-value store whose puts return before replication.
 #[derive(Parser)]

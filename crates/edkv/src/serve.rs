@@ -72,6 +72,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         std::process::abort();
     }));
 
+    crate::allocator::release_in_background()?;
     let executor = (!args.no_executor).then(|| executor_for(&args));
     let origin = match args.cluster {
         Some(path) => Origin::File(Box::new(ClusterFile::load(path)?)),
@@ -81,7 +82,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let options = edkv_node::Options {
         origin,
         security: args.security.load(&args.node)?,
-        release_memory,
         node: args.node,
         data: args.data,
         witness: args.witness,
@@ -92,12 +92,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
         threads: args.threads.or(NonZeroUsize::new(cores * 3 / 4)).unwrap_or(NonZeroUsize::MIN),
     };
     Ok(edkv_node::serve(options, executor)?)
-}
-
-#[expect(unsafe_code, reason = "mimalloc has no safe wrapper of this")]
-fn release_memory() {
-    // SAFETY: it has no preconditions, and touches only memory that is free.
-    unsafe { libmimalloc_sys::mi_collect(true) };
 }
 
 fn executor_for(args: &Args) -> Command {
