@@ -10,8 +10,8 @@ use std::time::Duration;
 use ed_raft::Time;
 
 /// The beat while all is well. The others are its doublings, so that lanes and heartbeats stay in step.
-const USUAL: Duration = Duration::from_millis(5);
-const MAX_DOUBLINGS: u32 = 3;
+const USUAL: Duration = Duration::from_millis(10);
+const MAX_DOUBLINGS: u32 = 2;
 /// It quickens by one step after so long without a reason to be as slow as it is.
 const CALM: Duration = Duration::from_millis(500);
 
@@ -56,8 +56,8 @@ mod tests {
     fn it_slows_with_commits_and_its_own_delay_does_not_keep_it_slow() {
         let (mut beat, mut now) = Default::default();
         assert_eq!(
-            [9, 16, 35, 500, 25, 9].map(|commit_ms| after(&mut beat, &mut now, commit_ms)),
-            [5, 10, 20, 40, 20, 5]
+            [9, 25, 35, 500, 35, 9].map(|commit_ms| after(&mut beat, &mut now, commit_ms)),
+            [10, 10, 20, 40, 20, 10]
         );
     }
 }
