@@ -82,9 +82,9 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is too slow for syncs of 20 ms"
 
-      # The log aims at the larger of 64 MiB and the checkpoints.
+      # The log aims at the larger of 64 MiB and twice the checkpoints.
       - alert: EdkvLogOutgrowsCheckpoints
-        expr: edkv_log_bytes > 3 * clamp_min(edkv_checkpoint_bytes, 64 * 1024 * 1024)
+        expr: edkv_log_bytes > 3 * clamp_min(2 * edkv_checkpoint_bytes, 64 * 1024 * 1024)
         for: 10m
         labels: { severity: ticket }
         annotations:

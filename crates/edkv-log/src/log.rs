@@ -21,12 +21,15 @@ const MAX_OVERSIZE: u64 = 4;
 /// Every start adds a segment, however little it then writes. This many are allowed beyond what the budget explains.
 const MAX_SMALL_SEGMENTS: u64 = 32;
 
+/// How much log is kept for each byte of checkpoint. More means less writing of checkpoints, and a longer replay.
+const LOG_PER_CHECKPOINT: u64 = 2;
+
 /// The sizes that the log works to. They may differ from one start to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The size at which a segment is full. Disk is given back a segment at a time.
     pub segment_bytes: u64,
-    /// How much log may be kept, if that is more than the total of the checkpoints.
+    /// How much log may be kept, if that is more than twice the total of the checkpoints.
     pub min_log_bytes: u64,
 }
 
@@ -151,10 +154,11 @@ impl Log {
 
     /// The groups that should begin a checkpoint now, most urgent first. A group is named until it has begun one.
     ///
-    /// If they do, the log stays near the larger of [`Options::min_log_bytes`] and the total of the checkpoints, and
+    /// If they do, the log stays near the larger of [`Options::min_log_bytes`] and twice the checkpoints, and
     /// the work comes evenly. A group with no record since its checkpoint is never named.
     pub fn in_the_way(&self) -> Vec<Group> {
-        let (end, budget) = (self.head.end.position, self.checkpoint_bytes().max(self.options.min_log_bytes));
+        let (end, budget) =
+            (self.head.end.position, (LOG_PER_CHECKPOINT * self.checkpoint_bytes()).max(self.options.min_log_bytes));
         let max_closed = budget / self.options.segment_bytes.max(1) + MAX_SMALL_SEGMENTS;
         let budget = match self.closed.iter().nth_back(max_closed as usize) {
             Some(one_too_many) => budget.min(end - one_too_many.end),
