@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, File};
@@ -37,6 +38,8 @@ impl Checkpoint {
 pub struct Checkpoints {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) run: u64,
+    /// Old checkpoints to write over. [Chores](crate::Chores) put them here.
+    pub(crate) used: Arc<Mutex<Vec<Name>>>,
 }
 
 impl Checkpoints {
@@ -45,7 +48,12 @@ impl Checkpoints {
     pub fn create(&self, group: Group, id: u64) -> Result<CheckpointWriter> {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
         let (buffer, checksum) = header(&name);
-        Ok(CheckpointWriter { file: self.disk.create(&name)?, disk: self.disk.clone(), buffer, size: 0, checksum })
+        let used = self.used.lock().pop();
+        let file = match used {
+            Some(used) => self.disk.rename(&used.to_string(), &name).and_then(|()| self.disk.edit(&name))?,
+            None => self.disk.create(&name)?,
+        };
+        Ok(CheckpointWriter { file, disk: self.disk.clone(), buffer, size: 0, checksum })
     }
 }
 
@@ -73,6 +81,10 @@ impl CheckpointWriter {
     /// [`Batch::finish_checkpoint`](crate::Batch::finish_checkpoint).
     pub fn finish(mut self) -> Result<u64> {
         self.flush(self.buffer.len())?;
+        if self.file.size()? > self.size {
+            self.file.truncate(self.size)?;
+            self.file.sync()?;
+        }
         self.disk.sync()?;
         Ok(self.size)
     }

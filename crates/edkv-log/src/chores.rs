@@ -1,7 +1,8 @@
 //! The log's slow work, kept off the path of a flush: making the next segment, and getting rid of garbage.
 //!
-//! New segments are written over old ones where possible. A flush that extends a file must save its length and its
-//! new blocks as well, and waits for whatever else the file system is doing. One that overwrites saves only the bytes.
+//! New segments and checkpoints are written over old ones where possible. A flush that extends a file must save its
+//! length and its new blocks as well, and waits for whatever else the file system is doing, such as freeing the blocks
+//! of a deleted file. One that overwrites saves only the bytes.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -14,8 +15,8 @@ use crate::name::Name;
 use crate::segment::Writer;
 use crate::{Owner, Result};
 
-/// How many old segments may wait to be written over.
-const MAX_USED_SEGMENTS: usize = 2;
+/// How many old files of each kind may wait to be written over.
+const MAX_USED_FILES: usize = 4;
 
 /// Work that [`Log::chores`](crate::Log::chores) hands out, to be run soon on some other thread. Chores may be late or
 /// out of order. If they are dropped, their garbage stays until the next [`open`](crate::open).
@@ -23,6 +24,7 @@ const MAX_USED_SEGMENTS: usize = 2;
 pub struct Chores {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) spare: Arc<Mutex<Spare>>,
+    pub(crate) used_checkpoints: Arc<Mutex<Vec<Name>>>,
     pub(crate) order_spare: bool,
     pub(crate) garbage: Vec<Name>,
 }
@@ -49,13 +51,17 @@ impl Chores {
     fn discard(&self, name: &Name) -> io::Result<()> {
         let text = name.to_string();
         let size = self.disk.open(&text)?.size()?;
-        if matches!(name, Name::Segment(_)) && self.spare.lock().wants(size) {
+        let keep = || {
             let used = Name::Draft(text.clone());
-            self.disk.rename(&text, &used.to_string())?;
-            self.spare.lock().used.push(used);
-            return Ok(());
+            self.disk.rename(&text, &used.to_string()).map(|()| used)
+        };
+        match name {
+            Name::Segment(_) if self.spare.lock().wants(size) => keep().map(|used| self.spare.lock().used.push(used)),
+            Name::Checkpoint { .. } if self.used_checkpoints.lock().len() < MAX_USED_FILES => {
+                keep().map(|used| self.used_checkpoints.lock().push(used))
+            }
+            _ => self.disk.remove(&text),
         }
-        self.disk.remove(&text)
     }
 }
 
@@ -91,6 +97,6 @@ impl Spare {
 
     /// A file never shrinks, so one that grew well past its size would waste disk, and time at a start, for ever.
     fn wants(&self, size: u64) -> bool {
-        self.used.len() < MAX_USED_SEGMENTS && size <= self.segment_bytes.saturating_add(self.segment_bytes / 2)
+        self.used.len() < MAX_USED_FILES && size <= self.segment_bytes.saturating_add(self.segment_bytes / 2)
     }
 }

@@ -51,6 +51,7 @@ pub struct Log {
     closed: VecDeque<Closed>,
     spare: Arc<Mutex<Spare>>,
     spare_is_ordered: bool,
+    used_checkpoints: Arc<Mutex<Vec<Name>>>,
     /// Checkpoints for the next chores to delete.
     garbage: Vec<Name>,
     poisoned: bool,
@@ -104,6 +105,7 @@ impl Log {
             closed,
             spare: Arc::new(Mutex::new(spare)),
             spare_is_ordered: false,
+            used_checkpoints: Arc::default(),
             garbage: Vec::new(),
             poisoned: false,
             _lock: lock,
@@ -149,7 +151,13 @@ impl Log {
         let order_spare = !self.spare_is_ordered && self.head.segment.size >= self.options.segment_bytes / 2;
         self.spare_is_ordered |= order_spare;
         let any = order_spare || !garbage.is_empty();
-        any.then(|| Chores { disk: self.disk.clone(), spare: self.spare.clone(), order_spare, garbage })
+        any.then(|| Chores {
+            disk: self.disk.clone(),
+            spare: self.spare.clone(),
+            used_checkpoints: self.used_checkpoints.clone(),
+            order_spare,
+            garbage,
+        })
     }
 
     /// The groups that should begin a checkpoint now, most urgent first. A group is named until it has begun one.
@@ -169,7 +177,7 @@ impl Log {
 
     /// A handle with which another thread can write checkpoints.
     pub fn checkpoints(&self) -> Checkpoints {
-        Checkpoints { disk: self.disk.clone(), run: self.head.catalog.run }
+        Checkpoints { disk: self.disk.clone(), run: self.head.catalog.run, used: self.used_checkpoints.clone() }
     }
 
     /// How much of the log a restart would have to replay.

@@ -308,6 +308,14 @@ impl File for MemFile {
         if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let (mut state, size) = (self.disk.step()?, size as usize);
+        let inode = self.inode(&mut state)?;
+        inode.bytes.truncate(size);
+        inode.unsynced.iter_mut().for_each(|write| *write = write.start.min(size)..write.end.min(size));
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
         let mut state = self.disk.step()?;
         let failing = state.failing_flushes;
@@ -317,6 +325,7 @@ impl File for MemFile {
             return Err(io::Error::other("the simulated disk failed to flush"));
         }
         writes.into_iter().for_each(|write| inode.save(write));
+        inode.durable.truncate(inode.bytes.len());
         Ok(())
     }
 }

@@ -103,6 +103,10 @@ impl File for RealFile {
         self.file.write_all_at(bytes, offset).map_err(context("write", &self.path))
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size).map_err(context("truncate", &self.path))
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(context("flush", &self.path))
     }
