@@ -70,22 +70,38 @@ impl Receipt {
     /// Reads the text form.
     #[inline]
     pub fn parse(text: &[u8]) -> Result<Self, BadReceipt> {
-        let mut fields = text.split(|&byte| byte == b'-');
-        let mut next = |radix| fields.next().and_then(|field| number(field, radix)).ok_or(BadReceipt);
-        let history = next(16)?;
-        let shard = next(10)?.try_into().map_err(|_| BadReceipt)?;
-        let receipt = Self { history, shard, epoch: next(10)?, index: next(10)? };
-        fields.next().map_or(Ok(receipt), |_| Err(BadReceipt))
+        let after_dash = |text| number::<10>(<[u8]>::strip_prefix(text, b"-").ok_or(BadReceipt)?);
+        let (history, rest) = number::<16>(text)?;
+        let (shard, rest) = after_dash(rest)?;
+        let (epoch, rest) = after_dash(rest)?;
+        let (index, []) = after_dash(rest)? else { return Err(BadReceipt) };
+        Ok(Self { history, shard: shard.try_into().map_err(|_| BadReceipt)?, epoch, index })
     }
 }
 
-/// Digits and nothing else: `from_str_radix` would let a sign through.
+/// What each byte is worth as a digit. A history is random, so asking whether a digit is a letter would be a branch
+/// that the processor guesses wrong several times in every reply.
+static DIGITS: [u8; 256] = {
+    let (mut digits, mut byte) = ([u8::MAX; 256], 0u8);
+    while byte.is_ascii() {
+        if let Some(digit) = (byte as char).to_digit(16) {
+            digits[byte as usize] = digit as u8;
+        }
+        byte += 1;
+    }
+    digits
+};
+
+/// The number that `text` starts with, and what follows it. Unlike `from_str_radix`, this lets no sign through.
 #[inline]
-fn number(digits: &[u8], radix: u32) -> Option<u64> {
-    let append = |number: u64, &digit: &u8| {
-        number.checked_mul(radix.into())?.checked_add(char::from(digit).to_digit(radix)?.into())
-    };
-    digits.iter().try_fold(0, append).filter(|_| !digits.is_empty())
+fn number<const RADIX: u64>(text: &[u8]) -> Result<(u64, &[u8]), BadReceipt> {
+    let digits = text.iter().map(|&byte| u64::from(DIGITS[usize::from(byte)])).take_while(|&digit| digit < RADIX);
+    let (mut number, mut length) = (0u64, 0);
+    for digit in digits {
+        number = number.checked_mul(RADIX).and_then(|number| number.checked_add(digit)).ok_or(BadReceipt)?;
+        length += 1;
+    }
+    if length == 0 { Err(BadReceipt) } else { Ok((number, &text[length..])) }
 }
 
 impl fmt::Display for Receipt {

@@ -8,12 +8,22 @@ use memchr::memchr;
 /// How many slots there are. Redis Cluster fixes the number.
 pub const SLOTS: u16 = 16_384;
 
-static CRC16: Crc<u16, Table<1>> = Crc::<u16, Table<1>>::new(&CRC_16_XMODEM);
+/// The checksum takes this many bytes in one step, and any that are left over in a step each.
+const STEP_BYTES: usize = 16;
+static CRC16: Crc<u16, Table<STEP_BYTES>> = Crc::<u16, Table<STEP_BYTES>>::new(&CRC_16_XMODEM);
 
 /// The slot of a key. Keys with the same `{hash tag}` share a slot, and so a shard.
 #[inline]
 pub fn slot(key: &[u8]) -> u16 {
-    CRC16.checksum(hash_tag(key).unwrap_or(key)) % SLOTS
+    let hashed = hash_tag(key).unwrap_or(key);
+    let (odd, whole_steps) = hashed.split_at(hashed.len() % STEP_BYTES);
+    // Leading zeros do not change this checksum, so they can fill up the first step.
+    let mut first_step = [0; STEP_BYTES];
+    first_step[STEP_BYTES - odd.len()..].copy_from_slice(odd);
+    let mut digest = CRC16.digest();
+    digest.update(&first_step);
+    digest.update(whole_steps);
+    digest.finalize() % SLOTS
 }
 
 /// What stands between the first `{` and the next `}`, if anything does.
