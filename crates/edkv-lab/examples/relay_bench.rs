@@ -4,9 +4,8 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use anyhow::Result;
 use edkv_lab::{Network, Relay};
@@ -14,7 +13,19 @@ use edkv_lab::{Network, Relay};
 const ROUND_TRIP: Duration = Duration::from_millis(6);
 const RUN: Duration = Duration::from_secs(3);
 const WORKERS: usize = 4;
-const BULK_WRITE_BYTES: usize = 64 << 10;
+const TIME_BYTES: usize = size_of::<u128>();
+
+/// Messages of one size, with a pause after each.
+#[derive(Clone, Copy, PartialEq)]
+struct Traffic {
+    bytes: usize,
+    pause: Duration,
+}
+
+const PROBE: Traffic = Traffic { bytes: TIME_BYTES, pause: Duration::from_millis(1) };
+/// About what one node sends to another at ten times Kestrel's load.
+const PACED: Traffic = Traffic { bytes: 128 << 10, pause: Duration::from_millis(1) };
+const UNPACED: Traffic = Traffic { pause: Duration::ZERO, ..PACED };
 
 fn main() -> Result<()> {
     let mut network = Network::default();
@@ -23,48 +34,52 @@ fn main() -> Result<()> {
 
     println!("A thread that only sleeps for 1 ms wakes late by {:?} microseconds (p50, p99, max)\n", oversleep());
     println!("One way, beyond the delay asked for; microseconds");
-    println!("{:<34}{:>8}{:>8}{:>8}{:>10}", "", "p50", "p99", "max", "bulk MB/s");
-    measure("no relay, 1 connection", None, 1, 0, Duration::ZERO)?;
-    measure("1 connection", Some(&relay), 1, 0, Duration::ZERO)?;
-    measure("no relay, 32 connections", None, 32, 0, Duration::ZERO)?;
-    measure("32 connections", Some(&relay), 32, 0, Duration::ZERO)?;
-    measure("32, beside 8 paced bulk streams", Some(&relay), 32, 8, Duration::from_micros(800))?;
-    measure("32, beside 4 unpaced bulk streams", Some(&relay), 32, 4, Duration::ZERO)
+    println!("{:<34}{:>8}{:>8}{:>8}{:>10}", "", "p50", "p99", "max", "MB/s");
+    let (direct, relayed) = (None, Some(&relay));
+    measure("no relay, 1 connection", direct, &[(1, PROBE)])?;
+    measure("1 connection", relayed, &[(1, PROBE)])?;
+    measure("no relay, 32 connections", direct, &[(32, PROBE)])?;
+    measure("32 connections", relayed, &[(32, PROBE)])?;
+    measure("32, beside 8 paced bulk streams", relayed, &[(32, PROBE), (8, PACED)])?;
+    measure("32, beside 4 unpaced bulk streams", relayed, &[(32, PROBE), (4, UNPACED)])?;
+    measure("no relay, 6 paced bulk streams", direct, &[(6, PACED)])?;
+    measure("6 paced bulk streams", relayed, &[(6, PACED)])?;
+    measure("1 unpaced bulk stream", relayed, &[(1, UNPACED)])
 }
 
-/// Sends the time about once a millisecond on each of `probes` connections, while `streams` others carry bulk.
-fn measure(name: &str, relay: Option<&Relay>, probes: usize, streams: usize, bulk_pause: Duration) -> Result<()> {
-    let (start, is_over, bulk_bytes) = (Instant::now(), &AtomicBool::new(false), &AtomicU64::new(0));
-    let asked_for = relay.map_or(Duration::ZERO, |_| ROUND_TRIP / 2);
-    let errors = thread::scope(|scope| {
-        let send = |mut stream: TcpStream, pause, message: fn(Instant) -> Vec<u8>| {
-            scope.spawn(move || {
-                while !is_over.load(Relaxed) && stream.write_all(&message(start)).is_ok() {
-                    thread::sleep(pause);
-                }
-            });
-        };
-        for _ in 0..streams {
-            let (caller, mut target) = connect(relay)?;
-            send(caller, bulk_pause, |_| vec![0; BULK_WRITE_BYTES]);
-            scope.spawn(move || {
-                io::copy(&mut target, &mut io::sink()).map(|bytes| bulk_bytes.fetch_add(bytes, Relaxed))
-            });
-        }
+/// Opens so many connections for each kind of traffic. Reports how late the first kind is, and what all of them carry.
+fn measure(name: &str, relay: Option<&Relay>, mix: &[(usize, Traffic)]) -> Result<()> {
+    let (start, asked_for) = (Instant::now(), relay.map_or(Duration::ZERO, |_| ROUND_TRIP / 2));
+    let (mut errors, mut bytes) = (Vec::new(), 0);
+    thread::scope(|scope| {
         let mut readers = Vec::new();
-        for _ in 0..probes {
+        for traffic in mix.iter().flat_map(|&(connections, traffic)| iter::repeat_n(traffic, connections)) {
             let (caller, target) = connect(relay)?;
-            send(caller, Duration::from_millis(1), |start| start.elapsed().as_nanos().to_le_bytes().into());
-            readers.push(scope.spawn(move || lateness(target, start + asked_for)));
+            scope.spawn(move || send(caller, traffic, start));
+            readers.push((traffic, scope.spawn(move || lateness(target, traffic, start + asked_for))));
         }
-        thread::sleep(RUN);
-        is_over.store(true, Relaxed);
-        anyhow::Ok(readers.into_iter().flat_map(|reader| reader.join().unwrap()).collect::<Vec<_>>())
+        for (traffic, reader) in readers {
+            let late = reader.join().unwrap();
+            bytes += late.len() * traffic.bytes;
+            errors.extend(late.into_iter().filter(|_| traffic == mix[0].1));
+        }
+        anyhow::Ok(())
     })?;
 
     let [p50, p99, max] = percentiles(errors);
-    let rate = bulk_bytes.load(Relaxed) as f64 / 1e6 / start.elapsed().as_secs_f64();
+    let rate = bytes as f64 / 1e6 / start.elapsed().as_secs_f64();
     println!("{name:<34}{p50:>8}{p99:>8}{max:>8}{rate:>10.0}");
+    Ok(())
+}
+
+/// Each message begins with the time since `start`.
+fn send(mut stream: TcpStream, traffic: Traffic, start: Instant) -> io::Result<()> {
+    let mut message = vec![0; traffic.bytes];
+    while start.elapsed() < RUN {
+        message[..TIME_BYTES].copy_from_slice(&start.elapsed().as_nanos().to_le_bytes());
+        stream.write_all(&message)?;
+        thread::sleep(traffic.pause);
+    }
     Ok(())
 }
 
@@ -84,9 +99,10 @@ fn percentiles(mut samples: Vec<u128>) -> [u128; 3] {
 }
 
 /// By how many microseconds each time that arrives is behind the time since `origin`.
-fn lateness(mut stream: TcpStream, origin: Instant) -> Vec<u128> {
-    let (mut errors, mut sent) = (Vec::new(), [0; 16]);
-    while stream.read_exact(&mut sent).is_ok() {
+fn lateness(mut stream: TcpStream, traffic: Traffic, origin: Instant) -> Vec<u128> {
+    let (mut errors, mut message) = (Vec::new(), vec![0; traffic.bytes]);
+    while stream.read_exact(&mut message).is_ok() {
+        let sent = *message.first_chunk().expect("every message has room for the time");
         errors.push((origin.elapsed().as_nanos() - u128::from_le_bytes(sent)) / 1000);
     }
     errors

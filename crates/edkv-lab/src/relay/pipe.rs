@@ -10,7 +10,8 @@ use mio::net::TcpStream;
 
 use crate::network::Conditions;
 
-/// What a pipe may hold while it flows: a gigabyte a second for 4 ms.
+/// What a pipe may hold while it flows: a gigabyte a second for 4 ms. Like TCP's window, it limits a longer delay to
+/// a lower rate.
 const MAX_FLOWING_BYTES: usize = 4 << 20;
 
 /// What it may take in while it is cut, congested or not being read. Beyond this the sender's writes block.
