@@ -8,7 +8,7 @@ use super::Miss;
 use crate::load::{Key, Load};
 
 pub(crate) struct Batching {
-    writers: Client,
+    pub(crate) writers: Client,
     billing: Client,
 }
 
@@ -23,7 +23,7 @@ impl Batching {
         Ok(Self { writers: connect().await?, billing: connect().await? })
     }
 
-    pub(super) async fn put(&self, key: &Key, value: &[u8], durable: bool) -> Result<(), Miss> {
+    pub(super) async fn put(&self, key: &Key, value: Vec<u8>, durable: bool) -> Result<(), Miss> {
         self.writers.put_with(key.name(), value, Put { durable, ttl: None }).await?;
         Ok(())
     }

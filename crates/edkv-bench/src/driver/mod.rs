@@ -45,8 +45,8 @@ impl DriverKind {
     pub(crate) fn generators_for(self, rate: f64) -> usize {
         let taking = |each: f64| (rate / each).ceil() as usize;
         let needed = match self {
-            DriverKind::Client => taking(450_000.0).max(taking(80_000.0).min(SEVERAL_CLIENTS)),
-            DriverKind::Plain => taking(40_000.0),
+            DriverKind::Client => taking(400_000.0).max(taking(80_000.0).min(SEVERAL_CLIENTS)),
+            DriverKind::Plain => taking(32_000.0),
         };
         needed.clamp(1, MAX_DEFAULT_GENERATORS)
     }
@@ -92,10 +92,10 @@ impl Driver {
         })
     }
 
-    pub(crate) async fn put(&self, key: &Key, value: &[u8], durable: bool) -> Result<(), Miss> {
+    pub(crate) async fn put(&self, key: &Key, value: Vec<u8>, durable: bool) -> Result<(), Miss> {
         match self {
             Self::Client(client) => client.put(key, value, durable).await,
-            Self::Plain(plain) => Box::pin(plain.put(key, value, durable)).await,
+            Self::Plain(plain) => Box::pin(plain.put(key, &value, durable)).await,
         }
     }
 

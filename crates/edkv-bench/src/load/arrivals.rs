@@ -68,7 +68,7 @@ impl Iterator for Arrivals {
             let due = self.now - (1.0 - self.random.f64()).ln() / phase.total_rate;
             if !phase.rates.is_empty() && due < phase_ends {
                 self.now = due;
-                return Some((Duration::from_secs_f64(due), phase.pick(self.random.f64())));
+                return Some((Duration::from_nanos((due * 1e9) as u64), phase.pick(self.random.f64())));
             }
             self.now = phase_ends;
             self.phases_past += 1;

@@ -12,10 +12,10 @@ use tokio::time::sleep;
 
 use super::Load;
 use super::keys::Key;
-use super::ledger::{OpenGet, Wrong};
+use super::ledger::{OpenGet, OpenPut, Wrong};
 use super::value::Stamp;
 use super::workload::Op;
-use crate::driver::{Driver, DriverKind, Miss};
+use crate::driver::{Driver, Miss};
 use crate::report::Tally;
 
 /// How many puts one thread keeps in flight while it writes every key once.
@@ -27,7 +27,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) struct Generator {
     pub(super) load: Arc<Load>,
     pub(super) index: usize,
-    driver: Driver,
+    pub(super) driver: Driver,
 }
 
 impl Generator {
@@ -87,16 +87,6 @@ impl Generator {
         Ok(())
     }
 
-    /// Whether such requests are answered in the order of their sending, within a shard.
-    pub(super) fn keeps_order(&self, op: Op) -> bool {
-        let waits = match op {
-            Op::Put | Op::LargePut => self.load.workload.durable,
-            Op::Get | Op::LargeGet => false,
-            Op::Sync | Op::BurstSync => true,
-        };
-        self.load.driver == DriverKind::Client && !waits
-    }
-
     /// If `op` is a get and a sync, it calls `between` the two.
     pub(super) async fn perform(&self, op: Op, key: &Key, between: impl Fn()) -> Result<(), Miss> {
         match op {
@@ -107,9 +97,17 @@ impl Generator {
     }
 
     async fn put(&self, key: &Key, durable: bool) -> Result<(), Miss> {
+        let (put, value) = self.begin_put(key);
+        Self::end_put(key, put, self.driver.put(key, value, durable).await)
+    }
+
+    /// Enters a put in its key's ledger, and makes its value.
+    pub(super) fn begin_put(&self, key: &Key) -> (OpenPut, Vec<u8>) {
         let put = key.ledger.lock().begin_put();
-        let value = Stamp { run: self.load.run, key: key.number, version: put.version }.encode(key.large);
-        let outcome = self.driver.put(key, &value, durable).await;
+        (put, Stamp { run: self.load.run, key: key.number, version: put.version }.encode(key.large))
+    }
+
+    pub(super) fn end_put(key: &Key, put: OpenPut, outcome: Result<(), Miss>) -> Result<(), Miss> {
         match &outcome {
             Ok(()) => key.ledger.lock().acknowledged(put),
             Err(miss) if !miss.may_apply => key.ledger.lock().close(put),
@@ -120,12 +118,16 @@ impl Generator {
 
     async fn get(&self, key: &Key, reply: impl Future<Output = Result<Option<Vec<u8>>, Miss>>) -> Result<(), Miss> {
         let get = key.ledger.lock().begin_get();
-        match self.judge(key, get, reply.await?) {
+        self.end_get(key, get, reply.await?);
+        Ok(())
+    }
+
+    pub(super) fn end_get(&self, key: &Key, get: OpenGet, value: Option<Vec<u8>>) {
+        match self.judge(key, get, value) {
             Ok(()) => {}
             Err(Wrong::Stale { .. }) if self.load.expect_losses => self.tally().lock().rolled_back += 1,
             Err(wrong) => self.report(key, wrong),
         }
-        Ok(())
     }
 
     fn report(&self, key: &Key, wrong: Wrong) {

@@ -17,12 +17,14 @@ pub(crate) struct Ledger {
 }
 
 /// A put that has been sent. If its outcome stays unknown, drop this: the put stays open for good.
+#[derive(Clone, Copy)]
 pub(crate) struct OpenPut {
     pub(crate) version: u32,
     buries_below: u32,
 }
 
 /// A get that has been sent.
+#[derive(Clone, Copy)]
 pub(crate) struct OpenGet {
     oldest_allowed: u32,
 }

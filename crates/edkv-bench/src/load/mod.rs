@@ -10,6 +10,7 @@ mod keys;
 mod ledger;
 mod open_loop;
 mod pacer;
+mod prompt;
 mod queues;
 mod schedule;
 pub(crate) mod value;
@@ -89,6 +90,8 @@ pub(crate) struct Load {
     pub(crate) shards_in_use: Vec<u16>,
     pub(crate) workload: Workload,
     keys: Keys,
+    /// The requests a second that this process sends, outside surges and bursts.
+    rate: f64,
     /// Tells this run's values from an earlier one's.
     run: u32,
     expect_losses: bool,
@@ -117,6 +120,7 @@ impl Load {
             workload: workload.clone(),
             shards_in_use: keys.all.iter().map(|key| key.shard).collect::<BTreeSet<_>>().into_iter().collect(),
             keys,
+            rate,
             run: getrandom::u32().map_err(anyhow::Error::msg)?,
             expect_losses: clients.expect_losses || options.event_for(target).is_some_and(|event| event.loses_puts()),
             cores: cores.to_vec(),
@@ -158,7 +162,9 @@ impl Load {
             crate::block_on(async { work(Generator::connect(self.clone(), index).await?).await })
         };
         thread::scope(|scope| {
-            let threads: Vec<_> = (0..self.generators()).map(|index| scope.spawn(move || generate(index))).collect();
+            let spawn =
+                |index| thread::Builder::new().name("generator".into()).spawn_scoped(scope, move || generate(index));
+            let threads: Vec<_> = (0..self.generators()).map(spawn).collect::<Result<_, _>>()?;
             threads.into_iter().try_for_each(|thread| thread.join().expect("a generator panicked"))
         })
     }

@@ -15,6 +15,7 @@ use tokio::task::spawn_local;
 
 use super::generator::Generator;
 use super::pacer::Pacer;
+use super::prompt::Prompt;
 use super::queues::Queues;
 use super::schedule::{Request, Schedule};
 use super::{Load, Op};
@@ -31,6 +32,12 @@ const MAX_STARTS_PER_TURN: usize = 256;
 /// After the last request has been started, how often to look whether all have ended.
 const CLOSING_TURN: Duration = Duration::from_millis(20);
 
+struct Sent {
+    request: Request,
+    started_at: Duration,
+    prompt: Prompt,
+}
+
 struct Ended {
     request: Request,
     started_at: Duration,
@@ -39,7 +46,8 @@ struct Ended {
 
 /// Sends this thread's share of the traffic, whose warm-up begins at `start`, and waits for the last answer.
 pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Result<()> {
-    let (load, pacer) = (&*generator.load, Pacer::new()?);
+    let load = &*generator.load;
+    let pacer = Pacer::new(load.rate / load.generators() as f64)?;
     let mut schedule = Schedule::new(load, generator.index);
     let mut queues = Queues::new(load.layout.shards.len());
     // Each task holds one reference to the generator.
@@ -50,25 +58,29 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
         let collect = poll_fn(|context| {
             // No answer can come during a sweep, since this is the thread that would read it.
             let now = start.elapsed();
-            queues.sweep(context, |ended| record(&generator, ended, now));
+            queues.sweep(|&mut Sent { request, started_at, ref mut prompt }| {
+                let outcome = prompt.poll(&generator, &load.keys.all[request.key], context);
+                outcome.map(|outcome| record(&generator, Ended { request, started_at, outcome }, now))
+            });
             pause.as_mut().poll(context)
         });
         unconstrained(collect).await?;
 
         let now = start.elapsed();
         for request in iter::from_fn(|| schedule.take_due(now)).take(MAX_STARTS_PER_TURN) {
-            let refused = |reason| Some(Ended { request, started_at: now, outcome: Err(Miss::refused(reason)) });
-            let ended_at_once = if now - request.due > load.workload.timeout {
-                refused("the generator fell behind")
-            } else if in_flight(&queues) >= MAX_IN_FLIGHT {
-                refused("too many in flight")
-            } else if generator.keeps_order(request.op) {
-                queues.start(load.keys.all[request.key].shard.into(), perform(&generator, request, now, || ()))
-            } else {
-                spawn_local(perform_in_task(generator.clone(), request, start));
-                None
+            let key = &load.keys.all[request.key];
+            let refuse = |reason| {
+                record(&generator, Ended { request, started_at: now, outcome: Err(Miss::refused(reason)) }, now)
             };
-            ended_at_once.into_iter().for_each(|ended| record(&generator, ended, start.elapsed()));
+            if now - request.due > load.workload.timeout {
+                refuse("the generator fell behind");
+            } else if in_flight(&queues) >= MAX_IN_FLIGHT {
+                refuse("too many in flight");
+            } else if let Some(prompt) = Prompt::send(&generator, request.op, key) {
+                queues.push(key.shard.into(), Sent { request, started_at: now, prompt });
+            } else {
+                spawn_local(perform(generator.clone(), request, start));
+            }
         }
         next_turn = match schedule.next_due() {
             Some(overdue) if overdue <= now => Some(now),
@@ -79,22 +91,17 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
     Ok(())
 }
 
-async fn perform(generator: &Generator, request: Request, started_at: Duration, between: impl Fn()) -> Ended {
-    let outcome = generator.perform(request.op, &generator.load.keys.all[request.key], between).await;
-    Ended { request, started_at, outcome }
-}
-
-async fn perform_in_task(generator: Rc<Generator>, request: Request, start: Instant) {
-    let got_at = Cell::new(None);
-    let ended = perform(&generator, request, start.elapsed(), || got_at.set(Some(start.elapsed()))).await;
+/// The task of a request that is not [`Prompt`].
+async fn perform(generator: Rc<Generator>, request: Request, start: Instant) {
+    let Load { workload, keys, .. } = &*generator.load;
+    let (started_at, got_at) = (start.elapsed(), Cell::new(None));
+    let outcome = generator.perform(request.op, &keys.all[request.key], || got_at.set(Some(start.elapsed()))).await;
     let now = start.elapsed();
-    if let Some(got_at) =
-        got_at.get().filter(|_| request.op == Op::Sync && request.due >= generator.load.workload.warm_up_time())
-    {
-        let latency = if ended.outcome.is_ok() { Latency::from(now - got_at) } else { Latency::Missed };
+    if let Some(got_at) = got_at.get().filter(|_| request.op == Op::Sync && request.due >= workload.warm_up_time()) {
+        let latency = if outcome.is_ok() { Latency::from(now - got_at) } else { Latency::Missed };
         generator.tally().lock().sync_alone.record(latency, 1);
     }
-    record(&generator, ended, now);
+    record(&generator, Ended { request, started_at, outcome }, now);
 }
 
 fn record(generator: &Generator, Ended { request, started_at, outcome }: Ended, now: Duration) {

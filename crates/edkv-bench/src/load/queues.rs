@@ -5,18 +5,17 @@
 //! one does overtake another, it is seen late, which can only make the server look slower.
 
 use std::collections::VecDeque;
-use std::pin::Pin;
-use std::task::{Context, Poll, Waker};
+use std::task::Poll;
 
-/// Futures in numbered queues. Those of one queue are expected to finish in order.
-pub(super) struct Queues<F> {
-    queues: Vec<VecDeque<Pin<Box<F>>>>,
+/// Requests in numbered queues. Those of one queue are expected to end in order.
+pub(super) struct Queues<T> {
+    queues: Vec<VecDeque<T>>,
     /// The queues that are not empty.
     in_use: Vec<usize>,
     len: usize,
 }
 
-impl<F: Future> Queues<F> {
+impl<T> Queues<T> {
     pub(super) fn new(count: usize) -> Self {
         Self { queues: (0..count).map(|_| VecDeque::new()).collect(), in_use: Vec::new(), len: 0 }
     }
@@ -25,28 +24,20 @@ impl<F: Future> Queues<F> {
         self.len
     }
 
-    /// Starts `future`, and returns its output if it finishes at once. It wakes nobody until it is [swept](Self::sweep).
-    pub(super) fn start(&mut self, queue: usize, future: F) -> Option<F::Output> {
-        let mut future = Box::pin(future);
-        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            return Some(output);
-        }
+    pub(super) fn push(&mut self, queue: usize, request: T) {
         if self.queues[queue].is_empty() {
             self.in_use.push(queue);
         }
-        self.queues[queue].push_back(future);
+        self.queues[queue].push_back(request);
         self.len += 1;
-        None
     }
 
-    /// Hands over the output of all that have finished. `context` is woken when there are more.
-    pub(super) fn sweep(&mut self, context: &mut Context, mut finished: impl FnMut(F::Output)) {
+    /// Polls each queue from its oldest request on, and drops them until it meets one that is not ready.
+    pub(super) fn sweep(&mut self, mut poll: impl FnMut(&mut T) -> Poll<()>) {
         self.in_use.retain(|&queue| {
             let queue = &mut self.queues[queue];
-            while let Some(Poll::Ready(output)) = queue.front_mut().map(|oldest| oldest.as_mut().poll(context)) {
-                queue.pop_front();
+            while queue.pop_front_if(|oldest| poll(oldest).is_ready()).is_some() {
                 self.len -= 1;
-                finished(output);
             }
             !queue.is_empty()
         });
@@ -55,24 +46,19 @@ impl<F: Future> Queues<F> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::sync::oneshot;
-
     use super::*;
 
     #[test]
     fn a_stalled_queue_holds_up_no_other() {
-        let (mut queues, mut finished) = (Queues::new(2), Vec::new());
-        let [stalled, first, second] = [0, 1, 1].map(|queue| {
-            let (sender, receiver) = oneshot::channel();
-            assert!(queues.start(queue, receiver).is_none());
-            sender
-        });
-        let mut sweep = || queues.sweep(&mut Context::from_waker(Waker::noop()), |name| finished.push(name.unwrap()));
-        first.send("first").unwrap();
-        second.send("second").unwrap();
-        sweep();
-        stalled.send("stalled").unwrap();
-        sweep();
-        assert_eq!((finished, queues.len()), (vec!["first", "second", "stalled"], 0));
+        let (mut queues, mut ended) = (Queues::new(2), Vec::new());
+        for (queue, name) in [(0, "stalled"), (1, "first"), (0, "behind it"), (1, "second")] {
+            queues.push(queue, name);
+        }
+        for stalled in ["stalled", "nothing"] {
+            queues.sweep(
+                |&mut name| if name == stalled { Poll::Pending } else { Poll::Ready(()).map(|()| ended.push(name)) },
+            );
+        }
+        assert_eq!((ended, queues.len()), (vec!["first", "second", "stalled", "behind it"], 0));
     }
 }

@@ -1,0 +1,49 @@
+//! Prompt calls through `edkv-client`: nearly all of its traffic, and so kept as plain data, without an `async fn`.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use edkv_client::{Answer, Pending};
+
+use super::generator::Generator;
+use super::keys::Key;
+use super::ledger::{OpenGet, OpenPut};
+use super::workload::Op;
+use crate::driver::{Driver, Miss};
+
+/// A put or get that waits for no majority. Those of one shard are answered in the order of their sending.
+pub(super) enum Prompt {
+    Put(OpenPut, Pending<Answer<()>>),
+    Get(OpenGet, Pending<Answer<Option<Vec<u8>>>>),
+}
+
+impl Prompt {
+    /// Sends the request, if it is of this kind.
+    pub(super) fn send(generator: &Generator, op: Op, key: &Key) -> Option<Self> {
+        let Driver::Client(client) = &generator.driver else { return None };
+        match op {
+            Op::Put | Op::LargePut if !generator.load.workload.durable => {
+                let (put, value) = generator.begin_put(key);
+                Some(Self::Put(put, client.writers.put(key.name(), value)))
+            }
+            Op::Get | Op::LargeGet => {
+                let get = key.ledger.lock().begin_get();
+                Some(Self::Get(get, client.writers.get(key.name())))
+            }
+            _ => None,
+        }
+    }
+
+    /// Checks the answer, if it has come.
+    pub(super) fn poll(&mut self, generator: &Generator, key: &Key, context: &mut Context) -> Poll<Result<(), Miss>> {
+        match self {
+            Self::Put(put, pending) => Pin::new(pending)
+                .poll(context)
+                .map(|answer| Generator::end_put(key, *put, answer.map(drop).map_err(Miss::from))),
+            Self::Get(get, pending) => Pin::new(pending).poll(context)?.map(|answer| {
+                generator.end_get(key, *get, answer.value);
+                Ok(())
+            }),
+        }
+    }
+}
