@@ -13,6 +13,16 @@ fn slots_are_those_of_redis() {
 }
 
 #[test]
+fn a_key_of_any_length_has_the_slot_of_a_checksum_taken_bit_by_bit() {
+    let shift = |sum: u16, _| (sum << 1) ^ if sum & 0x8000 == 0 { 0 } else { 0x1021 };
+    for length in 0..100 {
+        let key: Vec<u8> = (1..=length).collect();
+        let sum = key.iter().fold(0, |sum, &byte| (0..8).fold(sum ^ u16::from(byte) << 8, shift));
+        assert_eq!(slot(&key), sum % SLOTS, "{length} bytes");
+    }
+}
+
+#[test]
 fn only_a_whole_receipt_is_a_receipt() {
     assert_eq!("Ff-1-2-3".parse(), Ok(Receipt { history: 255, shard: 1, epoch: 2, index: 3 }));
     let overflowing = ["f-4294967296-2-3", "f-1-2-18446744073709551616", "10000000000000000-1-2-3"];
