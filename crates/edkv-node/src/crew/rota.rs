@@ -12,7 +12,7 @@ const FULL: f32 = 0.8;
 const TRIAL: Duration = Duration::from_millis(500);
 /// A thread stays for a `LULL` after those before it would last have been busier than this without it. That is long,
 /// because a rush that has come once tends to come again.
-const COMFORTABLE: f32 = 0.7;
+const COMFORTABLE: f32 = 0.75;
 const LULL: Duration = Duration::from_secs(5);
 /// Two threads' loads may differ by this much.
 const UNEVEN: f32 = 0.2;
