@@ -31,6 +31,10 @@ impl LineId {
         (0..shards * CALL_KINDS.len()).map(Self)
     }
 
+    pub(super) fn of_shard(shard: u32) -> impl Iterator<Item = Self> {
+        Self::all(1).map(move |Self(kind)| Self(shard as usize * CALL_KINDS.len() + kind))
+    }
+
     pub(super) fn shard(self) -> u32 {
         (self.0 / CALL_KINDS.len()) as u32
     }

@@ -7,6 +7,7 @@
 //! one for each call would make it slower still. So it *gathers* calls, for a small part of the time that they take.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::once;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -53,7 +54,8 @@ pub(crate) struct Dial {
 pub(super) enum Awaited {
     Call(Call),
     Nodes,
-    Shards,
+    /// Who leads these shards, or with none, every shard.
+    Shards(Vec<u32>),
 }
 
 impl Awaited {
@@ -107,19 +109,27 @@ impl Link {
         self.gathering && !self.gathers(now)
     }
 
-    /// Asks who leads what, and first who the nodes are if `with_nodes`. One survey at a time is enough.
-    pub(super) fn survey(&mut self, with_nodes: bool) {
-        let awaited = self.awaited.iter().map(|(awaited, _)| awaited);
-        if !self.questions.iter().chain(awaited).any(|awaited| matches!(awaited, Awaited::Shards)) {
-            self.questions.extend(with_nodes.then_some(Awaited::Nodes));
-            self.questions.push(Awaited::Shards);
+    /// Asks who leads `shards`, or else for the lists of all nodes and shards. One survey at a time is enough.
+    pub(super) fn survey(&mut self, shards: Option<Vec<u32>>) {
+        if !self.is_surveying() {
+            self.questions.extend(shards.is_none().then_some(Awaited::Nodes));
+            self.questions.push(Awaited::Shards(shards.unwrap_or_default()));
             self.bell.notify_one();
         }
     }
 
+    fn is_surveying(&self) -> bool {
+        let awaited = self.awaited.iter().map(|(awaited, _)| awaited);
+        self.questions.iter().chain(awaited).any(|awaited| matches!(awaited, Awaited::Shards(_)))
+    }
+
     pub(super) fn send_questions(&mut self, outbox: &mut Vec<u8>, now: Instant) {
         for question in std::mem::take(&mut self.questions) {
-            encode_request(outbox, &[if matches!(question, Awaited::Nodes) { "ED.NODES" } else { "ED.SHARDS" }]);
+            let words: Vec<String> = match &question {
+                Awaited::Shards(shards) => once("ED.SHARDS".into()).chain(shards.iter().map(u32::to_string)).collect(),
+                _ => vec!["ED.NODES".into()],
+            };
+            encode_request(outbox, &words);
             self.await_reply(question, now);
         }
     }
@@ -201,6 +211,10 @@ impl Links {
         self.best(node, CallKind::Prompt).is_some()
     }
 
+    pub(super) fn is_surveying(&self, node: NodeId) -> bool {
+        self.best(node, CallKind::Prompt).is_some_and(|id| self.links[&id].is_surveying())
+    }
+
     /// The open link that will do, if there is one.
     fn best(&self, node: NodeId, kind: CallKind) -> Option<LinkId> {
         let of_node = self.links.range(LinkId { node, serial: 0 }..=LinkId { node, serial: u64::MAX });
@@ -249,7 +263,7 @@ mod tests {
         let writes = (0..20_000).step_by(10).filter(|&micros| {
             let now = start + Duration::from_micros(micros);
             link.awaited.retain(|&(_, sent)| now - sent < round_trip);
-            link.questions.push(Awaited::Shards);
+            link.questions.push(Awaited::Nodes);
             (!link.gathers(now)).then(|| link.send_questions(&mut Vec::new(), now)).is_some()
         });
         writes.collect()

@@ -1,6 +1,6 @@
 //! What the client believes about the cluster. A wrong belief costs a refusal, never a wrong answer.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use edkv_wire::resp::Reply;
@@ -83,14 +83,11 @@ impl Map {
         self.shards[shard as usize].leader.filter(|&leader| !self.is_suspect(leader))
     }
 
-    pub(super) fn suspect_leader(&self, shard: u32) -> Option<NodeId> {
-        self.shards[shard as usize].leader.filter(|&leader| self.is_suspect(leader))
-    }
-
     /// The nodes that know best who leads the shard: its replicas, and whoever was last said to lead it.
     pub(super) fn informants(&self, shard: u32) -> impl Iterator<Item = NodeId> {
         let shard = &self.shards[shard as usize];
-        shard.info.replicas.iter().filter_map(|name| self.by_name.get(name).copied()).chain(shard.leader)
+        let replicas = shard.info.replicas.iter().filter_map(|name| self.by_name.get(name).copied());
+        replicas.filter(|&replica| Some(replica) != shard.leader).chain(shard.leader)
     }
 
     pub(super) fn saw_epoch(&mut self, shard: u32, from: NodeId, epoch: u64) {
@@ -120,16 +117,13 @@ impl Map {
     }
 
     /// A newer epoch is always believed. For a shard that is getting nowhere, any lead is worth following.
-    pub(super) fn learn_shards(&mut self, reply: &Reply, in_doubt: &BTreeSet<u32>) {
-        for info in rows(reply, ShardInfo::parse).into_iter().flatten() {
-            let leader = self.named_leader(&info);
-            self.lacks_a_node |= info.leader.is_some() && leader.is_none();
-            let is_lead = in_doubt.contains(&info.shard) && leader.is_some_and(|leader| !self.is_suspect(leader));
-            if let Some(shard) = self.shards.get_mut(info.shard as usize)
-                && (info.epoch > shard.info.epoch || is_lead)
-            {
-                *shard = Shard { info, leader };
-            }
+    pub(super) fn learn_shard(&mut self, info: ShardInfo, is_in_doubt: bool) {
+        let leader = self.named_leader(&info);
+        self.lacks_a_node |= info.leader.is_some() && leader.is_none();
+        let is_lead = is_in_doubt && leader.is_some_and(|leader| !self.is_suspect(leader));
+        let shard = &mut self.shards[info.shard as usize];
+        if info.epoch > shard.info.epoch || is_lead {
+            *shard = Shard { info, leader };
         }
     }
 

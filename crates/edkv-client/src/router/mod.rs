@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use edkv_wire::resp::{ProtocolError, Reply, Stop, Tokens};
-use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES};
+use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, ShardInfo};
 use tokio::sync::Notify;
 
 use self::line::{Line, LineId};
@@ -24,6 +24,7 @@ pub(crate) use self::map::Map;
 use self::map::NodeId;
 pub(crate) use self::watch::{RETRY, TICK};
 use crate::call::{Call, CallKind, Decoded};
+use crate::connection::rows;
 use crate::{Cause, Error, Options, Response};
 
 /// A link takes no more calls once it has this much to write.
@@ -42,7 +43,7 @@ pub(crate) struct Router {
     hopeful: bool,
     life: Life,
     surveyed_at: Option<Instant>,
-    nodes_asked_at: Option<Instant>,
+    fully_surveyed_at: Option<Instant>,
 }
 
 #[derive(PartialEq)]
@@ -67,7 +68,7 @@ impl Router {
             hopeful: false,
             life: Life::InUse,
             surveyed_at: None,
-            nodes_asked_at: None,
+            fully_surveyed_at: None,
         }
     }
 
@@ -209,8 +210,8 @@ impl Router {
                 }
             }
             (Awaited::Nodes, Ok(decoded)) => self.map.learn_nodes(&decoded.reply),
-            (Awaited::Shards, Ok(decoded)) => self.learn_shards(&decoded.reply, now),
-            (Awaited::Nodes | Awaited::Shards, Err(_)) => {}
+            (Awaited::Shards(_), Ok(decoded)) => self.learn_shards(&decoded.reply, now),
+            (Awaited::Nodes | Awaited::Shards(_), Err(_)) => {}
         }
         Ok(())
     }
@@ -234,9 +235,12 @@ impl Router {
     }
 
     fn learn_shards(&mut self, reply: &Reply, now: Instant) {
-        let in_doubt = self.shards_in_doubt(now);
-        self.map.learn_shards(reply, &in_doubt);
-        self.dispatch_all(now);
+        let shards = self.map.shard_count() as u32;
+        for info in rows(reply, ShardInfo::parse).into_iter().flatten().filter(|info| info.shard < shards) {
+            let shard = info.shard;
+            self.map.learn_shard(info, self.is_in_doubt(shard, now));
+            LineId::of_shard(shard).for_each(|id| self.dispatch(id, now));
+        }
     }
 
     fn trust(&mut self, node: NodeId, now: Instant) {

@@ -2,13 +2,15 @@
 //!
 //! A paused or cut-off leader sends no error. So after a short silence its node becomes *suspect*: new calls stay in
 //! line, where they cannot become unknown, and a *survey* asks the shard's other replicas who leads it now.
+//! They know at first hand, well before the gossip has told any other node.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::Router;
 use super::line::LineId;
-use super::link::LinkId;
+use super::link::{Link, LinkId};
+use super::map::NodeId;
 use crate::call::CallKind;
 
 /// How often the router looks, while it has any calls. No call that can be sent waits for a tick.
@@ -17,15 +19,11 @@ pub(crate) const TICK: Duration = Duration::from_millis(5);
 pub(crate) const RETRY: Duration = Duration::from_millis(1);
 /// The least time between two surveys.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(15);
-/// The most nodes that one survey asks.
-const SURVEY_NODES: usize = 8;
-/// Each answer lists every shard, so with many shards it asks only as many nodes as give this many rows, or else one.
-/// A client that is busy reading answers takes healthy nodes for silent, and then asks all the more.
-const SURVEY_ROWS: usize = 1024;
-/// The most suspect leaders that one survey dials.
-const SURVEY_DIALS: usize = 64;
-/// The list of nodes is long and rarely changes, so unless one is missing a survey asks for it at most this often.
-const NODE_LIST_INTERVAL: Duration = Duration::from_secs(1);
+/// The most nodes that one survey asks, and the most that it dials. Each is asked only about its own shards: a client
+/// that is busy reading answers takes healthy nodes for silent, and then asks all the more.
+const SURVEY_NODES: usize = 64;
+/// The lists of all nodes and shards are long, so unless a node is missing a survey asks for them at most this often.
+const FULL_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// A deposed leader is given up after this many times `suspect_after`. One that is merely slow would answer.
 const DEPOSED_PATIENCE: u32 = 4;
 /// A link that has had nothing to do for this long is closed.
@@ -85,14 +83,13 @@ impl Router {
         self.links.get(link).map_or(Duration::ZERO, |link| link.silence(now))
     }
 
-    /// The shards whose calls are getting nowhere.
-    pub(super) fn shards_in_doubt(&self, now: Instant) -> BTreeSet<u32> {
-        let stuck = |&id: &LineId| {
+    /// Whether the shard's calls are getting nowhere.
+    pub(super) fn is_in_doubt(&self, shard: u32, now: Instant) -> bool {
+        LineId::of_shard(shard).any(|id| {
             let line = &self.lines[id];
             let silent = || line.link().is_some_and(|link| self.silence(link, now) > self.options.suspect_after);
-            !line.is_empty() && (line.is_troubled() || self.map.trusted_leader(id.shard()).is_none() || silent())
-        };
-        LineId::all(self.map.shard_count()).filter(stuck).map(LineId::shard).collect()
+            !line.is_empty() && (line.is_troubled() || self.map.trusted_leader(shard).is_none() || silent())
+        })
     }
 
     fn survey(&mut self, now: Instant) {
@@ -100,34 +97,34 @@ impl Router {
         if !elapsed(self.surveyed_at, SURVEY_INTERVAL) {
             return;
         }
-        let in_doubt = self.shards_in_doubt(now);
-        if in_doubt.is_empty() {
-            return;
+        let mut informants = BTreeMap::<NodeId, Vec<u32>>::new();
+        for shard in (0..self.map.shard_count() as u32).filter(|&shard| self.is_in_doubt(shard, now)) {
+            self.map.informants(shard).for_each(|node| informants.entry(node).or_default().push(shard));
         }
+        let Some(&any_informant) = fastrand::choice(informants.keys()) else { return };
         self.surveyed_at = Some(now);
-        self.dial_suspect_leaders(&in_doubt, now);
-        let with_nodes = self.map.lacks_a_node || elapsed(self.nodes_asked_at, NODE_LIST_INTERVAL);
-        let informants: BTreeSet<_> = in_doubt.into_iter().flat_map(|shard| self.map.informants(shard)).collect();
-        let mut asked =
-            fastrand::choose_multiple(informants, (SURVEY_ROWS / self.map.shard_count()).clamp(1, SURVEY_NODES));
-        if with_nodes {
-            self.nodes_asked_at = Some(now);
+        if self.map.lacks_a_node || elapsed(self.fully_surveyed_at, FULL_SURVEY_INTERVAL) {
+            self.fully_surveyed_at = Some(now);
             // In case the shard has left all the nodes that the client knew it to be on.
-            asked.push(self.map.random_node());
+            for node in [any_informant, self.map.random_node()] {
+                self.prompt_link(node, now).survey(None);
+            }
         }
-        for node in asked {
-            let link = self.links.choose(node, self.map.address(node), CallKind::Prompt, now);
-            self.links.get_mut(link).expect("it was just chosen").survey(with_nodes);
+        // A suspect that has come back clears itself by answering a greeting, and needs no question.
+        let is_unlinked = |node| self.map.is_suspect(node) && !self.links.has_prompt_link(node);
+        let (unlinked, others): (Vec<_>, Vec<_>) = informants.into_iter().partition(|&(node, _)| is_unlinked(node));
+        for (node, _) in fastrand::choose_multiple(unlinked, SURVEY_NODES) {
+            self.prompt_link(node, now);
+        }
+        let askable = others.into_iter().filter(|&(node, _)| !self.links.is_surveying(node));
+        for (node, shards) in fastrand::choose_multiple(askable, SURVEY_NODES) {
+            self.prompt_link(node, now).survey(Some(shards));
         }
     }
 
-    /// A node that has come back clears itself by answering a greeting, which is far cheaper than a list of shards.
-    fn dial_suspect_leaders(&mut self, in_doubt: &BTreeSet<u32>, now: Instant) {
-        let leaders = in_doubt.iter().filter_map(|&shard| self.map.suspect_leader(shard));
-        let unlinked: BTreeSet<_> = leaders.filter(|&node| !self.links.has_prompt_link(node)).collect();
-        for node in fastrand::choose_multiple(unlinked, SURVEY_DIALS) {
-            self.links.choose(node, self.map.address(node), CallKind::Prompt, now);
-        }
+    fn prompt_link(&mut self, node: NodeId, now: Instant) -> &mut Link {
+        let link = self.links.choose(node, self.map.address(node), CallKind::Prompt, now);
+        self.links.get_mut(link).expect("it was just chosen")
     }
 }
 
@@ -166,7 +163,7 @@ mod tests {
     fn a_client_finds_a_thousand_nodes_that_are_back_without_asking_each_for_every_shard() {
         let mut now = Instant::now();
         let (mut router, mut sent) = (after_losing_every_node(now), Vec::new());
-        let surveys = SHARDS as usize / SURVEY_DIALS;
+        let surveys = SHARDS as usize / SURVEY_NODES;
         for _ in 0..surveys {
             now += SURVEY_INTERVAL;
             router.tick(now);

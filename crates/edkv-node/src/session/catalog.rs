@@ -53,7 +53,7 @@ static CATALOG: LazyLock<Vec<Command>> = LazyLock::new(|| {
         ("ed.nodes", 1, Local(|session, args| session.list_nodes(args))),
         ("ed.place", 2, Admin(|session, args| session.place(args))),
         ("ed.placement", 1, Local(|session, args| session.show_placement(args))),
-        ("ed.shards", 1, Local(|session, args| session.list_shards(args))),
+        ("ed.shards", -1, Local(|session, args| session.list_shards(args))),
         ("ed.status", 1, Local(|session, args| session.status(args))),
         ("ed.backup", -2, Admin(|session, args| session.backup(args))),
         ("ed.restore", 3, Admin(|session, args| session.restore(args))),

@@ -1,19 +1,26 @@
 //! Where the shards are: in edkv's words (`ED.SHARDS`, `ED.NODES`), and in Redis Cluster's (`CLUSTER`).
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use edkv_cluster::{Node, Placement};
 use edkv_wire::{NodeInfo, SLOTS, ShardInfo, slot, slots_of};
 
 use super::catalog::unknown_subcommand;
-use super::{Args, Session, Stop};
+use super::{Args, Session, Stop, bad_input};
 
 impl Session<'_> {
-    /// `ED.SHARDS`
-    pub(super) fn list_shards(&mut self, _: Args) -> Result<(), Stop> {
+    /// `ED.SHARDS [shard ...]`
+    pub(super) fn list_shards(&mut self, args: Args) -> Result<(), Stop> {
         let (placement, shards) = (self.node.placement(), self.node.cluster.shards);
-        self.out().array(shards as usize);
-        for shard in 0..shards {
+        let number = |word: &&[u8]| str::from_utf8(word).ok()?.parse().ok().filter(|&shard| shard < shards);
+        let asked: Option<BTreeSet<u32>> = match &args[1..] {
+            [] => Some((0..shards).collect()),
+            words => words.iter().map(number).collect(),
+        };
+        let asked = asked.ok_or_else(|| bad_input(format!("the shards are numbered from 0 to {}", shards - 1)))?;
+        self.out().array(asked.len());
+        for shard in asked {
             let (epoch, leader) = self.node.reign(shard);
             let row = ShardInfo {
                 shard,

@@ -16,6 +16,9 @@ fn check_all_name_the_leaders(cluster: &Cluster) -> Result<()> {
     for node in cluster.nodes().iter().filter(|node| node.pid().is_some()) {
         let rows = node.shards()?;
         ensure!(rows.len() == leaders.len(), "{} lists {} shards", node.id(), rows.len());
+        let last = node.connect()?.call(&["ED.SHARDS", &(shards - 1).to_string()])?;
+        let last: Vec<_> = last.as_array().into_iter().flatten().filter_map(edkv_wire::ShardInfo::parse).collect();
+        ensure!(last == rows[rows.len() - 1..], "{} gives {last:?} for the last shard alone", node.id());
         for (row, leader) in rows.iter().zip(&leaders) {
             ensure!(row.leader.as_deref() == Some(leader.id()), "{} says {row:?}, not {}", node.id(), leader.id());
             let key = key_for_shard(row.shard, shards);
