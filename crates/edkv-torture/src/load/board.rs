@@ -20,13 +20,23 @@ pub(super) struct Answered {
     pub(super) receipt: Receipt,
 }
 
-pub(super) struct Board(Vec<Mutex<Trips>>);
+/// The trips that one leader takes from some moment on. If it was cut off by then, they are lost when it is replaced.
+pub(crate) struct Takings {
+    /// The shards that it serves, each with its epoch.
+    pub(crate) epochs: Vec<(u32, u64)>,
+    /// The first operation that counts.
+    pub(crate) since: OpId,
+}
 
-/// Both lists have the newest first.
+pub(crate) struct Board(Vec<Mutex<Trips>>);
+
+/// The lists have the newest first.
 #[derive(Default)]
 struct Trips {
     acknowledged: VecDeque<Answered>,
     vanished: VecDeque<OpId>,
+    /// Those that billing read, and went on to sync only once a later epoch had begun.
+    synced_late: VecDeque<Answered>,
 }
 
 impl Board {
@@ -45,6 +55,14 @@ impl Board {
         }
     }
 
+    /// Billing has read the trip of `put`, and is about to sync.
+    pub(super) fn note_sync(&self, put: Answered) {
+        let mut trips = self.0[put.receipt.shard as usize].lock();
+        if trips.has_moved_on_from(put.receipt.epoch) {
+            remember(&mut trips.synced_late, put);
+        }
+    }
+
     /// An acknowledged trip: as likely to be the newest as one of the next two, or of the four after them, and so on.
     pub(super) fn pick_recent(&self, shard: u32) -> Option<Answered> {
         let acknowledged = &self.0[shard as usize].lock().acknowledged;
@@ -55,6 +73,37 @@ impl Board {
     pub(super) fn pick_vanished(&self, shard: u32) -> Option<OpId> {
         let vanished = &self.0[shard as usize].lock().vanished;
         fastrand::choice(vanished).copied()
+    }
+}
+
+/// How far a fault has got, as clients see it. None of these asks what the store then made of it.
+impl Board {
+    /// Whether one of `takings` has been acknowledged.
+    pub(crate) fn has_acknowledged(&self, takings: &Takings) -> bool {
+        self.has_any(takings, |trips, _| Some(&trips.acknowledged))
+    }
+
+    /// The same, on a shard that another leader has served since.
+    pub(crate) fn has_left_behind(&self, takings: &Takings) -> bool {
+        self.has_any(takings, |trips, epoch| trips.has_moved_on_from(epoch).then_some(&trips.acknowledged))
+    }
+
+    /// Whether billing has read one of them, and sent its sync only after another leader had begun.
+    pub(crate) fn has_synced_late(&self, takings: &Takings) -> bool {
+        self.has_any(takings, |trips, _| Some(&trips.synced_late))
+    }
+
+    fn has_any(&self, takings: &Takings, list: fn(&Trips, u64) -> Option<&VecDeque<Answered>>) -> bool {
+        takings.epochs.iter().any(|&(shard, epoch)| {
+            let trips = self.0[shard as usize].lock();
+            list(&trips, epoch).into_iter().flatten().any(|put| put.id >= takings.since && put.receipt.epoch == epoch)
+        })
+    }
+}
+
+impl Trips {
+    fn has_moved_on_from(&self, epoch: u64) -> bool {
+        self.acknowledged.front().is_some_and(|newest| newest.receipt.epoch > epoch)
     }
 }
 

@@ -44,6 +44,10 @@ impl Keys {
         shards.split_at(shards.partition_point(|&shard| shard < self.busy))
     }
 
+    pub(super) fn is_busy(&self, shard: u32) -> bool {
+        shard < self.busy
+    }
+
     pub(super) fn busy_share(&self, zone: usize) -> f64 {
         self.at_home(zone).0.len() as f64 / f64::from(self.busy)
     }

@@ -28,9 +28,10 @@ use edkv_cluster::{ClusterFile, Placement};
 use tokio::task::LocalSet;
 
 use self::board::Board;
+pub(crate) use self::board::Takings;
 use self::desk::Desk;
 use self::keys::Keys;
-use crate::record::{Nanos, Op, Record, nanos};
+use crate::record::{Nanos, Op, OpId, Record, nanos};
 
 /// As many puts a second as one thread makes with ease, together with their gets.
 const PUTS_PER_THREAD: u32 = 30_000;
@@ -126,6 +127,20 @@ impl Load {
     /// The time on the record's clock.
     pub fn now(&self) -> Nanos {
         self.shared.now()
+    }
+
+    /// Every operation with this id or a higher one is sent after this moment.
+    pub(crate) fn next_id(&self) -> OpId {
+        self.shared.next_id.load(Ordering::Relaxed)
+    }
+
+    /// Whether `shard` gets a full share of the load.
+    pub(crate) fn is_busy(&self, shard: u32) -> bool {
+        self.shared.keys.is_busy(shard)
+    }
+
+    pub(crate) fn board(&self) -> &Board {
+        &self.shared.board
     }
 
     /// Stops the load, waits for the calls under way, and reads every key back.

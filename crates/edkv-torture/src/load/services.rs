@@ -73,12 +73,14 @@ async fn track(desk: Rc<Desk>, client: Client, open: OpenOp) {
 /// Reads a trip that another client wrote, and syncs. A successful sync is a charge.
 async fn charge(desk: Rc<Desk>, scope: Scope) {
     let (caller, shard) = (Caller::Billing(desk.seat.zone as u16), desk.pick_shard());
-    let Some(trip) = desk.shared.board.pick_recent(shard).map(|put| Key::Trip(put.id)) else { return };
+    let Some(put) = desk.shared.board.pick_recent(shard) else { return };
+    let trip = Key::Trip(put.id);
     let get = desk.open(caller, shard, Call::Get(trip));
     let (start, answer) = (get.op.id, desk.heard_value(scope.get(desk.shared.keys.name(shard, trip)).await));
     desk.close(get, answer);
     if let Ok((Found::Value(_), _)) = answer {
         pause_up_to(desk.shared.workload.billing_pause).await;
+        desk.shared.board.note_sync(put);
         let sync = desk.open(caller, shard, Call::Sync(Some(start)));
         desk.close(sync, synced(&scope).await);
     }

@@ -4,7 +4,9 @@ use anyhow::{Context, Result, ensure};
 use edkv_cluster::Order;
 use edkv_lab::{Cluster, Node, wait_for};
 
+use super::aim::MAX_REPEATS;
 use super::{Setup, Stage, expect, processes};
+use crate::load::Takings;
 use crate::record::Stranded;
 use crate::report::Line;
 
@@ -56,12 +58,17 @@ pub(super) fn interrupted(stage: &mut Stage) -> Result<()> {
     cluster.order(&Order::Pace(1))?;
 
     let new = cluster.add_node(old.zone())?;
-    crash_amid_moves(stage, new, "is killed as it fills", |_| Ok(()))?;
-    shift(old, new)?;
-    crash_amid_moves(stage, old, "is killed as it is drained", |_| Ok(()))?;
-    crash_amid_moves(stage, new, "loses its disk as it fills", Node::wipe_disk)?;
-    shift(new, old)?;
-    crash_amid_moves(stage, new, "reboots as it is drained", Node::forget_witness)?;
+    let mut has_trapped_puts = crash_amid_moves(stage, new, "is killed as it fills", |_| Ok(()))?;
+    for _ in 0..MAX_REPEATS {
+        shift(old, new)?;
+        has_trapped_puts |= crash_amid_moves(stage, old, "is killed as it is drained", |_| Ok(()))?;
+        has_trapped_puts |= crash_amid_moves(stage, new, "loses its disk as it fills", Node::wipe_disk)?;
+        shift(new, old)?;
+        has_trapped_puts |= crash_amid_moves(stage, new, "reboots as it is drained", Node::forget_witness)?;
+        if has_trapped_puts {
+            break;
+        }
+    }
 
     shift(old, new)?;
     await_moves(cluster)?;
@@ -101,31 +108,42 @@ pub(super) fn home(stage: &mut Stage) -> Result<()> {
     stage.expect(expect::faults_bite);
     let shards: Vec<u32> = (0..stage.cluster.file().shards).collect();
     for pair in stage.nodes().windows(2).take(2) {
-        stage.cluster.order(&Order::Home { shards: shards.clone(), zone: pair[1].zone().to_owned() })?;
-        for node in pair {
-            stage.cut_off_and_kill(node, stage.lease / 2)?;
-            stage.fail_over_and_recover(node, &format!("is killed, after {} has become the home", pair[1].zone()))?;
-        }
+        let (old, new) = (&pair[0], &pair[1]);
+        let how = format!("is killed, after {} has become the home", new.zone());
+        stage.cluster.order(&Order::Home { shards: shards.clone(), zone: new.zone().to_owned() })?;
+        // This cut cannot be aimed: the handovers are under way.
+        stage.cut_off(&[old]);
+        stage.hold_cut_off(old, stage.lease / 2)?;
+        stage.kill(old)?;
+        stage.fail_over_and_recover(old, &how)?;
+
+        stage.cut_off_and_kill(new, stage.lease / 2)?;
+        stage.fail_over_and_recover(new, &how)?;
     }
     Ok(())
 }
 
 /// Kills `node` at some point of a move, does `harm` to it, and starts it again. The moves go on meanwhile.
-fn crash_amid_moves(stage: &mut Stage, node: &Node, how: &str, harm: fn(&Node) -> Result<()>) -> Result<()> {
+/// Returns whether it took a put behind its cut, and was replaced.
+fn crash_amid_moves(stage: &mut Stage, node: &Node, how: &str, harm: fn(&Node) -> Result<()>) -> Result<bool> {
     await_moves(stage.cluster)?;
     std::thread::sleep(stage.lease.mul_f64(1.5 * fastrand::f64()));
+    // A node that has only just been added may not be listening yet.
+    let epochs = stage.epochs_served_by(node).unwrap_or_default();
     stage.cut_off(&[node]);
+    let trapped = Takings { epochs, since: stage.load.next_id() };
     stage.hold(format!("{} is cut off", node.id()), Stranded::Nobody, stage.lease / 2)?;
     stage.kill(node)?;
     harm(node)?;
     stage.hold(format!("{} {how}", node.id()), Stranded::Nobody, stage.beat)?;
+    let has_trapped_puts = stage.load.board().has_left_behind(&trapped);
     stage.cluster.heal();
     node.start()?;
     // Until then it counts as a failure, and the next would be one too many.
     wait_for(&format!("{} to be ready", node.id()), || {
         let (status, why) = node.http_get("/ready")?;
         ensure!(status == 200, "{why}");
-        Ok(())
+        Ok(has_trapped_puts)
     })
 }
 

@@ -4,6 +4,7 @@
 //! The scripts are grouped by what they strike: `processes`, the `network`, `disks`, and `changes` to the
 //! cluster. Those in `salvage` back it up, restore it and recover it.
 
+mod aim;
 mod changes;
 mod disks;
 mod expect;

@@ -66,8 +66,12 @@ pub(super) fn partitions(stage: &mut Stage) -> Result<()> {
     let cluster = stage.cluster;
     stage.expect(expect::faults_bite);
 
-    others(mute).into_iter().for_each(|other| silence(cluster, mute, other));
-    stage.hold_through_failover(format!("{} hears, but is not heard", mute.id()), stage.pinned_to(&[mute]), &[mute])?;
+    let what = format!("{} hears, but is not heard", mute.id());
+    stage.trap_puts(
+        mute,
+        |_| others(mute).into_iter().for_each(|other| silence(cluster, mute, other)),
+        |stage| stage.hold_through_failover(what.clone(), stage.pinned_to(&[mute]), &[mute]),
+    )?;
     stage.heal()?;
 
     others(deaf).into_iter().for_each(|other| silence(cluster, other, deaf));
@@ -100,9 +104,12 @@ fn silence(cluster: &Cluster, from: &Node, to: &Node) {
 pub(super) fn zone_cut(stage: &mut Stage) -> Result<()> {
     stage.expect(expect::faults_bite);
     for node in stage.nodes() {
-        stage.cluster.change_network(|network| network.cut_off(&[node.zone()]));
         let what = format!("Zone {} is cut off, with its clients", node.zone());
-        stage.hold_through_failover(what, stage.clients_beside(node), &[node])?;
+        stage.trap_puts(
+            node,
+            |stage| stage.cluster.change_network(|network| network.cut_off(&[node.zone()])),
+            |stage| stage.hold_through_failover(what.clone(), stage.clients_beside(node), &[node]),
+        )?;
         stage.heal()?;
     }
     Ok(())

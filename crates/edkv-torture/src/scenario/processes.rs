@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use edkv_lab::Node;
 
+use super::aim::MAX_REPEATS;
 use super::{Setup, Stage, expect};
 use crate::record::Stranded;
 
@@ -93,8 +94,7 @@ pub(super) fn kill_all(stage: &mut Stage) -> Result<()> {
 
     // A kill spares what was written to a file, so puts are lost only if their leader is not there to be elected.
     for node in &stage.nodes()[..2] {
-        stage.cut_off(&[node]);
-        stage.hold(format!("{} is cut off", node.id()), stage.pinned_to(&[node]), stage.lease / 2)?;
+        stage.cut_off_for(node, stage.lease / 2)?;
         kill_everyone(stage, "Every node is killed")?;
         stage.nodes().iter().filter(|other| other.id() != node.id()).try_for_each(Node::start)?;
         stage.fail_over_and_recover(node, "is the last to return")?;
@@ -111,9 +111,15 @@ pub(super) fn for_billing(setup: &mut Setup) {
 pub(super) fn billing(stage: &mut Stage) -> Result<()> {
     stage.expect(expect::faults_bite);
     stage.expect(expect::a_charge_is_stopped);
-    for node in stage.nodes() {
-        stage.cut_off_and_kill(node, stage.lease / 2)?;
-        stage.fail_over_and_recover(node, "is killed, after billing has read what only it holds")?;
+    let mut trapped = Vec::new();
+    for _ in 0..MAX_REPEATS {
+        for node in stage.nodes() {
+            trapped.push(stage.cut_off_and_kill(node, stage.lease / 2)?);
+            stage.fail_over_and_recover(node, "is killed, after billing has read what only it holds")?;
+        }
+        if trapped.iter().any(|puts| stage.load.board().has_synced_late(puts)) {
+            break;
+        }
     }
     Ok(())
 }

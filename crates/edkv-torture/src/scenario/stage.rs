@@ -20,7 +20,7 @@ pub(super) struct Stage<'a> {
     pub(super) beat: Duration,
     pub(super) lease: Duration,
     workload: Workload,
-    load: Load,
+    pub(super) load: Load,
     faults: Vec<Fault>,
     expectations: Vec<Expectation>,
 }
@@ -124,13 +124,6 @@ impl<'a> Stage<'a> {
     /// Silences `nodes` towards all other nodes. Clients of their own zones still reach them.
     pub(super) fn cut_off(&self, nodes: &[&Node]) {
         self.cluster.change_network(|network| network.cut_off(&ids(nodes)));
-    }
-
-    /// Cuts a node off, lets it acknowledge puts for `time` that nobody else will hear of, and kills it.
-    pub(super) fn cut_off_and_kill(&mut self, node: &Node, time: Duration) -> Result<()> {
-        self.cut_off(&[node]);
-        self.hold(format!("{} is cut off", node.id()), self.pinned_to(&[node]), time)?;
-        self.kill(node)
     }
 
     /// Leaves a node that is down so until the others have taken over, and then brings it back.
