@@ -125,35 +125,36 @@ fn a_slow_follower_holds_up_no_sync_and_later_catches_up() -> Result<()> {
 
 #[test]
 fn stopping_every_node_at_once_cuts_no_epoch() -> Result<()> {
-    // With every leader on one node, the other two have nothing to hand over, and would be the first to go.
-    let cluster = start(Options { shards: 32, leader_zones: vec!["a".to_owned()], ..small() })?;
-    let (mut router, records) = (Router::new(&cluster), Records::small(0..200));
-    let marks = router.mark_all()?;
-    router.save(&records)?;
-    thread::scope(|scope| {
-        let stopping: Vec<_> = cluster.nodes().iter().map(|node| scope.spawn(|| node.stop())).collect();
-        stopping.into_iter().try_for_each(|thread| thread.join().unwrap().map(drop))
-    })?;
-
-    // The old leader stays down, so only what it told its followers can show that its epochs ended whole.
-    cluster.nodes()[1..].iter().try_for_each(Node::start)?;
-    router.sync_from(&marks)?;
-    router.check(&records)
+    stop_and_sync(Options { leader_zones: vec!["a".to_owned()], ..small() }, &[&[0, 1, 2]], &[1, 2])
 }
 
+/// The followers have nothing to hand over. And the leader stays down, so only what it told them can show that its epochs
+/// ended whole.
+#[test]
+fn stopping_the_followers_before_their_leader_cuts_no_epoch() -> Result<()> {
+    stop_and_sync(Options { leader_zones: vec!["a".to_owned()], ..small() }, &[&[1, 2], &[0]], &[1, 2])
+}
+
+/// Of those that come back, only the last was there when the majority ended.
 #[test]
 fn stopping_the_nodes_one_after_another_cuts_no_epoch() -> Result<()> {
-    for replicas in [3, 5] {
-        let cluster = start(Options { replicas, shards: 32, ..small() })?;
-        let (mut router, records) = (Router::new(&cluster), Records::small(0..200));
-        let marks = router.mark_all()?;
-        router.save(&records)?;
-        cluster.nodes().iter().try_for_each(|node| node.stop())?;
+    stop_and_sync(small(), &[&[0], &[1], &[2]], &[0, 1])?;
+    stop_and_sync(Options { replicas: 5, ..small() }, &[&[0], &[1], &[2], &[3], &[4]], &[0, 1, 2])
+}
 
-        // Those that went first come back. Only the last of them was there when the majority ended.
-        cluster.nodes()[..=replicas / 2].iter().try_for_each(Node::start)?;
-        router.sync_from(&marks)?;
-        router.check(&records)?;
+/// Sends SIGTERM to one wave of nodes after another, starts some again, and syncs from before it all.
+fn stop_and_sync(options: Options, waves: &[&[usize]], returning: &[usize]) -> Result<()> {
+    let cluster = start(Options { shards: 32, ..options })?;
+    let (mut router, records, nodes) = (Router::new(&cluster), Records::small(0..200), cluster.nodes());
+    let marks = router.mark_all()?;
+    router.save(&records)?;
+    for wave in waves {
+        thread::scope(|scope| {
+            let stopping: Vec<_> = wave.iter().map(|&node| scope.spawn(move || nodes[node].stop())).collect();
+            stopping.into_iter().try_for_each(|thread| thread.join().unwrap())
+        })?;
     }
-    Ok(())
+    returning.iter().try_for_each(|&node| nodes[node].start())?;
+    router.sync_from(&marks)?;
+    router.check(&records)
 }
