@@ -194,6 +194,8 @@ impl Group {
     }
 
     fn restart(&mut self, node: NodeId) {
+        // The clock gives each start its seed, which must be new.
+        self.now.time = self.now.time + Duration::from_millis(1);
         let Machine { disk, tmpfs, .. } = self.machine(node);
         let (disk, tmpfs) = (disk.copy(), tmpfs.copy());
         *self.machine(node) = Machine::start(node, disk, tmpfs, self.now);

@@ -82,6 +82,7 @@ mod replica;
 mod role;
 mod roster;
 mod storage;
+mod vetting;
 
 pub use config::{Config, Window};
 pub use entry::{Data, Ending, Entry, Payload};

@@ -13,7 +13,7 @@ use crate::{
 ///
 /// # Panics
 ///
-/// A replica panics on finding that the protocol has been broken, for instance by two leaders in one term.
+/// A replica panics on finding a contradiction in its own state. No message brings that about.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
     local: Local,
@@ -41,9 +41,11 @@ impl Replica {
         Self { local: Local::start(id, config, stored, boot, now), role: Role::Follower(Follower::default()) }
     }
 
-    /// Takes in a message from another member.
+    /// Takes in a message from another member, unless no replica can have sent it.
     pub fn step(&mut self, now: Time, message: Message) {
-        self.role.step(&mut self.local, now, message);
+        if message.is_possible() {
+            self.role.step(&mut self.local, now, message);
+        }
     }
 
     /// Acts on the passing of time. Step the messages that have arrived first.
@@ -278,7 +280,7 @@ impl Replica {
     /// snapshot's, and stores that no later than the next write. Otherwise it discards it.
     #[must_use]
     pub fn install(&mut self, now: Time, offer: Offer) -> bool {
-        self.role.install(&mut self.local, now, offer)
+        offer.is_possible() && self.role.install(&mut self.local, now, offer)
     }
 }
 

@@ -46,6 +46,8 @@ impl Role {
         }
 
         match (body, &mut *self) {
+            // A term has one leader, so these cannot be true.
+            (Body::Append(_) | Body::Pulse(_), Self::Leader(_)) => {}
             (Body::Append(append), _) => self.follow(local, now, header).on_append(local, now, header.from, append),
             (Body::Pulse(stamp), _) if is_own_history => {
                 self.follow(local, now, header);
@@ -72,6 +74,7 @@ impl Role {
     pub(crate) fn install(&mut self, local: &mut Local, now: Time, Offer { header, ledger }: Offer) -> bool {
         self.shares_history(local, now, header, Some(ledger.last().index))
             && self.shares_term(local, now, header)
+            && !matches!(self, Self::Leader(_))
             && self.follow(local, now, header).on_snapshot(local, ledger)
     }
 
@@ -159,7 +162,7 @@ impl Role {
         if let Self::Candidate(_) = self {
             self.stand_down(local, now);
         }
-        let Self::Follower(follower) = self else { panic!("two leaders in term {}", leader.term) };
+        let Self::Follower(follower) = self else { unreachable!("a leader follows nobody in its own term") };
         follower.hear(local, now, leader);
         follower
     }

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Node, Placement, RemovedNode, ShardPlacement};
 
+/// No cluster ever gets this far, so there is always room for the next version.
+const UNREACHABLE_VERSION: u64 = 1 << 62;
+
 /// All that changed after version `since`, as it stands at `version`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
@@ -32,7 +35,7 @@ impl Placement {
         })
     }
 
-    /// The version that `update` leads to, unless that is no news or the update starts from a later one than this.
+    /// The version that `update` leads to, unless that is no news, or impossible, or it starts from a later one than this.
     pub fn updated(&self, update: Update) -> Option<Self> {
         if !(update.since..update.version).contains(&self.version) {
             return None;
@@ -51,7 +54,15 @@ impl Placement {
         for (number, placed) in update.groups {
             *next.group_mut(number) = placed;
         }
-        Some(next)
+        next.is_possible().then_some(next)
+    }
+
+    /// Whether a planner could have made it. One that none could would be saved, and then stop every start.
+    fn is_possible(&self) -> bool {
+        let is_placed = |placed: &ShardPlacement| {
+            !placed.replicas.is_empty() && placed.holders().all(|number| self.node(number).is_some())
+        };
+        self.version < UNREACHABLE_VERSION && self.groups().all(|(_, placed)| is_placed(placed))
     }
 
     /// Makes `draft` the next version, unless it is the same as this one.

@@ -196,3 +196,11 @@ fn a_removed_nodes_number_and_id_are_never_used_again() {
     assert!(obey(&removed, Order::Add(newcomer("a", 0))).is_err());
     assert_eq!(obey(&removed, Order::Add(newcomer("a", 1))).unwrap().node_named("new1").unwrap().number, 4);
 }
+
+#[test]
+fn news_that_would_leave_a_shard_on_an_unknown_node_is_refused() {
+    let known = Placement::founding(&cluster(4, 3, &[1, 1, 1], &[]));
+    let mut impossible = Placement { version: 1, ..known.clone() };
+    (impossible.shards[0].replicas, impossible.shards[0].revision) = (vec![7], 1);
+    assert_eq!(known.updated(impossible.since(0).unwrap()), None);
+}

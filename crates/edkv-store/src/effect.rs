@@ -98,8 +98,8 @@ pub(crate) fn keys(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     decode::<Change>(bytes).map(|(change, _)| change.key)
 }
 
-/// Checks that [`decode`] will reach the end of `bytes`, and of every list of fields in them.
-pub(crate) fn validate(bytes: &[u8]) -> Result<(), Malformed> {
+/// Checks that an effect or a chunk can be decoded to its end, and so can every list of fields in it.
+pub fn validate(bytes: &[u8]) -> Result<(), Malformed> {
     let fields_are_whole = |body| decode::<Field>(body).map(|(_, encoded)| encoded.len()).sum::<usize>() == body.len();
     let whole: usize = decode::<Change>(bytes)
         .take_while(|(change, _)| change.kind != Kind::Fields || fields_are_whole(change.body))

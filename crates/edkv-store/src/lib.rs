@@ -41,7 +41,7 @@ mod transaction;
 mod watch;
 
 pub use commands::{COMMANDS, Spec, lookup};
-pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed};
+pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, validate};
 pub use garbage::Garbage;
 pub use prefetch::{PREFETCH_KEYS, Prefetch};
 pub use scan::{CURSOR_BITS, Scan};

@@ -48,6 +48,10 @@ impl Leader {
     }
 
     pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, sender: Header, answer: Answer) {
+        // An answer to a round that was never sent would pass barriers that nobody has heard of.
+        if answer.stamp.round > self.round {
+            return;
+        }
         let Some(progress) = self.followers.get_mut(&sender.from) else { return };
         let incarnation = sender.standing.incarnation;
         if progress.standing.is_none_or(|known| known.incarnation != incarnation) {

@@ -17,8 +17,8 @@ mod waiting;
 
 use std::task::Waker;
 
-use ed_raft::{Body, Message, NodeId, Refusal, Replica, Term, Time, WriteId};
-use edkv_store::Store;
+use ed_raft::{Body, Entry, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
+use edkv_store::{Store, validate};
 use serde::{Deserialize, Serialize};
 
 use self::moving::Moving;
@@ -159,7 +159,7 @@ impl Shard {
         let is_routine = matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. })) && self.is_steady(now);
         match letter {
             _ if self.is_halted() => return,
-            Letter::Raft(message) if message.header.from == from => {
+            Letter::Raft(message) if message.header.from == from && can_apply(&message) => {
                 self.notice_history(message.header);
                 self.replica.step(now.time, message);
             }
@@ -268,4 +268,12 @@ impl Shard {
     fn stir(&mut self, urgency: Urgency) {
         self.urgency = self.urgency.max(urgency);
     }
+}
+
+/// Whether the store can read every effect in `message`. One that it cannot must be kept out of the log: once that had
+/// committed, the node could neither go on nor start again.
+fn can_apply(message: &Message) -> bool {
+    let Body::Append(append) = &message.body else { return true };
+    let is_malformed = |entry: &Entry| matches!(&entry.payload, Payload::Data(effect) if validate(effect).is_err());
+    !append.entries.iter().any(is_malformed)
 }

@@ -1,0 +1,50 @@
+//! What no replica can have sent. Such a message comes of a bug or of damage, and is dropped as if it had been lost.
+//!
+//! This is no defence against a liar, who could say possible things that are false. It keeps out only what would break
+//! the invariants that the rest of the crate takes for granted, and so stop the process, now or at every later start.
+
+use crate::{Append, Body, Header, Message, Offer, Payload, Position, Term};
+
+/// No term or index ever gets this far, so there is always room to count on from one.
+const UNREACHABLE: u64 = 1 << 62;
+
+impl Message {
+    pub(crate) fn is_possible(&self) -> bool {
+        let is_body_possible = match &self.body {
+            Body::Append(append) => append.is_possible(self.header),
+            _ => true,
+        };
+        self.header.from != self.to && self.header.term < Term(UNREACHABLE) && is_body_possible
+    }
+}
+
+impl Append {
+    /// A log begins with a settle entry, has one history, and its terms never fall, nor pass its leader's.
+    fn is_possible(&self, leader: Header) -> bool {
+        let mut term = self.previous.term;
+        let is_in_order = self.entries.iter().all(|entry| {
+            let earlier = std::mem::replace(&mut term, entry.term);
+            match entry.payload {
+                Payload::Settle { history, .. } => entry.term > earlier && Some(history) == leader.history,
+                _ => entry.term == earlier && entry.term > Term(0),
+            }
+        });
+        is_in_order && term <= leader.term && is_within(self.previous, leader)
+    }
+}
+
+impl Offer {
+    pub(crate) fn is_possible(&self) -> bool {
+        let Self { header, ledger } = self;
+        header.term < Term(UNREACHABLE)
+            && is_within(ledger.last(), *header)
+            && ledger.history() == header.history
+            && ledger.epochs().last().is_some_and(|epoch| epoch.term == ledger.last().term)
+    }
+}
+
+/// Whether `leader` could have an entry at `position`, or that is the start of its log.
+fn is_within(position: Position, leader: Header) -> bool {
+    let is_entry = (Term(1)..=leader.term).contains(&position.term) && (1..UNREACHABLE).contains(&position.index.0);
+    leader.history.is_some() && (is_entry || position == Position::default())
+}

@@ -1,0 +1,6 @@
+//! Shards on their own, with no sockets, threads or files.
+
+mod group;
+mod impossible;
+mod moving;
+mod waiting;
