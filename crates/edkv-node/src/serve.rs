@@ -30,8 +30,8 @@ use crate::steward::{Steward, plan_for_ever};
 use crate::threads::{self, Slice};
 use crate::{clock, http, peers, placing, storage};
 
-/// Replicating a put takes about a third of the time that answering it does.
-const CLIENT_THREADS_PER_LANE: usize = 3;
+/// Sending a put to one follower takes about a sixth of the time that answering it does.
+const SENDS_PER_ANSWER: usize = 6;
 /// Each lane has its own packets to each peer, so more than it takes to fill a disk would be waste.
 const MAX_LANES: usize = 4;
 /// How many peers' connections may wait for the lane that will read them.
@@ -128,7 +128,7 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
             None => None,
         };
 
-        let lanes = options.threads.get().div_ceil(CLIENT_THREADS_PER_LANE).min(MAX_LANES);
+        let lanes = (options.threads.get() * (settings.replicas - 1)).div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_LANES);
         let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
         let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes));
         let (log, steward) = recover(&node, &options)?;

@@ -15,24 +15,28 @@ const READ_BYTES: usize = 256 << 10;
 /// How long one peer's letters may keep the lane from its rounds and its other peers. It is a time and not a size,
 /// because a pulse must wait out several such turns at each end, and a lane that is short of processor reads slowly.
 const TURN: Duration = Duration::from_millis(1);
+/// But the clock runs on while the lane waits for a core, so a turn reads at least this much. It is the answers to a few
+/// rounds: with less, a busy machine's leader would send faster than it listened, and commit later and later.
+const LEAST_BYTES_IN_A_TURN: usize = 16 << 10;
 
 /// Hands each frame from `caller` to whatever it is for, until the connection ends.
 pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: Stream) -> io::Result<()> {
     stream.move_here()?;
     let mut input = ReadBuffer::new(READ_BYTES);
     while input.fill(&mut stream).await? > 0 {
-        let mut now = clock::now();
+        let (mut now, mut read) = (clock::now(), 0);
         while let Some((frame, size)) = Frame::decode(input.unread()).map_err(io::Error::other)? {
             input.consume(size);
+            read += size;
             match frame {
                 Frame::Letter { shard, letter } => {
                     node.with_shard(shard, |shard| shard.receive(now, caller.node, letter));
                 }
                 Frame::News(news) => news.tell(&*node),
             }
-            if clock::now().time - now.time > TURN {
+            if read >= LEAST_BYTES_IN_A_TURN && clock::now().time - now.time > TURN {
                 tokio::task::yield_now().await;
-                now = clock::now();
+                (now, read) = (clock::now(), 0);
             }
         }
         // A peer with much to send must not keep the lane from answering it.
