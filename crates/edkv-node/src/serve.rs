@@ -11,7 +11,6 @@ use std::time::Duration;
 use edkv_log::{Log, Owner, RealDisk, Recovered, Witness};
 use edkv_secure::PeerTls;
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -113,8 +112,6 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         return Err(Error::OtherCluster(other.to_owned(), settings.name));
     }
     let me = placement.node_named(&options.node).ok_or_else(|| Error::UnknownNode(options.node.clone()))?.clone();
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).map_err(io::Error::from)?;
 
     runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

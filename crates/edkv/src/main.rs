@@ -1,6 +1,7 @@
 //! The `edkv` command line. Each subcommand has a module, which parses its flags and calls into a library crate.
 
 mod bench;
+mod descriptors;
 mod dev;
 mod inspect;
 mod keys;
@@ -82,6 +83,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    if let Err(error) = descriptors::make_room() {
+        eprintln!("warning: cannot make room for many open files: {error}");
+    }
     let outcome = match Cli::parse().command {
         Command::Serve(args) => serve::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),

@@ -23,7 +23,6 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::gaps::Gap;
 use self::generator::Generator;
@@ -106,9 +105,6 @@ pub(crate) struct Load {
 impl Load {
     pub(crate) fn new(options: &Options, target: Target, layout: Layout, cores: &[usize]) -> anyhow::Result<Arc<Self>> {
         let Options { workload, clients, .. } = options;
-        // The usual soft limit of 1,024 files is too few for plain connections to many nodes.
-        let files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
         let keys = Keys::new(workload, clients, &layout)?;
         let driver = if target == Target::Redis { DriverKind::Plain } else { clients.driver };
         let rate = workload.steady_rates().iter().map(|(_, rate)| rate).sum::<f64>() * keys.share;
