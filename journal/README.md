@@ -48,6 +48,7 @@ A page tells how things stood when it was written. For how they stand now, see [
 
 - [Putting milliseconds between processes on one machine](delay-between-zones.md): the relay.
 - [Sending a request at the right microsecond](pacing-the-load.md): the load generator.
+- [Feeding ten times the load](feeding-ten-times-the-load.md): three million requests a second from eight cores.
 
 ## Checking the promises
 
