@@ -2,6 +2,7 @@
 
 mod allocator;
 mod bench;
+mod descriptors;
 mod dev;
 mod inspect;
 mod keys;
@@ -80,6 +81,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    if let Err(error) = descriptors::make_room() {
+        eprintln!("warning: cannot make room for many open files: {error}");
+    }
     let outcome = match Cli::parse().command {
         Command::Serve(args) => serve::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),
