@@ -4,6 +4,9 @@
 //! least to carry. Then each zone deals its replicas round its nodes, those at home first. Dealing in that order evens
 //! out the leaders as well as the replicas. The obvious `shard % nodes` does not: with three zones of three nodes, it
 //! gives all of a zone's leaders to one node.
+//!
+//! The other replicas are dealt one home zone at a time, so that when a zone is lost, every node takes a like share of
+//! its shards. Dealt in order of shard, two zones' would alternate, and half of the nodes could get all of one's.
 
 use std::collections::BTreeSet;
 use std::hash::Hasher;
@@ -25,9 +28,10 @@ impl Placement {
 
         let mut shards = vec![ShardPlacement::default(); file.shards as usize];
         for zone in &zones {
-            for &shard in &zone.at_home {
-                shards[shard].home_zone = zone.name.to_owned();
-            }
+            zone.at_home.iter().for_each(|&shard| shards[shard].home_zone = zone.name.to_owned());
+        }
+        for zone in &mut zones {
+            zone.away.sort_by_key(|&shard| &shards[shard].home_zone);
             for (&shard, &node) in zone.at_home.iter().chain(&zone.away).zip(zone.nodes.iter().cycle()) {
                 shards[shard].replicas.push(node);
                 shards[shard].founders.push(node);

@@ -72,6 +72,20 @@ fn the_nodes_of_a_zone_share_its_replicas_and_its_leaders_evenly() {
 }
 
 #[test]
+fn the_nodes_of_a_zone_would_take_over_a_lost_zones_shards_evenly() {
+    for file in shapes() {
+        let placement = Placement::founding(&file);
+        for (lost, zone) in file.zones().iter().flat_map(|&lost| file.zones().into_iter().map(move |zone| (lost, zone)))
+        {
+            let orphans = |node: &Node| {
+                placement.shards_on(node.number).filter(|&s| placement.group(s).home_zone == lost).count()
+            };
+            assert!(spread(placement.nodes.iter().filter(|node| node.zone == zone).map(orphans)) <= 1);
+        }
+    }
+}
+
+#[test]
 fn spare_zones_share_the_load_by_their_size() {
     let placement = Placement::founding(&cluster(120, 3, &[2, 2, 2, 1, 1], &["a", "b", "c"]));
     assert!(spread(placement.nodes.iter().map(|node| placement.shards_on(node.number).count())) <= 1);
