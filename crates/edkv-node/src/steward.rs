@@ -21,6 +21,8 @@ use crate::shard::{RecoveryError, Shard};
 const ROUND_EVERY: Duration = Duration::from_millis(250);
 /// How often the registry's leader looks for moves to end and to begin.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
+/// How often it, or a follower, looks when there was nothing to do last time.
+const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Steward {
     node: Arc<Node>,
@@ -87,6 +89,9 @@ pub(crate) async fn plan_for_ever(node: Arc<Node>) {
         let is_here = |placement: &Arc<Placement>| placement.registry.is_held_by(node.me.number);
         drop(placements.wait_for(is_here).await);
         tokio::time::sleep(REVIEW_EVERY).await;
-        planning.review(&*node);
+        if !planning.review(&*node) {
+            // An order that is confirmed changes the placement. The limit is for anything else, such as an election.
+            drop(tokio::time::timeout(IDLE_REVIEW_EVERY, placements.changed()).await);
+        }
     }
 }

@@ -55,11 +55,14 @@ pub struct Planning {
 }
 
 impl Planning {
-    /// Ends the moves that are over and begins the next. Call it every so often.
-    pub fn review(&mut self, host: &impl Host) {
-        if visit(host, |registry| registry.mark(host.now())).is_ok_and(|mark| Some(mark) != self.settled_at) {
+    /// Ends the moves that are over and begins the next. Call it every so often, and sooner if it returns true.
+    pub fn review(&mut self, host: &impl Host) -> bool {
+        let has_work =
+            visit(host, |registry| registry.mark(host.now())).is_ok_and(|mark| Some(mark) != self.settled_at);
+        if has_work {
             self.settled_at = plan(host).ok().flatten();
         }
+        has_work
     }
 }
 
