@@ -32,6 +32,9 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [Keeping client threads awake](keeping-client-threads-awake.md): why fewer threads were faster.
 - [Huge pages](huge-pages.md): cheaper puts, against stalls.
 - [How long a lease](how-long-a-lease.md): quick failovers, against needless elections.
+- [A will and its executor](a-will-and-its-executor.md): a proof of death, so that nobody waits for the lease.
+- [Where a handover's pause goes, and a sync's](where-a-pause-goes.md): the client, the allocator and the beat.
+- [Resting on one lane](resting-on-one-lane.md): what an idle node spends its time on.
 
 ## Changing a cluster
 

@@ -30,3 +30,5 @@ A lease need not be waited out if its holder is known to be dead. We looked for 
   connections and certificates, and a way to tie a term to a process. It helps only when a process dies and its machine
   does not. By our estimate it would reach 80 to 100 ms, which the short lease reaches already. It is the thing to try if
   someone needs that figure together with the long lease's patience.
+
+That process was [built later](a-will-and-its-executor.md).
