@@ -31,6 +31,7 @@ Kestrel's load and `edkv bench --start --duration 3s --event kill`, on a machine
 |---|---|
 | No executor | 273 |
 | With one | 64, 75, 82 and 111 |
+| The same, with the machine busier still | 95, 96 and 134 |
 | Five replicas | 63 and 73 |
 | With TLS, which takes two more round trips to dial | 93 and 128 |
 | 4,000,000 keys | 273 |

@@ -22,6 +22,7 @@ gave back the 140 MB that recovery had freed, on whichever thread was allocating
 way. These remain.
 
 In three pairs of runs at Kestrel's load, the worst of 44 handovers went from 22.4, 24.6 and 23.6 ms to 15.9, 20.3 and 16.4.
+Seven other runs of the new code, mostly with the machine busier still, gave 17 to 25, and once 61.
 
 Not built:
 
@@ -53,7 +54,7 @@ in milliseconds:
 | At once | 5.24-5.27 | 7.28 |
 
 We took the second, which keeps the bound on packets in a burst. In the two quietest runs afterwards, the p99 of the sync
-alone was 8.96 and 9.86 ms, and in a noisy one 14.6.
+alone was 8.96 and 9.86 ms, and in noisy ones 15 to 58.
 
 ## A burst of syncs
 
@@ -62,3 +63,4 @@ of work for a thread that is already more than half full, and it takes as long t
 the client's [connection for each waiting shard](keeping-one-shard-from-delaying-another.md). Two to a node saved a
 quarter of that thread's time. But the p99 was 37 and 37 ms against 42 and 37, which is no reason to let one shard delay
 another.
+Five later runs of `--burst 5000 --generators 8 --duration 11s` gave 22, 24, 25, 32 and 63 ms.
