@@ -30,7 +30,7 @@ impl Meter {
 /// time to spare shows about 0.9.
 #[derive(Clone, Copy)]
 pub(super) struct Load {
-    /// Over the last two periods or so: to notice a rush by.
+    /// Over the last few periods or so: to notice a rush by.
     pub(super) latest: f32,
     /// Over the last twenty: to notice a lull by.
     pub(super) usual: f32,
@@ -46,7 +46,7 @@ impl Load {
     pub(super) fn followed_by(self, share: f32, now: Instant) -> Self {
         let periods = now.saturating_duration_since(self.at).div_duration_f32(PERIOD);
         let blend = |old: f32, memory: f32| share + (old - share) * (-periods / memory).exp();
-        Self { latest: blend(self.latest, 1.0), usual: blend(self.usual, 20.0), at: now }
+        Self { latest: blend(self.latest, 1.5), usual: blend(self.usual, 20.0), at: now }
     }
 
     /// A thread reports only when it has turns, so one that is overdue has been idle.

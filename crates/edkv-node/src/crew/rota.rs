@@ -8,19 +8,42 @@ use std::time::{Duration, Instant};
 use super::load::Load;
 
 /// When the threads on duty have just been this busy, on average, one more joins them for a `TRIAL`.
-const FULL: f32 = 0.8;
-const TRIAL: Duration = Duration::from_millis(500);
-/// A thread stays for a `LULL` after those before it would last have been busier than this without it. That is long,
-/// because a rush that has come once tends to come again.
+const FULL: f32 = 0.85;
+const TRIAL: Duration = Duration::from_millis(250);
+/// It stays for as long as those before it would be busier than this without it, and then for a `LULL`. No longer,
+/// because a thread that polls takes a whole core from whatever shares the machine.
 const COMFORTABLE: f32 = 0.75;
-const LULL: Duration = Duration::from_secs(5);
-/// Two threads' loads may differ by this much.
+const LULL: Duration = Duration::from_secs(1);
+/// But a rush that has come twice tends to come again. If it is needed within this long of leaving, it stays as long.
+const LONG_LULL: Duration = Duration::from_secs(10);
+/// Two threads' loads may differ by this much, or by the room that the busier has left: a full one hides its backlog.
 const UNEVEN: f32 = 0.2;
 
 pub(super) struct Rota {
     loads: Vec<Load>,
-    /// Until when each thread, and so every thread before it, is on duty.
-    wanted_until: Vec<Instant>,
+    shifts: Vec<Shift>,
+}
+
+/// For how long one thread, and so every thread before it, is on duty.
+#[derive(Clone, Copy, Default)]
+struct Shift {
+    on_trial_until: Option<Instant>,
+    last_needed: Option<Instant>,
+    is_recalled: bool,
+}
+
+impl Shift {
+    fn is_on(&self, now: Instant) -> bool {
+        let lull = if self.is_recalled { LONG_LULL } else { LULL };
+        self.on_trial_until > Some(now) || self.last_needed.is_some_and(|needed| now < needed + lull)
+    }
+
+    fn need(&mut self, now: Instant) {
+        match self.last_needed.replace(now).map(|needed| now - needed) {
+            Some(unneeded) if unneeded < LULL => {}
+            unneeded => self.is_recalled = unneeded.is_some_and(|unneeded| unneeded < LONG_LULL),
+        }
+    }
 }
 
 /// What one thread does with its connections, for one period.
@@ -41,7 +64,7 @@ pub(super) enum Plan {
 
 impl Rota {
     pub(super) fn new(threads: usize, now: Instant) -> Self {
-        Self { loads: vec![Load::none(now); threads], wanted_until: vec![now; threads] }
+        Self { loads: vec![Load::none(now); threads], shifts: vec![Shift::default(); threads] }
     }
 
     /// Takes in that `share` of thread `me`'s last period was work. Returns its load, and its plan for the next.
@@ -50,24 +73,20 @@ impl Rota {
         let loads: Vec<_> = self.loads.iter().map(|load| load.as_of(now)).collect();
         let (latest, usual) = loads.iter().fold((0.0, 0.0), |sum, load| (sum.0 + load.latest, sum.1 + load.usual));
 
-        self.want((usual / COMFORTABLE) as usize, now + LULL);
-        self.want((latest / FULL) as usize, now + TRIAL);
-        let threads = 1 + self.wanted_until.iter().rposition(|&until| until > now).unwrap_or(0);
+        let last = self.shifts.len() - 1;
+        self.shifts[last.min((usual / COMFORTABLE) as usize)].need(now);
+        self.shifts[last.min((latest / FULL) as usize)].on_trial_until = Some(now + TRIAL);
+        let threads = 1 + self.shifts.iter().rposition(|shift| shift.is_on(now)).unwrap_or(0);
 
         let idlest = (0..threads).min_by(|&a, &b| loads[a].latest.total_cmp(&loads[b].latest)).unwrap_or(0);
         let plan = if me >= threads {
             Plan::Leave { threads, dealt: 0 }
-        } else if loads[me].latest - loads[idlest].latest > UNEVEN {
+        } else if loads[me].latest - loads[idlest].latest > (FULL - loads[me].latest).clamp(0.0, UNEVEN) {
             Plan::Shed { to: idlest, surplus: loads[me].latest - latest / threads as f32 }
         } else {
             Plan::Keep
         };
         (loads[me], plan)
-    }
-
-    fn want(&mut self, thread: usize, until: Instant) {
-        let thread = thread.min(self.wanted_until.len() - 1);
-        self.wanted_until[thread] = self.wanted_until[thread].max(until);
     }
 }
 
@@ -136,7 +155,7 @@ mod tests {
     #[test]
     fn a_heavy_load_is_soon_spread_evenly_and_then_left_alone() {
         let mut model = Model::new(&[0.006; 300]);
-        let loads = model.run(20 * PERIOD, 1.0);
+        let loads = model.run(30 * PERIOD, 1.0);
         assert!(loads.len() == 3 && loads.iter().all(|&load| load < 0.75), "{loads:?}");
         let moves = model.moves;
         model.run(LULL * 2, 1.0);
@@ -151,12 +170,12 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_leaves_soon_after_a_blip_and_long_after_a_rush() {
+    fn a_thread_leaves_soon_after_one_rush_and_long_after_a_second() {
         let mut model = Model::new(&[0.005; 100]);
-        assert_eq!(model.run(4 * PERIOD, 2.0).len(), 2);
-        assert_eq!(model.run(TRIAL * 2, 1.0).len(), 1);
-        assert_eq!(model.run(TRIAL * 2, 2.0).len(), 2);
-        assert_eq!(model.run(LULL / 2, 1.0).len(), 2);
-        assert_eq!(model.run(LULL, 1.0).len(), 1);
+        assert_eq!(model.run(LULL, 2.0).len(), 2);
+        assert_eq!(model.run(LULL * 2, 1.0).len(), 1);
+        assert_eq!(model.run(LULL, 2.0).len(), 2);
+        assert_eq!(model.run(LONG_LULL / 2, 1.0).len(), 2);
+        assert_eq!(model.run(LONG_LULL, 1.0).len(), 1);
     }
 }
