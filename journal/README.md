@@ -7,6 +7,7 @@ A page tells how things stood when it was written. For how they stand now, see [
 
 - [What ed-raft leaves out](what-ed-raft-leaves-out.md): five things that other Raft libraries have.
 - [Releases, and the promises that they void](releases-and-promises.md): what a handover may assume.
+- [Stopping a whole cluster](stopping-a-whole-cluster.md): getting the release to a majority while there is one.
 - [Admissions live in the roster](admissions-in-the-roster.md): why a replica is not believed when it says it is proved.
 - [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): a majority of empty disks.
 
@@ -60,5 +61,6 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): how far a model checker gets on the real code.
 - [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): why torture has a checker of its own.
 - [Torture at full load](torture-at-full-load.md): every scenario, and those that failed.
+- [Why `slow` failed, and why faults did not bite](why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - [On separate machines](on-separate-machines.md): loss of power, clocks that jump, and a thousand nodes.
 - [Independent checks](independent-checks.md): a second checker's verdict on each promise.

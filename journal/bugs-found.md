@@ -176,3 +176,44 @@ Found by following the runbook by hand. Held by `progress_is_not_taken_from_a_no
 
 An order that got no answer from the registry also exited with 6, which means that nothing changed, although it might
 yet take effect. It now exits with 5. Held by the same test.
+
+## ed-raft: two wiped disks passed for a founding
+
+If the one survivor of three had been cut off before it heard of the group's first commit, it took the two empty disks for new ones, and the
+group went on without synced puts. Now [an entry](stopping-when-data-is-known-to-be-lost.md#what-it-misses) ends the founding, and every founder
+holds it. Known as a limit. Held by `data_loss/a_survivor_that_never_heard_of_a_commit_stops_the_group`, and by the simulator's disasters.
+
+## Node: blank founders founded a moved shard again, on silence
+
+Three wiped machines that could reach only each other served an empty shard, which had long lived elsewhere. Now they
+[call a roll](when-a-replica-may-be-deleted.md) first. Known as a limit, and part of it remains one. Held by
+`blank_founders_that_hear_from_nobody_else_do_not_found_a_moved_shard_again`.
+
+## Node: stopping the nodes one after another cut an epoch
+
+The last node led alone, and [nobody heard its release](stopping-a-whole-cluster.md), so a sync failed although nothing was lost. Known as a
+limit. Held by `stopping_the_nodes_one_after_another_cuts_no_epoch`.
+
+## Node: one write could overfill the window
+
+A write was taken whenever the window was not yet full, whatever its size, so a failure could erase up to 16 MiB more than `window.bytes`. Now
+it must fit, unless the window is empty. Known as a limit. Held by `window/the_window_is_bounded_in_bytes`, and its namesake on real processes.
+
+## Node: a starved lane sent faster than it listened
+
+On a busy machine its answers lay unread for seconds, the window filled, and puts were refused with only one slow follower. Found by
+`edkv torture slow --replicas 5` at full load, which is also all that holds it: it takes [a starved lane](why-slow-failed.md) under that load.
+
+## Node: nonsense from a peer could stop a node
+
+An entry that no store can read went into the log, and ended the process when it committed. So would news that placed a
+shard on no known node, which is saved before it is used. A second leader in a leader's own term ended the process too. Each takes a faulty peer,
+since frames have checksums. Now all are dropped, along with entries and snapshots that no log can hold, and answers to rounds that were never sent.
+
+Found by the fuzzers `peer_letter` and `peer_frame`, within two minutes of acting on what they decode. Held by
+`crates/edkv-node/tests/shard/impossible.rs` and `news_that_would_leave_a_shard_on_an_unknown_node_is_refused`.
+
+## Benchmark: a wrong value in the preload was overwritten in silence
+
+With `--expect-losses`, any key that did not read back was written again, even if no loss could explain what it held. Now that counts as a wrong
+answer. Held by `when_losses_are_expected_a_missing_preload_is_mended_and_a_damaged_one_is_reported`.

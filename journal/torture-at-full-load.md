@@ -5,8 +5,8 @@ The machine had 32 virtual cores, and compilers and other tests were using it at
 over each run. Where the rate of puts is short of 150,000, the clients themselves could not keep their schedule.
 
 **No run broke any of the five promises, charged for a vanished record, gave a false fate, or lost more than the window.**
-But some runs failed other expectations, and [one of those failures is still open](#open-slow-with-5-replicas-on-a-saturated-machine).
-Every run at full load is accounted for here.
+But some runs failed other expectations, and the last of those [were explained later](why-slow-failed.md).
+Every run at full load is accounted for here or there.
 
 ## First attempt, at cd4f3b2
 
@@ -154,7 +154,7 @@ Each was played once. The first three ran one at a time, and the rest two at a t
 | restore | 5 | 11 | 149,034 | 2,514 | 1,780 | 104 ms | 42% | passed |
 | recover | 5 | 16 | 147,629 | 2,302 | 1,767 | 103 ms | 34% | passed |
 
-## Open: `slow` with 5 replicas, on a saturated machine
+## Left open: `slow` with 5 replicas, on a saturated machine
 
 At a299739 the leader kept its shards, its death lost puts, and the cluster became whole. But 631 of 3.5 million puts failed while only one
 follower was meant to be slow. Other work held the machine at 2 or 3% idle for 16 of the first 18 s, with about 48 threads ready to run on
@@ -165,7 +165,7 @@ We did not play it again.
 With 3 replicas the leader's death lost only 4 writes. The window is full for part of the time under a slow majority, so how much that
 death loses may be a matter of luck.
 
-## Open: on an overloaded machine, the short form's faults may not bite
+## Left open: on an overloaded machine, the short form's faults may not bite
 
 The short suite failed 3 of 44 with pulses, at a load average of about 75, and 6 of 44 with short turns too, at about 170. Those were `billing`,
 `partitions`, `replace`, `interrupted-moves` and `kill-all`. No promise broke. Each time a fault lost no put, or stopped no charge. In one record,
