@@ -20,6 +20,9 @@ use crate::Network;
 use crate::options::cores;
 
 const CORES_PER_WORKER: usize = 8;
+/// A busy machine shares its cores out by threads. One worker for all links would get less than the nodes that it serves,
+/// and add delays that nobody asked for.
+const MIN_WORKERS: usize = 4;
 
 /// A connection takes two descriptors. As many again are left for redials, and for whatever else the process does.
 const DESCRIPTORS_PER_CONNECTION: u64 = 4;
@@ -134,5 +137,5 @@ pub fn serve_relay() -> Result<()> {
 }
 
 fn start_relay(network: Network) -> io::Result<Relay> {
-    Relay::start(network, cores() / CORES_PER_WORKER)
+    Relay::start(network, MIN_WORKERS.max(cores() / CORES_PER_WORKER))
 }
