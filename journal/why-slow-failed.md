@@ -67,4 +67,35 @@ What the scenarios expect is unchanged, and so are their loads and the length of
 a run used to be enough. `billing` and `interrupted-moves` need a coincidence that cannot be aimed at, so they go through their faults again until the
 clients have seen it come about. Whether to go on never depends on what the store answered to a sync or lost, and every attempt is checked.
 
-RUNS
+### The overload was partly the lab's own
+
+With aimed cuts, the same ten at once failed again, because some victims never held a lease for long enough. Yet no lane had stalled. It was the relay:
+on two cores it had one worker for all links, which was running or waiting for a core 99% of the time, where the lanes were for under half of it. So the
+lab's network had delays of more than a lease that no script had asked for. It now has four workers at least. That changes no scenario.
+
+| Short form | Code | Cores, and load average | Result |
+|---|---|---|---|
+| ten at once | b0cd7ca | 2, about 40 | **2 failed**: no bite |
+| those ten, and six more at once | aimed cuts | 2 and 2, up to 214 | **7 of 22 failed**: a wait of 90 s ran out, on clusters that kept losing their leaders |
+| all 44, by `cargo test` | f61b228 | 12, 75 to 195 | passed |
+| all 42 scenarios, two at a time | f61b228 | 2, 45 to 70 | passed |
+| ten at once | f61b228 | 2, about 80 | **2 failed**, both with 5 replicas: the victim took no put behind any cut in 90 s |
+| ten at once | four workers | 2, 45 to 100 | passed, in a third of the time |
+
+No promise was broken in any. The second row was not tried again. There is always a load at which no cluster can hold a lease of 200 ms, and the
+scenarios then fail.
+
+## At full load, with these changes
+
+Each was played once, before the relay's change, which leaves a machine of 32 cores as it was. The other scenarios were played in their short form only.
+
+| Scenario | Replicas | Writes lost | `LOST` | Longest loss | Result |
+|---|---|---|---|---|---|
+| sigterm | 3 | 0 | 0 | 0 ms | passed |
+| sigterm | 5 | 0 | 0 | 0 ms | passed |
+| drain | 3 | 0 | 0 | 0 ms | passed |
+| kill | 3 | 3,428 | 2,805 | 33 ms | passed |
+| billing | 3 | 10,518 | 11,700 | 106 ms | passed |
+| partitions | 3 | 6,279 | 4,722 | 179 ms | passed |
+| interrupted-moves | 3 | 6,966 | 6,209 | 107 ms | passed |
+| zone-cut | 5 | 17,858 | 13,457 | 176 ms | passed |
