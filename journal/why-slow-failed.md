@@ -76,11 +76,12 @@ lab's network had delays of more than a lease that no script had asked for. It n
 | Short form | Code | Cores, and load average | Result |
 |---|---|---|---|
 | ten at once | b0cd7ca | 2, about 40 | **2 failed**: no bite |
-| those ten, and six more at once | aimed cuts | 2 and 2, up to 214 | **7 of 22 failed**: a wait of 90 s ran out, on clusters that kept losing their leaders |
+| those ten, and six more at once | aimed cuts | 2 and 2, up to 214 | **7 of 22 failed**: a wait of 90 s ran out. The one whose logs we read kept losing its leaders |
 | all 44, by `cargo test` | f61b228 | 12, 75 to 195 | passed |
 | all 42 scenarios, two at a time | f61b228 | 2, 45 to 70 | passed |
 | ten at once | f61b228 | 2, about 80 | **2 failed**, both with 5 replicas: the victim took no put behind any cut in 90 s |
 | ten at once | four workers | 2, 45 to 100 | passed, in a third of the time |
+| all 44, by `cargo test` | four workers | 12, about 80 | passed |
 
 No promise was broken in any. The second row was not tried again. There is always a load at which no cluster can hold a lease of 200 ms, and the
 scenarios then fail.
