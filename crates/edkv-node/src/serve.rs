@@ -29,8 +29,9 @@ use crate::steward::{Steward, plan_for_ever};
 use crate::threads::{self, Slice};
 use crate::{clock, http, peers, placing, storage};
 
-/// Replicating a put takes about as long as answering it in a pipeline does, so there is a lane for each client thread.
-/// But each has its own packets to each peer, and more than it takes to fill a disk would be waste.
+/// Sending a put to one follower takes about a quarter of the time that answering it does.
+const SENDS_PER_ANSWER: usize = 4;
+/// Each lane has its own packets to each peer, so more than it takes to fill a disk would be waste.
 const MAX_LANES: usize = 6;
 /// How many peers' connections may wait for the lane that will read them.
 const MAX_UNATTENDED: usize = 256;
@@ -121,7 +122,8 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
             None => None,
         };
 
-        let lanes = (0..options.threads.get().min(MAX_LANES)).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
+        let lanes = (options.threads.get() * (settings.replicas - 1)).div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_LANES);
+        let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
         let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes));
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
