@@ -6,28 +6,49 @@ use std::time::{Duration, Instant};
 pub(super) const PERIOD: Duration = Duration::from_millis(10);
 /// A turn counts as work for this long at most. One that took longer was probably kept off its core.
 const LONGEST_TURN: Duration = Duration::from_millis(1);
+/// A thread that can give all its connections a turn in less than this has room, however busy it looks.
+const LONGEST_PASS: Duration = Duration::from_micros(400);
 
 /// Adds up the turns of one thread, or of one connection.
 pub(super) struct Meter {
     since: Instant,
     worked: Duration,
+    turns: u32,
+}
+
+/// What a [`Meter`] shows after a period.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    /// The share of the time that went on turns. The event loop's own work is left out, so a thread that has no time to
+    /// spare shows about 0.9.
+    pub(super) share: f32,
+    pub(super) mean_turn: Duration,
 }
 
 impl Meter {
     pub(super) fn new(since: Instant) -> Self {
-        Self { since, worked: Duration::ZERO }
+        Self { since, worked: Duration::ZERO, turns: 0 }
     }
 
-    /// Once a [`PERIOD`] or more has passed, returns the share of it that went on turns, and starts again.
-    pub(super) fn count_turn(&mut self, began: Instant, ended: Instant) -> Option<f32> {
+    /// Once a [`PERIOD`] or more has passed, gives a reading and starts again.
+    pub(super) fn count_turn(&mut self, began: Instant, ended: Instant) -> Option<Reading> {
         self.worked += (ended - began).min(LONGEST_TURN);
+        self.turns += 1;
         let span = ended - self.since;
-        (span >= PERIOD).then(|| std::mem::replace(self, Self::new(ended)).worked.div_duration_f32(span))
+        let Self { worked, turns, .. } = (span >= PERIOD).then(|| std::mem::replace(self, Self::new(ended)))?;
+        Some(Reading { share: worked.div_duration_f32(span), mean_turn: worked / turns })
     }
 }
 
-/// The share of its time that a thread spends on turns. The event loop's own work is left out, so a thread that has no
-/// time to spare shows about 0.9.
+impl Reading {
+    /// How much of a thread this work needs, if one turn for each of its connections takes `pass`. A few connections
+    /// that pipeline can keep a thread busy with small batches, and would only send larger ones if it had less time.
+    pub(super) fn need(self, pass: Duration) -> f32 {
+        self.share.min(pass.div_duration_f32(LONGEST_PASS))
+    }
+}
+
+/// A share of one thread, smoothed.
 #[derive(Clone, Copy)]
 pub(super) struct Load {
     /// Over the last few periods or so: to notice a rush by.

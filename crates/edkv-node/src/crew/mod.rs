@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
-use self::load::Meter;
+use self::load::{Load, Meter};
 use self::rota::{Plan, Rota};
 use crate::threads::{self, Slice};
 
@@ -68,9 +68,12 @@ struct Thread {
     crew: Arc<Crew>,
     number: usize,
     meter: RefCell<Meter>,
+    /// One turn of each connection that has had any in this period.
+    pass: Cell<Duration>,
+    /// The share of its time that goes on turns, needed or not.
+    busy: Cell<Load>,
     plan: RefCell<Plan>,
     last_turn_ended: Cell<Instant>,
-    is_dense: Cell<bool>,
     is_lingering: Cell<bool>,
     start_lingering: Notify,
 }
@@ -82,9 +85,10 @@ impl Thread {
             crew,
             number,
             meter: RefCell::new(Meter::new(now)),
+            pass: Cell::default(),
+            busy: Cell::new(Load::none(now)),
             plan: RefCell::new(Plan::Keep),
             last_turn_ended: Cell::new(now),
-            is_dense: Cell::new(false),
             is_lingering: Cell::new(false),
             start_lingering: Notify::new(),
         }
@@ -100,7 +104,10 @@ impl Thread {
             }
             let ended = Instant::now();
             self.count_turn(began, ended);
-            let to = meter.count_turn(began, ended).and_then(|share| self.plan.borrow_mut().place(share));
+            let to = meter.count_turn(began, ended).and_then(|reading| {
+                self.pass.update(|pass| pass + reading.mean_turn);
+                self.plan.borrow_mut().place(reading.need(reading.mean_turn))
+            });
             to.map_or(Poll::Pending, |to| Poll::Ready(Ok(Some(to))))
         });
         if let Some(to) = moved_to.await? {
@@ -111,21 +118,24 @@ impl Thread {
 
     fn count_turn(&self, began: Instant, ended: Instant) {
         self.last_turn_ended.set(ended);
-        if let Some(share) = self.meter.borrow_mut().count_turn(began, ended) {
-            let (load, plan) = self.crew.rota.lock().report(self.number, share, ended);
-            self.plan.replace(plan);
-            self.is_dense.set(load.usual > DENSE);
+        if let Some(reading) = self.meter.borrow_mut().count_turn(began, ended) {
+            self.busy.update(|busy| busy.followed_by(reading.share, ended));
+            self.plan.replace(self.crew.rota.lock().report(self.number, reading.need(self.pass.take()), ended));
         }
-        if self.is_dense.get() && !self.is_lingering.replace(true) {
+        if self.is_dense() && !self.is_lingering.replace(true) {
             self.start_lingering.notify_one();
         }
+    }
+
+    fn is_dense(&self) -> bool {
+        self.busy.get().usual > DENSE
     }
 
     /// Keeps the event loop from sleeping: for as long as a task is ready to run, it only glances at its sockets.
     async fn linger(self: Rc<Self>, limit: Duration) {
         while !limit.is_zero() {
             self.start_lingering.notified().await;
-            while self.is_dense.get() && self.last_turn_ended.get().elapsed() < limit {
+            while self.is_dense() && self.last_turn_ended.get().elapsed() < limit {
                 tokio::task::yield_now().await;
             }
             self.is_lingering.set(false);

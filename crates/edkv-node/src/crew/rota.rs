@@ -67,8 +67,8 @@ impl Rota {
         Self { loads: vec![Load::none(now); threads], shifts: vec![Shift::default(); threads] }
     }
 
-    /// Takes in that `share` of thread `me`'s last period was work. Returns its load, and its plan for the next.
-    pub(super) fn report(&mut self, me: usize, share: f32, now: Instant) -> (Load, Plan) {
+    /// Takes in that thread `me`'s connections needed `share` of its last period. Returns its plan for the next.
+    pub(super) fn report(&mut self, me: usize, share: f32, now: Instant) -> Plan {
         self.loads[me] = self.loads[me].followed_by(share, now);
         let loads: Vec<_> = self.loads.iter().map(|load| load.as_of(now)).collect();
         let (latest, usual) = loads.iter().fold((0.0, 0.0), |sum, load| (sum.0 + load.latest, sum.1 + load.usual));
@@ -79,14 +79,13 @@ impl Rota {
         let threads = 1 + self.shifts.iter().rposition(|shift| shift.is_on(now)).unwrap_or(0);
 
         let idlest = (0..threads).min_by(|&a, &b| loads[a].latest.total_cmp(&loads[b].latest)).unwrap_or(0);
-        let plan = if me >= threads {
+        if me >= threads {
             Plan::Leave { threads, dealt: 0 }
         } else if loads[me].latest - loads[idlest].latest > (FULL - loads[me].latest).clamp(0.0, UNEVEN) {
             Plan::Shed { to: idlest, surplus: loads[me].latest - latest / threads as f32 }
         } else {
             Plan::Keep
-        };
-        (loads[me], plan)
+        }
     }
 }
 
@@ -135,7 +134,7 @@ mod tests {
                 self.now += PERIOD;
                 for me in 0..self.threads.len() {
                     let asked = demand(&self.threads[me]);
-                    let (_, mut plan) = self.rota.report(me, asked.min(0.88), self.now);
+                    let mut plan = self.rota.report(me, asked.min(0.88), self.now);
                     for connection in std::mem::take(&mut self.threads[me]) {
                         let to = plan.place(connection * times * (0.88 / asked).min(1.0));
                         self.moves += usize::from(to.is_some());
