@@ -7,7 +7,7 @@ pub(super) const PERIOD: Duration = Duration::from_millis(10);
 /// A turn counts as work for this long at most. One that took longer was probably kept off its core.
 const LONGEST_TURN: Duration = Duration::from_millis(1);
 /// A thread that can give all its connections a turn in less than this has room, however busy it looks.
-const LONGEST_PASS: Duration = Duration::from_micros(400);
+const LONGEST_PASS: Duration = Duration::from_micros(250);
 
 /// Adds up the turns of one thread, or of one connection.
 pub(super) struct Meter {
