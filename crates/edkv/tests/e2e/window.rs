@@ -1,9 +1,10 @@
 //! A leader without a majority acknowledges only a window's worth of puts, and only that shard suffers.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use edkv_cluster::{Timing, Window};
+use edkv_cluster::{Order, Timing, Window};
 use edkv_lab::{Cluster, Congestion, Connection, Options, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard};
@@ -58,12 +59,16 @@ fn the_window_is_bounded_in_bytes() -> Result<()> {
 
 #[test]
 fn a_full_window_stalls_only_its_own_shard() -> Result<()> {
-    // This gives a0 two shards to lead on its one thread, with different followers in zone c.
-    let leader_zones = ["a", "a", "b"].map(String::from).into();
+    // This gives a0 two shards to lead on its one thread, with different followers in zone b.
+    let leader_zones = ["a", "a", "b", "c", "c", "c"].map(String::from).into();
     let options = with_window(Window { entries: 100, ..WIDE });
     let cluster = start(Options { nodes_per_zone: 2, leader_zones, threads: Some(1), ..options })?;
-    assert_eq!([cluster.home_node(0).id(), cluster.home_node(3).id()], ["a0", "a0"]);
-    let (stalled, flowing) = (&key_for_shard(0, 6), &key_for_shard(3, 6));
+    cluster.order(&Order::Home { shards: vec![2], zone: "a".to_owned() })?;
+    cluster.wait_ready()?;
+    let placement = cluster.current_placement()?;
+    let holders = |shard| placement.replicas(shard).map(|node| node.id.as_str()).collect::<BTreeSet<_>>();
+    assert_eq!([holders(0), holders(2)], [["a0", "b1", "c1"], ["a0", "b0", "c1"]].map(BTreeSet::from));
+    let (stalled, flowing) = (&key_for_shard(0, 6), &key_for_shard(2, 6));
 
     let (mut held, puts) = fill_window(&cluster, "here")?;
     assert_eq!(puts.len(), 100);
