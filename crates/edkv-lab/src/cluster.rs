@@ -199,6 +199,7 @@ impl Cluster {
 
     /// Kills every node at the same moment, as nearly as signals allow.
     pub fn kill_all(&self) {
+        self.nodes.iter().for_each(Node::kill_executor);
         self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
         self.nodes.iter().for_each(Node::kill);
     }

@@ -49,6 +49,7 @@ macro_rules! scenarios {
 scenarios![
     sigterm,
     kill,
+    will,
     divergent_tail,
     pause,
     kill_all,

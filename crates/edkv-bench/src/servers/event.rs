@@ -39,7 +39,7 @@ impl Event {
         match self {
             Event::Cut => cluster.change_network(|network| network.cut_off(&[node.id()])),
             Event::Handover => node.stop()?,
-            Event::Kill | Event::Restart | Event::Wipe => node.kill(),
+            Event::Kill | Event::Restart | Event::Wipe => node.kill_sparing_executor(),
             Event::Drain | Event::Backup => {}
         }
         if self == Event::Wipe {

@@ -167,8 +167,15 @@ impl Node {
         Ok(())
     }
 
-    /// `kill -9`. Returns once the process is gone.
+    /// `kill -9` to the node and its executor, as when their machine dies: nobody is told, and its followers wait out
+    /// their promises. Returns once the node's process is gone.
     pub fn kill(&self) {
+        self.kill_executor();
+        self.kill_sparing_executor();
+    }
+
+    /// `kill -9` to the node alone, so that its will is sent. Returns once its process is gone.
+    pub fn kill_sparing_executor(&self) {
         if let Some(process) = self.process.lock().as_mut() {
             process.signal(Signal::KILL);
             process.child.wait().expect("nobody else reaps our children");
@@ -225,6 +232,16 @@ impl Node {
             ensure!(status.success(), "{} ended badly after SIGTERM ({status}):\n{}", node.id, node.log_tail());
         }
         Ok(())
+    }
+
+    /// The executor is the node's only child.
+    pub(crate) fn kill_executor(&self) {
+        let Some(pid) = self.pid() else { return };
+        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
+        for child in children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)) {
+            // It fails only if the node has just dismissed it.
+            let _ = kill_process(child, Signal::KILL);
+        }
     }
 
     pub(crate) fn signal(&self, signal: Signal) {

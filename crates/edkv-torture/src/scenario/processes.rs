@@ -42,6 +42,25 @@ pub(super) fn kill(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+/// The executor outlives each kill, so a successor serves within the dead leader's lease. The node's next run meets the
+/// will of its last one, and one that was paused dies with requests waiting and an election perhaps under way.
+pub(super) fn will(stage: &mut Stage) -> Result<()> {
+    for node in stage.nodes() {
+        stage.kill_by(node, Node::kill_sparing_executor)?;
+        stage.fail_over_and_recover(node, "is killed, and its will is sent")?;
+
+        stage.kill_by(node, Node::kill_sparing_executor)?;
+        stage.hold(format!("{} is killed, and races its will", node.id()), Stranded::Nobody, Duration::ZERO)?;
+        stage.recover()?;
+
+        node.pause();
+        stage.hold(format!("{} is paused for its lease", node.id()), Stranded::Nobody, stage.lease)?;
+        stage.kill_by(node, Node::kill_sparing_executor)?;
+        stage.fail_over_and_recover(node, "is killed, and its will comes late")?;
+    }
+    Ok(())
+}
+
 /// A leader that is cut off flushes puts that will be lost. When it returns they are in its log, and must stay lost
 /// even though leadership comes home to it.
 pub(super) fn divergent_tail(stage: &mut Stage) -> Result<()> {

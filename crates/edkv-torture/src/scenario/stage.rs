@@ -114,10 +114,15 @@ impl<'a> Stage<'a> {
         self.note(what, stranded, hold).map(drop)
     }
 
-    /// `kill -9`. A node that is dead already has a bug, which must not pass for our doing.
+    /// `kill -9`, to the node and its executor.
     pub(super) fn kill(&self, node: &Node) -> Result<()> {
+        self.kill_by(node, Node::kill)
+    }
+
+    /// A node that is dead already has a bug, which must not pass for our doing.
+    pub(super) fn kill_by(&self, node: &Node, kill: fn(&Node)) -> Result<()> {
         ensure!(node.pid().is_some(), "{} died unasked ({:?}):\n{}", node.id(), node.state(), node.log_tail());
-        node.kill();
+        kill(node);
         Ok(())
     }
 

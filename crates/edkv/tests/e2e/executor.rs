@@ -34,11 +34,23 @@ fn nobody_waits_for_the_lease_of_a_leader_that_was_killed() -> Result<()> {
     router.save(&records)?;
 
     let (executor, killed_at) = (executor_of(leader)?, Instant::now());
-    leader.kill();
+    leader.kill_sparing_executor();
     cluster.wait_for_leader(0)?;
     assert!(killed_at.elapsed() < LEASE * 9 / 10, "it took {:?}", killed_at.elapsed());
     router.check(&records)?;
     wait_until("the executor to end", || Ok(!is_running(executor)))
+}
+
+/// This is the death that the lab's `kill` stands for, and so the one that most tests meet.
+#[test]
+fn a_leader_that_dies_with_its_executor_is_waited_for() -> Result<()> {
+    let timing = Timing { lease: LEASE / 2, ..small().timing };
+    let cluster = start(Options { timing, ..small() })?;
+    let killed_at = Instant::now();
+    cluster.home_node(0).kill();
+    cluster.wait_for_leader(0)?;
+    assert!(killed_at.elapsed() > timing.lease / 2, "it took only {:?}", killed_at.elapsed());
+    Ok(())
 }
 
 #[test]
