@@ -137,7 +137,7 @@ impl<'a> Transaction<'a> {
     /// Deletes expired keys, until `budget` of them are gone or a tenth as many leaves have been searched.
     pub(crate) fn expire(&mut self, budget: usize) {
         // Whatever `overdue` returns must be deleted, so ask for no more than is sure to fit in the effect.
-        let mut left = budget.min(self.context.room.min(MAX_EFFECT_BYTES) / (2 * MAX_KEY_BYTES));
+        let mut left = budget.min(MAX_EFFECT_BYTES / (2 * MAX_KEY_BYTES));
         for _ in 0..left.div_ceil(10) {
             if left == 0 || !self.may_have_expired_keys() {
                 return;
@@ -145,6 +145,10 @@ impl<'a> Transaction<'a> {
             for record in self.keyspace.table.overdue(self.context.now_ms, left) {
                 self.append(Change::delete(record.key()));
                 left -= 1;
+            }
+            if self.workspace.effect.len() > self.context.room {
+                self.refusal = Some(Refusal::Window(NeedsWindow));
+                return;
             }
         }
     }

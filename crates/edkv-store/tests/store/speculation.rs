@@ -1,6 +1,6 @@
 //! What goes in the log, and what a reply depends on.
 
-use edkv_store::{CommitError, Effect, Store};
+use edkv_store::{CommitError, Context, Effect, Store};
 
 use crate::leader::{Leader, chunks, contents, reload};
 
@@ -47,6 +47,18 @@ fn a_read_logs_the_expiry_that_it_shows_or_else_waits_for_the_window() {
     assert_eq!(leader.uncommitted.len(), 1);
     leader.context.now_ms -= 11;
     assert_eq!(leader.run("GET a"), "nil", "a clock that steps back revives nothing");
+}
+
+#[test]
+fn active_expiry_needs_only_the_room_that_it_takes() {
+    let mut leader = Leader::new();
+    leader.run("SET a 1 PX 10");
+    leader.context.now_ms += 11;
+    for room in [0, 1] {
+        assert!(leader.store.expire(Context { room, ..leader.context }, 64).is_none());
+    }
+    assert!(leader.store.expire(Context { room: 100, index: 2, ..leader.context }, 64).is_some());
+    assert!(leader.store.is_empty());
 }
 
 #[test]
