@@ -1,7 +1,7 @@
 //! How a node that is starting finds out what cluster it is in, and who it is there.
 //!
 //! It believes its own data directory first, so a restart needs nobody else. If that has nothing to say, it asks other
-//! nodes. Only when none of them knows of any change does it take the cluster file for the truth.
+//! nodes. Only when none of them knows better does it take the cluster file for the truth.
 //!
 //! But silence shows nothing: those who know better may be down, and the shards that the file gives this node may have
 //! moved long ago. So it founds none until a [roll call](call_the_roll) has been answered.
@@ -63,7 +63,7 @@ impl Charter {
             (Origin::File(file), saved) => {
                 let mut placement = match saved {
                     Some(saved) => saved.placement,
-                    None => ask_founders(file, id, tls).await.unwrap_or_else(|| Placement::founding(file)),
+                    None => ask_founders(file, id, tls).await,
                 };
                 placement.take_addresses(file);
                 Self { settings: ClusterFile::clone(file), placement }
@@ -123,10 +123,20 @@ fn checksum_of(json: &str) -> String {
     format!("{:08x}", crc32fast::hash(json.as_bytes()))
 }
 
-/// The latest placement that some of the other founders have, if any of them answers with more than the first.
-async fn ask_founders(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Option<Placement> {
+/// The latest placement that some of the other founders have, or else the one that `file` gives.
+///
+/// Their word counts even for the founding placement, which another build may have dealt otherwise. But if they founded
+/// it with other nodes or homes, the files differ, and that must show.
+async fn ask_founders(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Placement {
+    let outline = |placement: &Placement| -> (Vec<_>, Vec<_>) {
+        let nodes = placement.nodes.iter().map(|node| (node.id.clone(), node.zone.clone()));
+        (nodes.collect(), placement.shards.iter().map(|placed| placed.home_zone.clone()).collect())
+    };
+    let ours = Placement::founding(file);
     let others = file.nodes.iter().filter(|other| other.id != id).map(|other| &other.peer);
-    ask_some(others, file, id, tls, 1).await.into_values().flatten().max_by_key(|placement| placement.version)
+    let theirs = ask_some(others, file, id, tls, 0).await.into_values().flatten();
+    let credible = theirs.filter(|placement| placement.version > 0 || outline(placement) == outline(&ours));
+    credible.max_by_key(|placement| placement.version).unwrap_or(ours)
 }
 
 /// Lets the node found its shards once it has the word of a majority of the cluster, or of [`MAX_ASKED`] others, that

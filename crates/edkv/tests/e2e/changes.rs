@@ -1,10 +1,11 @@
 //! Nodes come and go, and shards move, while the cluster serves.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::Order;
+use edkv_cluster::{Order, Placement};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
@@ -185,6 +186,27 @@ fn a_founder_with_an_empty_disk_and_the_old_cluster_file_does_not_found_a_moved_
     assert!(wait_for("a0 to answer", || held(founder))?.is_empty());
     assert!(is_refusal(&founder.connect()?.call(&["SET", &key_for_shard(0, 6), "stray"])?));
     router.check(&records)
+}
+
+/// Another build may deal the same cluster file's shards otherwise. The digest of the dealing stands for that here.
+#[test]
+fn a_founder_with_an_empty_disk_takes_the_founding_placement_as_the_others_have_it() -> Result<()> {
+    let cluster = Cluster::prepare(small())?;
+    let mut placement = Placement::founding(cluster.file());
+    placement.identity ^= 1;
+    let charter = serde_json::json!({"settings": cluster.file(), "placement": placement}).to_string();
+    for node in cluster.nodes() {
+        fs::create_dir_all(node.data_dir())?;
+        fs::write(node.data_dir().join("charter"), format!("{:08x}\n{charter}", crc32fast::hash(charter.as_bytes())))?;
+        node.start()?;
+    }
+    cluster.wait_ready()?;
+
+    let founder = cluster.node("a0");
+    founder.kill();
+    founder.wipe_disk()?;
+    founder.start()?;
+    cluster.wait_ready()
 }
 
 #[test]
