@@ -217,3 +217,17 @@ Found by the fuzzers `peer_letter` and `peer_frame`, within two minutes of actin
 
 With `--expect-losses`, any key that did not read back was written again, even if no loss could explain what it held. Now that counts as a wrong
 answer. Held by `when_losses_are_expected_a_missing_preload_is_mended_and_a_damaged_one_is_reported`.
+
+## Node: a wiped founder could not rejoin a cluster that an earlier build had founded
+
+`bcc7c81` changed how a cluster file's shards are dealt when a zone has several nodes. A node with no charter dealt them for itself, unless some
+order had changed the placement since, and so came to another layout than its peers. With an empty disk it was refused for ever, and with only
+its charter lost it would not start. Now it takes the founding placement from the others too. It still deals for itself if none of them answers.
+
+Found by starting this build on data directories of `b0cd7ca`. Held by `a_founder_with_an_empty_disk_takes_the_founding_placement_as_the_others_have_it`.
+
+## Store: in a small window, expired keys stayed
+
+Since `47c297b`, expiry in the background set aside 128 KiB of the window for each key. With `window.bytes` below that, it ran only when the window
+was empty, as a busy shard's seldom is. No get showed such a key, but its memory stayed in use. Now the deletes need only the room that they take.
+Found by reading. Held by `active_expiry_needs_only_the_room_that_it_takes`.

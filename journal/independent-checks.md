@@ -183,3 +183,42 @@ After the last change to the node, which moved three thresholds of its client th
 replicas (seed 996031) and with 5 (seed 996052), beside 20,000 puts a second. There were 63 faults and 618,728 calls. Of 207,392
 acknowledged writes, 1,547 were lost, each in an unconfirmed suffix of at most 238 ms. No promise was broken. No replica moved in
 these runs. The impostor test that the last check found narrowed is whole again.
+
+## Review of `b0cd7ca` to `839217a`
+
+This review had no part in the changes that it judges. It read each change to a fault test, and then attacked the new logic. It found no
+broken promise, [two bugs](bugs-found.md#node-a-wiped-founder-could-not-rejoin-a-cluster-that-an-earlier-build-had-founded), one weakening
+of the tests, and one test that failed. It did not run the second checker.
+
+### Changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| `1d68ee8`: the lab's `kill` left the executor alive | **Weaker**, with no line of a test changed. Unless the node had been cut off first, no kill of a real process waited out a lease any more. Now `kill` takes the executor too, and a test holds it to that. The new scenario `will` spares it, and catches `whole-without-a-release`. |
+| `bcc7c81`: shards are dealt otherwise | It **broke** `a_full_window_stalls_only_its_own_shard`, whose two shards came to have the same followers, so that the cut stopped both. The test was wrong. It now arranges the old shape, with one follower shared and one not, and asserts it. Its limits and workload are the same. |
+| `1d68ee8`: the simulator's `Kill` | It adds a fault and keeps `Crash`, but changes what every seed draws. With `Kill` taken out again, the fixed seeds of `raft`, `node` and `salvage` passed too. |
+| `c640507`: aimed cuts, and repeats | Right. A cut is repeated only if no put was taken behind it, or no sync came late. Neither looks at a verdict, and every attempt stays in the record. Times and workloads are the same. |
+| `ea42d83`: the relay has four workers or more | Right: it removes delays that no test asked for, and changes none that one did. |
+| `fa5e2c0`: `Founded` | Stricter. A script that recorded a limit now demands a stop, and a disaster may spare any replica. Other scripts' indexes are one higher. |
+| `47c297b`: the window's bytes | Stricter, in the script, the simulator and on real processes. |
+| `2e2495a`: a retiring replica's vote | The script's expectation is reversed, because the rule was. It keeps its other demands, and adds one. |
+| `db6ddee`: stopping a cluster | Stricter. The old case stays, beside three more. |
+| `15df87e` | The same refusal in other words. |
+| `1081251`, `e8443cc`, `e9d68b4`, `12c2504`, `4409150` | Names, layout and messages. No rule, limit, timing, workload or seed changes. |
+| `7935ecb`: the simulated disk can truncate | It adds an operation, which can fail like the others. A truncation that was not flushed may be undone by a power loss. |
+| `8ef2da4`, `92ae8e9`, `cd4cd9f`, `876b498` | They only add tests. |
+
+The first two were mended by this review, and so are not checked by it.
+
+### Attacks
+
+| On | How | Result |
+|---|---|---|
+| Wills | A real will can be for a term that has not settled, and the simulator's never is. For one run each kill sent that one too, and every seed had kills. | 36,000 seeds and 97,046 wills broke no rule |
+| The executor, as a test rig meets it | SIGKILL, SIGTERM, SIGINT, SIGHUP and SIGSTOP, to the node, its group or its executor; then a start at once on the same ports and data | The usual exit codes. Its output ended with it, and no executor stayed |
+| `edkv dev` | SIGINT, SIGTERM, SIGHUP and SIGKILL, also with a node paused | No process stayed |
+| Data of `b0cd7ca` | Six nodes were killed, and started with this build | Every key was there. Then the first bug showed |
+| Farewells, `Founded`, the roll call, `room`, resting lanes, the beat, checkpoints over old files, `commit_all`, the rota | By reading only | The second bug |
+
+The peer protocol went from version 2 to 3, so this upgrade needs the whole cluster stopped. And `b0cd7ca` cannot read a log that holds `Founded`.
+It refuses to start, and harms nothing. The runbook said neither, and now does.
