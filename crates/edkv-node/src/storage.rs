@@ -99,7 +99,14 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
         node.log.take(&mut batch, &mut tokens);
         let began = Instant::now();
         log.write([&batch])?;
-        node.metrics.flushes.observe(began.elapsed());
+        let took = began.elapsed();
+        node.metrics.flushes.observe(took);
+        if took > node.cluster.timing.lease / 2 {
+            tracing::warn!(
+                bytes = batch.len(),
+                "a flush took {took:.0?}: syncs, votes and handovers wait for the disk"
+            );
+        }
         for (number, lane) in node.lanes.iter().enumerate() {
             lane.flushed(tokens.iter().filter(|(shard, _)| node.own_lane_of(*shard) == number).copied());
         }
