@@ -4,6 +4,9 @@
 //! There are two to each peer. When the peer or the network falls behind, seconds of entries can pile up on the first,
 //! mostly in the kernel, where nothing can pass them. The few letters that must then still arrive take the second,
 //! which is otherwise silent.
+//!
+//! A peer that comes back may be one of a whole zone. If all were caught up at once, their backlogs would fill the
+//! network that everybody's heartbeats need. So each *waits its turn*, for a random time that grows with the cluster.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -20,6 +23,7 @@ use tokio::sync::Notify;
 use super::Frame;
 use super::handshake::dial;
 use super::opening::send;
+use crate::clock;
 use crate::node::Node;
 use crate::shard::Letter;
 
@@ -28,6 +32,9 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// With this much waiting for a peer, catching it up pauses. Nothing leaves during a round, so this also keeps a round
 /// short: one that encoded every shard's backlog would outlast the leases.
 const CONGESTED_BYTES: usize = 512 << 10;
+/// The longest that a peer waits its turn: so much for each node of the cluster, up to a limit.
+const TURN_PER_NODE: Duration = Duration::from_millis(4);
+const LATEST_TURN: Duration = Duration::from_secs(4);
 /// A buffer that has grown beyond this is not kept for use again.
 const KEPT_BYTES: usize = 2 << 20;
 /// How often the links are compared with the placement.
@@ -53,6 +60,8 @@ struct Link {
     /// Whether it has been asked for since the last review.
     is_wanted: Cell<bool>,
     closed: Notify,
+    /// When the peer may be caught up, after the connection was last lost and made again.
+    turn_at: Cell<Time>,
 }
 
 impl Links {
@@ -71,6 +80,10 @@ impl Links {
 
     pub(crate) fn is_congested(&self, peer: NodeId) -> bool {
         self.links.get(&(peer, Track::Ordinary)).is_some_and(|link| link.queued.borrow().len() >= CONGESTED_BYTES)
+    }
+
+    pub(crate) fn waits_its_turn(&self, peer: NodeId, now: Time) -> bool {
+        self.links.get(&(peer, Track::Ordinary)).is_some_and(|link| now < link.turn_at.get())
     }
 
     pub(crate) fn flush(&self) {
@@ -107,8 +120,11 @@ impl Links {
 impl Link {
     async fn run(self: Rc<Self>, node: Arc<Node>, peer: NodeId, lane: usize) {
         let carrying = async {
+            let mut longest_wait = Duration::ZERO;
             loop {
                 let (stream, _) = dial(&node, peer, lane, || drop(self.queued.take())).await;
+                self.turn_at.set(clock::now().time + longest_wait.mul_f64(fastrand::f64()));
+                longest_wait = LATEST_TURN.min(TURN_PER_NODE * node.placement().nodes.len() as u32);
                 let Err(error) = self.pump(&node, stream).await;
                 tracing::debug!("lost a connection to node {peer}: {error}");
             }
