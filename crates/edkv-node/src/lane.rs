@@ -132,12 +132,14 @@ impl Lane {
         let may_transfer = round.transfers < MAX_TRANSFERS && own_lane == self.number;
         round.transfers -= usize::from(tended.transferring);
         let collect = |shard: &mut Shard| {
-            // No peer is made to wait by a shard that has no fit majority without it.
-            let is_waiting = |peer| self.links.waits_its_turn(peer, now.time);
-            let has_waiting = shard.replica().roster().members().iter().any(|member| is_waiting(member.id));
-            let can_spare = has_waiting && !shard.replica().successors(now.time).is_empty();
-            shard.note_congestion(|peer| self.links.is_congested(peer) || (can_spare && is_waiting(peer)));
-            round.longest_wait = round.longest_wait.max(shard.replica().tail(now.time).unwrap_or_default().age);
+            let waited = shard.replica().tail(now.time).unwrap_or_default().age;
+            round.longest_wait = round.longest_wait.max(waited);
+            // No peer waits its turn while the shard cannot serve or commit without it.
+            let can_spare = shard.serving(now).is_ok() && waited < self.node.cluster.timing.lease;
+            let links = &self.links;
+            shard.note_congestion(|peer| {
+                links.is_congested(peer) || (can_spare && links.waits_its_turn(peer, now.time))
+            });
             tended.due = shard.collect(now, may_transfer, &mut self.output);
             tended.transferring = shard.is_transferring();
             (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
