@@ -42,9 +42,11 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [Where the placement lives](where-the-placement-lives.md): one more group, which no put needs.
 - [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
 - [Refounding a shard](refounding-a-shard.md): one mechanism for a restore and a forced recovery.
+- [Making room on a crowded network](making-room-on-a-crowded-network.md): losing a zone of a thousand nodes, and getting it back.
 
 ## Clients
 
+- [How many calls go in a packet](calls-in-a-packet.md): gathering, but only on a slow link.
 - [What a client may send again, and in what order](what-a-client-may-send-again.md): refusals in a pipeline.
 - [Keeping one shard from delaying another](keeping-one-shard-from-delaying-another.md): which calls share a connection.
 

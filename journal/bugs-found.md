@@ -231,3 +231,9 @@ Found by starting this build on data directories of `b0cd7ca`. Held by `a_founde
 Since `47c297b`, expiry in the background set aside 128 KiB of the window for each key. With `window.bytes` below that, it ran only when the window
 was empty, as a busy shard's seldom is. No get showed such a key, but its memory stayed in use. Now the deletes need only the room that they take.
 Found by reading. Held by `active_expiry_needs_only_the_room_that_it_takes`.
+
+## Losing a zone of a thousand nodes, or getting it back, cost needless elections
+
+The nodes' own packets and backlogs filled a slow network, and half of the nodes took over all of the lost zone's shards.
+[A page of its own](making-room-on-a-crowded-network.md) has the story. The tests in `beat.rs` and
+`the_nodes_of_a_zone_would_take_over_a_lost_zones_shards_evenly` hold two parts of the fix. The whole needs separate machines.

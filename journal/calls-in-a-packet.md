@@ -29,7 +29,7 @@ advises it, `edkv bench --by-node` measures it, and [the results](on-separate-ma
 ## Wrong guesses
 
 - That polling threads took cores from the tunnel. Without polling it was no better, here or on a second set of machines.
-- That nodes had more peers in a larger cluster. They have at most six, at any size.
+- That nodes had more peers in a larger cluster. The dealing gives each a handful, at any size.
 - That packets explained the p99. They explain the median. With no load at all, the floor's p99 on these machines was 8.7 ms. On the
   second set, eight load machines saw put p99s of 2.2 to 3.4 ms, and the ninth, whose host was taking one of its four cores, saw 20 ms,
   from the floor as from edkv. One machine in nine is more than one request in a hundred, so it sets the whole cluster's p99, and a

@@ -55,11 +55,39 @@ zone c's shards. **They are now dealt one home zone at a time** (`bcc7c81`).
 
 The client that waited 1,052 ms had its worst second seven seconds before the fault, and the zone's other two saw nothing like it.
 
+Two runs before these are left out, because most of their load machines started too early and took no part. They had gaps of 935 ms
+(`9d96876`) and 1,358 ms (`6e00eb3`): the second is the client that waited for gossip.
+
+Torture's checker found every promise kept in the last row. But its one machine could not keep up with a connection to each of 1,000 nodes:
+only 173,000 of its puts succeeded, and none of those was lost, so that is thin evidence. With 30 nodes under 1,500,000 puts a second, the
+same build had a gap of 513 ms and just the 426 elections needed, and every promise was kept over 4.9 million puts, 646 of them lost.
+
+## The return
+
+We thought that was the end. Then a later build failed the same test on another thirty machines, whose hosts were taking up to 2.7 cores.
+The loss went well, and the return did not. Every leader sent its backlog in the same instant, so for a second a machine sent 18 to 23 MB
+where it had been sending 5, and heartbeats queued behind that.
+
+So **a peer that comes back waits its turn**: a random time of up to 4 ms for each node of the cluster. A limit on each node's rate would not
+have helped, since each sends only two or three shards' worth, and the network is shared. A shard that needs the peer does not make it wait.
+
+| On those machines | Longest gap in a shard | Elections (682 needed) | Requests that timed out |
+|---|---|---|---|
+| `db632f3`, with no turns | 2,407 ms | 771 | 119 |
+| Turns, unless the shard lacks a fit majority | 1,130 and 911 ms | 702 and 692 | 0 |
+| Turns, unless the shard does not serve, or a write has waited a lease | 861 and 901 ms | 682 and 698 | 0 |
+
+The first rule gave way on just the slow machines that needed it, since a follower that answers in 100 ms is not fit. The second is the one
+that stands, and it too can give way: in its second run, a machine that was two cores short still sent 24 MB in one second, and there were 16 elections
+too many. The price of turns is that a node of a very large cluster is ready up to 4 s later. No test holds them.
+
 ## Wrong guesses, and what is not shown
 
-- We suspected stalled lanes, followers that campaign on waking, and redials. The logs show none of them. A node now logs a lane that
+- We suspected stalled lanes, followers that campaign on waking, and redials. The logs show no stall where the elections began, and no sign of the other two. A node now logs a lane that
   stalls and a flush that is slow, so that the next such question is answered sooner.
 - A second set of nine machines passed with the old build as well as the new: 543 and 689 ms, and 208 elections each. The failure needs a
   machine that is at its limit. Thirty machines have usually got one.
 - The beat and the gossip were changed together, so we cannot say how much each gave.
+- The even dealing took away the premise of `a_full_window_stalls_only_its_own_shard`, that two shards of one leader had different followers.
+  It was landed without running that test.
 - The tunnels still run at 80 to 97% of a core. This buys room, and does not make 34 nodes on a machine a good idea.

@@ -131,9 +131,99 @@ up, and crossed zones. At peak, `edkv bench --expect-losses` sent 1,350,000 puts
 
 With 30 nodes every shard served again within 1 s, and the return took one handover for each shard and no more.
 
-**With 1,000 nodes it fails, and that is still open.** In the first run the nodes had elected every leader within 0.6 s,
+**With 1,000 nodes it failed.** [A later page](making-room-on-a-crowded-network.md) has the causes and the fixes. In the first run the nodes had elected every leader within 0.6 s,
 and the fault was the client's: see [bugs found](bugs-found.md#client-surveys-swamped-a-client-of-a-thousand-nodes). The
 fix took the clients' lateness from 317 ms to 5 ms at p99, and put p99 from 709 ms to 196 ms. But in that run some
 leaders took 2 s to settle, and both the loss and the return brought needless elections. The late ones were mostly on two
 or three machines. A machine with 34 nodes had its tunnel at 96% *before* the fault, so overload is the likely cause. That
 has not been shown, and the test should be run again with fewer nodes on each machine as well as in this form.
+
+## Speed, again
+
+After [clients learnt to gather calls](calls-in-a-packet.md), on four new sets of machines. Each server has a load machine of four
+cores. Runs lasted 6 to 15 s, with the floor's just after. A cell is **put p99 / the floor's / sync p99**, in ms, and a sync
+includes its get. These are all the runs but the trials on that page. None had a wrong answer.
+
+The third set of machines, at `6e00eb3` and then at `910b397` with the change of `bcc7c81`:
+
+| Servers | Puts a second | Each load machine talks to one node (`--by-node`) | To every node of its zone |
+|---|---|---|---|
+| 3 | 75,000 | 71 / 2.3 / 14 | the same thing |
+| 3 | 150,000 | 508 / 2.4 / 106; 4.9 / 3.4 / 15; 4.9 / 3.4 / 16; 3.1 / 251 / 11; 3.4 / 2.4 / 13 | |
+| 3 | 300,000 | 3.8 / 2.7 / 48; 4.0 / 3.3 / 14; 5.4 / 3.0 / 16; 3.2 / 3.6 / 12; 4.5 / 3.8 / 15; 3.2 / 2.7 / 12 | |
+| 3 | 450,000 | 7.0 / 5.8 / 20; 9.2 / 6.7 / 20; 6.0 / 6.1 / 18; 6.8 / 7.3 / 19; 4.4 / 9.4 / 14 | |
+| 3 | 600,000 | 36 / 148 / 52; 121 / 11 / 85 | |
+| 9 | 450,000 | 4.8 / 3.9 / 16 | |
+| 12 | 1,500,000 | 7.2 / 5.5 / 22; 21 / 11 / 25 | |
+| 15 | 1,500,000 | 7.7 / 5.4 / 21 | |
+| 30 | 750,000 | | 4.0 / 3.5 / 15 |
+| 30 | 1,500,000 | 5.0 / 5.1 / 14; 3.7 / 3.3 / 13; 4.9 / 3.0 / 15 (a) | 8.3 / 7.0 / 23; 6.0 / 5.4 / 19 |
+| 30 | 3,000,000 | 8.5 / 61 / 22 (a); missed / 6.9 (b); 8.8 / 5.3 / 22; 5.6 / 5.3 / 17; 5.6 / 3.6 / 17 | |
+| 30 | 4,500,000 | 12 / 13 / 23 (b); 14 / 8.8 / 27; missed / 13 (b); 7.8 / 23 / 20 | |
+| 30 | 6,000,000 | 35 / 96 / 51 | |
+| 36 | 1,800,000 | 4.2 / not measured / 14 | |
+
+(a) A link between servers stalled: 29 and 33 elections, and 2,513 and 4,830 writes left unknown. (b) One load machine, the same each
+time, lost its link for up to 4 s: 1.3 million, 9,113 and 1.2 million requests were missed.
+
+The second set, with the changes up to `8485c3c`, and the fourth, at `db632f3`, whose hosts took 0.6 to 0.9 of a core from the average server:
+
+| Set | Servers | Puts a second | One node each | Every node |
+|---|---|---|---|---|
+| second | 3 | 150,000 | 3.3 / 2.6 / 13 | |
+| second | 9 | 450,000 | 12 / 14 / 26; with `--threads 3`, 14 / 14 / 30; with `--linger 0s`, 12 / 14 / 26 | 7.6 / 5.8 / 22 |
+| second | 9 | 900,000 | 16 / 14 / 33 | |
+| fourth | 3 | 150,000 | 18 / 8.7 / 30 | |
+| fourth | 30 | 1,500,000 | 12 / 9.5 / 33 | 18 / 15 / 53 |
+
+| Target | Verdict |
+|---|---|
+| 1,500,000 puts and 30,000 syncs a second | Carried by 12 servers. Thirty carried 6,000,000, and missed no request. |
+| Put p99 within 1.3 times the floor's | At 1,500,000 on 30 servers, in six runs of seven. With 12 or 15 servers it was 1.3 to 1.9. At Kestrel's load on three it was mostly about 1.4, and 1.0 over half an hour. |
+| Sync p99 under 20 ms | At 1,500,000 on 30 servers, in four runs of five on the third set, and in neither on the fourth, where the floor's own was 15 and 25. With 12 or 15 servers it was 21 to 25. |
+| Throughput at a fixed p99 grows at 85% of linear from 3 servers to 30 | Only with routed clients and a loose p99. By the third set's medians, at 15 ms it is 450,000 and 4,500,000, or 100%. At 10 ms it is 67%, and at 5 ms 50%. The rates tried are far apart, and the runs short. |
+
+## Stalls that were unexplained
+
+**Links stall.** Between one pair of machines at a time, nothing gets through for 0.2 to 1.4 s, and once for 4. TCP retransmits at both
+ends, while both have idle cores and neither pauses. The floor suffers alike: on 30 servers, 14 of its 16 runs on the third set
+had a request that took over 150 ms, and half had one of a second or more. A stall between a client and its node is the p99 of a short run. One
+between servers that outlasts a lease is an election, and a rightful one. That is the likely cause of the 28 idle elections above, whose
+logs are gone. In the runs that kept theirs, the only elections with no fault came with such retransmissions.
+
+**One load machine is too few.** An earlier half-hour run had a put p99 of 37 ms, and no floor. We repeated its form for 60 s, with one machine
+sending all of Kestrel's load to three zones. Put p99 was 50 ms at `9d96876`, and the floor's was 25. With a client that gathers it was 9.0 ms.
+That run's 10,449 timeouts look like case (b), but nothing is left to show it.
+
+**Handovers home that failed** came back only when a zone returned to machines at their limit: see
+[that page](making-room-on-a-crowded-network.md#the-return). There some flushes took over 100 ms, but it was the network that failed them. On three servers with
+4,000,000 keys, four power losses brought 88 handovers home, none failed, and no flush took 100 ms. The four of 65 above remain unexplained.
+
+## Half an hour
+
+`6e00eb3`, at Kestrel's load, on three servers with a load machine each.
+
+| | Put p50, ms | Put p99 | Put p99.9 | Sync p99 |
+|---|---|---|---|---|
+| The floor, for 20 s before (one load machine of the three started too early, and took no part) | 1.3 | 3.5 | 10 | |
+| edkv | 1.4 | 4.2 | 65 | 12.7 |
+| The floor, for 20 s after | 1.2 | 4.3 | 15 | |
+
+There was no election, no missed request and no wrong answer. The slowest put took 1.5 s, in a stall of zone b's links. Disks stayed between 165
+and 184 MiB. Memory stood at 137 to 153 MiB, rose in the seconds after that stall, and stayed between 199 and 234 for the last 15 minutes.
+
+## Moves and backups
+
+`edkv bench --start --duration 21s --event drain` adds a node and drains a leading one into it, which takes about 12 s. `--event backup`
+takes about 2. The question is whether put p99 stays under 1 ms, and **we could not answer it**: on the day, no machine that we had met 1 ms
+at Kestrel's load with nothing happening. The 32-core machine's host was taking up to three cores, so we also ran a whole cluster on each of 30 machines of 8
+cores, with the three cases in turn. Each cell is the best, median and worst put p99, in ms.
+
+| Machine | Puts a second | Runs | Nothing | A drain | A backup |
+|---|---|---|---|---|---|
+| 32 cores, shared | 150,000 | 5 | 1.3, 2.8, 4.0 | 1.5, 1.8, 5.6 | 2.6, 4.1, 23 |
+| 8 cores | 50,000 | 15 | 0.6, 2.2, 5.3 | 1.1, 2.8, 6.5 | 0.6, 2.3, 4.8 |
+| 8 cores, overloaded | 150,000 | 15 | 2.5, 7.8, 19 | 2.8, 9.3, 50 | 1.8, 5.8, 23 |
+
+A backup does not show above the noise. A drain added about half a millisecond on 8 cores, which then also ran a fourth node. It pauses
+each leading shard once, for about 30 ms at most on 32 cores. One overloaded drain missed two requests.

@@ -117,3 +117,12 @@ of `node` had passed too.
 
 At 75c7686, from seed 0, 1,000,000 seeds of `raft` passed in 374 s on 8 threads, and 50,000 of `node` in 63 s. The `raft` run
 reached 924,908 lost puts, 3,466,731 cuts, 9,128,498 admissions proved and 4,955,048 snapshots. `shortcuts/run` caught all 20.
+
+## A second world, for the placement
+
+The first world gives every machine every shard, and hands out placements from nowhere. To run the real registry, planner and gossip there would
+have changed what every seed means, and diluted the faults that find protocol bugs. So they were freed from I/O (`edkv_node::placing`), and got a
+world of their own, `cluster`, which is wider and gentler.
+
+At `bcc7c81`, 30,000 seeds passed (10,000 each from 1,100,000, 2,300,000 and 3,500,000). They reached 642,272 orders, 483,171 moves, 119,915
+removals, and 290,720 faults amid moves. It has found no bug. It catches `spread-a-speculative-placement` at seed 22 and `end-moves-unheard` at seed 1.

@@ -38,3 +38,10 @@ refused callers that it did not know, it would never hear of them. So it accepts
 work too, at about 149,000 puts and 3,500 syncs a second. All five kept every promise. In `drain`, 4.4 million puts went through an addition, a
 drain, a refill and a removal: none was lost, none of 103,440 syncs failed, and no other zone won a term. In `sigterm` no put was lost and none of
 45,201 syncs failed. We did not measure what a move does to the latency of puts, nor try these at full load with five replicas.
+
+## Later: a limit in bytes
+
+A receiver's flushes are no limit on a fast disk, so each move now also keeps to `move_rate` (`8485c3c`), and a node's total is that times
+the pace. It is a setting and not an order, since the pace can already be changed online. A fixed rate has a trap: the leader keeps its log
+for a snapshot only up to a bound, so a shard that is written faster than it is copied would begin again for ever. So each new attempt
+goes twice as fast. [The latency of puts during a drain](on-separate-machines.md#moves-and-backups) has now been measured, though not well.
