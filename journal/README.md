@@ -31,6 +31,8 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [When to send and flush](when-to-send-and-flush.md): why replication goes on a beat.
 - [Which thread runs a command](which-thread-runs-a-command.md): a lock for each shard, or a thread that owns it.
 - [Keeping client threads awake](keeping-client-threads-awake.md): why fewer threads were faster.
+- [A rota for client threads](a-rota-for-client-threads.md): how many work, and keeping them even.
+- [Fetching keys side by side](fetching-keys-side-by-side.md): cache misses, the allocator and the disk, at ten times the load.
 - [Huge pages](huge-pages.md): cheaper puts, against stalls.
 - [How long a lease](how-long-a-lease.md): quick failovers, against needless elections.
 - [A will and its executor](a-will-and-its-executor.md): a proof of death, so that nobody waits for the lease.

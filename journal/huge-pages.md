@@ -19,8 +19,10 @@ Going without is better in the tail and in memory, and an idle node shrinks from
 cores to 8.8, which polling threads partly hide. So the binary is built without them.
 
 With 4,000,000 keys the choice is less clear. In one pair of runs at 400,000 puts a second, without polling, p99 was
-2.4 ms with huge pages that are never returned, and 30 ms without them. `MIMALLOC_ALLOW_THP=1 MIMALLOC_PURGE_DELAY=-1`
-gets that behaviour, and may suit a node with gigabytes of keys. We have not measured it enough to say.
+2.4 ms with huge pages that are never returned, and 30 ms without them. This page used to say that
+`MIMALLOC_ALLOW_THP=1` gets that behaviour. It does not: the binary must be built without mimalloc's `no_thp` feature.
+[Later runs](fetching-keys-side-by-side.md) put the gain at a tenth of the CPU, and found that giving memory back was the
+larger part of that tail.
 
 A wrong guess: I set out to explain a p99 of 10 ms on a hot shard. It did not come back on another machine, with huge
 pages or without, and is unexplained. On the machine where it appeared, the floor's own p99 was 2.5 ms.

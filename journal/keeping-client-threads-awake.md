@@ -78,3 +78,5 @@ setting under which every workload meets 1 ms. These thresholds come from one ki
 - I first blamed the shards' locks. Timing every hold showed few long ones, and those were [page faults](huge-pages.md)
   or a holder that had lost its core.
 - Pinning the load's threads away from the servers made no run better.
+
+The rule for sharing has since been replaced by [a rota](a-rota-for-client-threads.md).

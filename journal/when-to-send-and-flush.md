@@ -33,3 +33,9 @@ The price is that a put stays speculative for up to 5 ms longer, of a window of 
   [another cause](keeping-client-threads-awake.md).
 - Slowing the puts' path to the lane is not enough by itself. Answers and the leader's own flushes have to wait for the
   beat as well, or they keep the exchange going. Followers still flush and answer at once: their leaders pace them.
+
+## Later: 10 ms
+
+With two lanes a node, single runs at Kestrel's load gave lanes 1.9 cores at 5 ms, and 1.5 at both 10 and 20 ms, with no
+difference in put or sync latency that one run could show. `74347ba` took 10 ms. A crash now erases 2.5 ms more of puts, on
+average, from a shard that nobody is syncing.
