@@ -222,3 +222,13 @@ The first two were mended by this review, and so are not checked by it.
 
 The peer protocol went from version 2 to 3, so this upgrade needs the whole cluster stopped. And `b0cd7ca` cannot read a log that holds `Founded`.
 It refuses to start, and harms nothing. The runbook said neither, and now does.
+
+### `will` under load
+
+Each run was of `1565c68`, in the development profile, on 16 cores of a busy machine.
+
+| Replicas | Puts a second | Faults | Puts lost | Result |
+|---|---:|---:|---:|---|
+| 3 | 150,000 | 12 | 1,957 | Every promise kept |
+| 5 | 150,000 | | | **No verdict.** It was stopped at 150 s, at the fourth node of five. Lanes stalled for up to 208 ms, and a restarted node's shards took 30 s to come home |
+| 5 | 50,000 | 20 | 914 | Every promise kept. This lighter run does not clear the one above |
