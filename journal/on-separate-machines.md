@@ -215,15 +215,16 @@ and 184 MiB. Memory stood at 137 to 153 MiB, rose in the seconds after that stal
 ## Moves and backups
 
 `edkv bench --start --duration 21s --event drain` adds a node and drains a leading one into it, which takes about 12 s. `--event backup`
-takes about 2. The question is whether put p99 stays under 1 ms, and **we could not answer it**: on the day, no machine that we had met 1 ms
-at Kestrel's load with nothing happening. The 32-core machine's host was taking up to three cores, so we also ran a whole cluster on each of 30 machines of 8
+takes about 2. The question is whether put p99 stays under 1 ms, and **we could not settle it**: on the day, no machine that we had met 1 ms
+reliably at Kestrel's load with nothing happening. The 32-core machine's host was taking up to three cores, so we also ran a whole cluster on each of 30 machines of 8
 cores, with the three cases in turn. Each cell is the best, median and worst put p99, in ms.
 
 | Machine | Puts a second | Runs | Nothing | A drain | A backup |
 |---|---|---|---|---|---|
 | 32 cores, shared | 150,000 | 5 | 1.3, 2.8, 4.0 | 1.5, 1.8, 5.6 | 2.6, 4.1, 23 |
+| The same later, with nothing stolen but other work on it | 150,000 | 2 or 3 | 0.55, 0.97, 1.1 | 0.61, 1.6, 4.1 | 1.1, 1.1 |
 | 8 cores | 50,000 | 15 | 0.6, 2.2, 5.3 | 1.1, 2.8, 6.5 | 0.6, 2.3, 4.8 |
 | 8 cores, overloaded | 150,000 | 15 | 2.5, 7.8, 19 | 2.8, 9.3, 50 | 1.8, 5.8, 23 |
 
-A backup does not show above the noise. A drain added about half a millisecond on 8 cores, which then also ran a fourth node. It pauses
-each leading shard once, for about 30 ms at most on 32 cores. One overloaded drain missed two requests.
+In the best drain, put p99 was 0.8 ms even in its worst second, and sync p99 was 11 ms. A backup does not show above the noise. A drain added about half a millisecond on 8 cores, which then also ran a fourth node. It pauses
+each leading shard once, for 20 to 35 ms on 32 cores. One overloaded drain missed two requests.
