@@ -153,7 +153,14 @@ impl Survey {
                 problems
                     .push(format!("Node {id} does not answer at {address} ({error}). Start it, or check the network."));
             }
-            let remarks = node.replicas().filter_map(|replica| Some((replica.shard, replica.problem.clone()?)));
+            // A replica that has not seen the loss would say to start nodes that are running.
+            let is_misled = |replica: &&ReplicaStatus| {
+                !replica.suspects_data_loss && matches!(self.outlook(replica.shard), Outlook::DisksLost)
+            };
+            let remarks = node
+                .replicas()
+                .filter(|it| it.problem.is_some() && !is_misled(it))
+                .filter_map(|replica| Some((replica.shard, replica.problem.clone()?)));
             problems.extend(gather(remarks).map(|remark| format!("On {id}, {remark}")));
             let registry = node.status.iter().filter_map(|status| status.registry.as_ref()?.problem.as_ref());
             problems.extend(registry.map(|problem| format!("On {id}, the registry: {problem}")));
