@@ -149,3 +149,23 @@ fn the_encoding_of_effects_is_fixed() {
     assert_eq!(*leader.uncommitted[0].1, changes.concat());
     assert_eq!(*leader.store.flush(leader.context).unwrap().effect.unwrap(), *b"\x05\0\0\0");
 }
+
+/// The batch is longer than one round of prefetching, its keys split leaves, and each is written more than once.
+#[test]
+fn a_long_batch_commits_as_its_entries_would_one_by_one() {
+    let mut leader = Leader::new();
+    for step in 0..3000 {
+        leader.run(&format!("MSET a{} {step} b{} {step}", step % 700, step % 11));
+    }
+    let effects = std::mem::take(&mut leader.uncommitted);
+    let batch = || effects.iter().map(|(index, effect)| (*index, effect));
+    let (mut at_once, mut one_by_one) = (Store::new(2), Store::new(3));
+    at_once.commit_all(batch()).unwrap();
+    batch().for_each(|(index, effect)| drop(one_by_one.commit(index, effect).unwrap()));
+    leader.store.commit_all(batch()).unwrap();
+    leader.store.drop_speculation();
+
+    assert_eq!(one_by_one.len(), 711);
+    assert_eq!(contents(&mut at_once), contents(&mut one_by_one));
+    assert_eq!(contents(&mut leader.store), contents(&mut one_by_one));
+}

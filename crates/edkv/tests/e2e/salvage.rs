@@ -72,6 +72,8 @@ fn a_shard_that_lost_two_disks_goes_on_from_the_third_once_the_operator_agrees()
 
     ["b0", "c0"].iter().try_for_each(|id| cluster.node(id).wipe_disk().and_then(|()| cluster.node(id).start()))?;
     wait_for_advice(&cluster, "half or more of its disks have lost data")?;
+    let status = edkv(&cluster, &["status"], "", 6)?;
+    assert!(!status.contains("reconnect the missing nodes"), "{status}");
     let warning = edkv(&cluster, &["recover"], "yes", 1)?;
     assert!(warning.contains("EVEN IF IT WAS SYNCED") && warning.contains("b0 (lost data)"), "{warning}");
     wait_for_advice(&cluster, "`edkv recover`")?;
