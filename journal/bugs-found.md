@@ -70,7 +70,7 @@ Found by the simulator, after 14 seeds. Held by `data_loss/a_replica_is_proved_o
 A leader that was closed while it was still settling refused a sync for one reason, and then woke it at once because
 it now refused puts for another. The two went round until the leader settled or stepped down.
 
-Found by the simulator, after 11 seeds of the node's code. Held by `crates/edkv-node/tests/waiting.rs`.
+Found by the simulator, after 11 seeds of the node's code. Held by `crates/edkv-node/tests/shard/waiting.rs`.
 
 ## Node: catching up a restarted node cost its leaders their leases
 
