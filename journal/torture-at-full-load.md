@@ -173,6 +173,59 @@ the shards were already stalled before the first fault. To see whether the chang
 12 overloaded cores. With 40 clusters at once, the old failed 0 of the 9 runs that finished, and the new 2 of 10. With 32, each failed 1 of 16. With less
 load, those first three scenarios passed 6 of 6 on both. At a299739, at a load average of about 40, the suite passed 44 of 44.
 
+## All 44, at d81eede
+
+Each was played once: `slow` alone, and the rest two at a time. **All passed.** The two sections above that are marked as left open
+[were closed](why-slow-failed.md) before this. An earlier `will` with 5 replicas, on 16 busy cores and not a release build,
+was stopped without a verdict; it also passed alone, shortly before these.
+
+| Scenario | Replicas | Seconds | Puts/s | Writes lost | `LOST` | Longest loss |
+|---|---|---|---|---|---|---|
+| slow | 3 | 40 | 148,821 | 22,212 | 18,017 | 249 ms |
+| slow | 5 | 35 | 148,793 | 2,589 | 3,955 | 249 ms |
+| will | 3 | 37 | 148,861 | 1,464 | 1,599 | 8 ms |
+| will | 5 | 76 | 149,100 | 1,719 | 1,890 | 8 ms |
+| kill | 3 | 24 | 148,833 | 3,422 | 2,995 | 27 ms |
+| kill | 5 | 41 | 149,124 | 3,524 | 3,067 | 33 ms |
+| sigterm | 3 | 14 | 148,821 | 0 | 0 | 0 ms |
+| sigterm | 5 | 25 | 149,094 | 0 | 0 | 0 ms |
+| pause | 3 | 18 | 148,883 | 1,131 | 1,152 | 16 ms |
+| pause | 5 | 29 | 149,135 | 850 | 1,034 | 8 ms |
+| kill-all | 3 | 26 | 144,892 | 9,158 | 10,969 | 112 ms |
+| kill-all | 5 | 29 | 140,457 | 7,338 | 10,153 | 108 ms |
+| divergent-tail | 3 | 13 | 148,828 | 18,400 | 13,197 | 179 ms |
+| divergent-tail | 5 | 26 | 149,083 | 17,285 | 12,919 | 179 ms |
+| billing | 3 | 15 | 148,820 | 11,360 | 12,328 | 109 ms |
+| billing | 5 | 24 | 149,085 | 11,144 | 12,492 | 112 ms |
+| partitions | 3 | 17 | 148,874 | 6,603 | 4,974 | 179 ms |
+| partitions | 5 | 17 | 149,101 | 4,187 | 3,102 | 178 ms |
+| zone-cut | 3 | 12 | 147,920 | 18,231 | 13,388 | 178 ms |
+| zone-cut | 5 | 19 | 148,413 | 17,449 | 13,149 | 172 ms |
+| no-majority | 3 | 13 | 136,779 | 548 | 1,217 | 26 ms |
+| no-majority | 5 | 14 | 136,831 | 895 | 1,601 | 65 ms |
+| empty-disk | 3 | 16 | 140,237 | 6,110 | 4,742 | 178 ms |
+| empty-disk | 5 | 16 | 141,202 | 8,483 | 7,292 | 160 ms |
+| old-disk | 3 | 21 | 144,856 | 6,701 | 6,217 | 178 ms |
+| old-disk | 5 | 22 | 141,289 | 7,302 | 6,062 | 175 ms |
+| damaged-log | 3 | 16 | 140,472 | 6,246 | 4,653 | 179 ms |
+| damaged-log | 5 | 15 | 139,915 | 7,220 | 5,736 | 177 ms |
+| full-disk | 3 | 15 | 148,836 | 15,007 | 11,500 | 182 ms |
+| full-disk | 5 | 16 | 149,112 | 18,693 | 14,292 | 179 ms |
+| drain | 3 | 40 | 148,780 | 0 | 0 | 0 ms |
+| drain | 5 | 42 | 148,690 | 0 | 0 | 0 ms |
+| interrupted-moves | 3 | 22 | 146,689 | 7,405 | 6,935 | 133 ms |
+| interrupted-moves | 5 | 24 | 145,789 | 6,741 | 6,211 | 113 ms |
+| replace | 3 | 18 | 148,736 | 207 | 327 | 7 ms |
+| replace | 5 | 19 | 148,785 | 267 | 354 | 19 ms |
+| home | 3 | 18 | 148,838 | 13,456 | 10,351 | 108 ms |
+| home | 5 | 20 | 149,073 | 9,044 | 7,278 | 121 ms |
+| backup | 3 | 12 | 148,825 | 161 | 200 | 5 ms |
+| backup | 5 | 12 | 149,098 | 142 | 130 | 3 ms |
+| restore | 3 | 10 | 148,545 | 3,967 | 2,857 | 105 ms |
+| restore | 5 | 10 | 149,086 | 2,570 | 1,819 | 110 ms |
+| recover | 3 | 11 | 148,729 | 4,088 | 2,872 | 105 ms |
+| recover | 5 | 12 | 148,552 | 2,539 | 1,836 | 111 ms |
+
 ## What the checking costs
 
 `kill` with 3 replicas recorded 8 million operations in 21 s. The whole command took 28 s, with the start, the reading back and the
