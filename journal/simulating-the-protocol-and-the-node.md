@@ -118,6 +118,11 @@ of `node` had passed too.
 At 75c7686, from seed 0, 1,000,000 seeds of `raft` passed in 374 s on 8 threads, and 50,000 of `node` in 63 s. The `raft` run
 reached 924,908 lost puts, 3,466,731 cuts, 9,128,498 admissions proved and 4,955,048 snapshots. `shortcuts/run` caught all 20.
 
+### Again, after wills, farewells and prefetching
+
+At 2dc0455, from seed 0, 1,000,000 seeds of `raft` passed in 117 s on 32 threads. They reached 843,905 lost puts, 3,617,872 cuts,
+402,435 wills and 4,538,050 snapshots. So did 30,000 of `node`, and 10,000 each of `salvage` and `cluster`.
+
 ## A second world, for the placement
 
 The first world gives every machine every shard, and hands out placements from nowhere. To run the real registry, planner and gossip there would
