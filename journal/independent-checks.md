@@ -2,8 +2,8 @@
 
 `edkv torture` and the simulator share their authors' picture of the system. So the promises were also judged by a second
 checker, written apart from the code, from the five promises and the documents. It has its own RESP client, relay and faults,
-and is kept out of this repository so that it stays apart. The first check went up to `ce4b094`. It was
-[repeated on `75c7686`](#the-check-repeated), after the last fixes.
+and is kept out of this repository so that it stays apart. The first check went up to `ce4b094`. It has been
+repeated after each round of fixes, [most lately on `d81eede`](#on-separate-machines-at-d81eede).
 
 ## What it found
 
@@ -232,3 +232,38 @@ Each run was of `1565c68`, in the development profile, on 16 cores of a busy mac
 | 3 | 150,000 | 12 | 1,957 | Every promise kept |
 | 5 | 150,000 | | | **No verdict.** It was stopped at 150 s, at the fourth node of five. Lanes stalled for up to 208 ms, and a restarted node's shards took 30 s to come home |
 | 5 | 50,000 | 20 | 914 | Every promise kept. This lighter run does not clear the one above |
+
+## The check again, at `db632f3` and `1565c68`
+
+A fresh list of promises, and 51 kinds of fault, now including every combination of killing or pausing a node and its executor, and shards that
+go idle between faults. There were 16 runs on one machine, with 3 and 5 replicas, at about 5,000 calls a second. **Every promise held.** They had
+963 faults and 3.0 million acknowledged writes. A permitted loss spanned 247 ms at most, and the three runs with only
+SIGTERM lost nothing. The checker rejected all 14 falsified records, and a deliberate rollback of every disk.
+
+It found the runbook's figure for disk space out of date, and `edkv status` advising to start nodes that were running. Both are mended.
+
+## On separate machines, at `d81eede`
+
+The same checker, after the last change to the server, with zones 4 to 8 ms apart. In runs 1 to 3 the benchmark added Kestrel's load, and got no
+wrong answer. Each record was read back before and after a last power loss of every machine. These are all the runs.
+
+| Run | Replicas | Calls | Writes acknowledged | Lost | The checker said |
+|---|---|---|---|---|---|
+| 1: power loss of a minority, a majority and all; silent failures, kills, pauses, empty disks, rolling SIGTERM | 3 | 1,161,731 | 467,794 | 147 | clean |
+| | 5 | 1,374,364 | 446,840 | 253 | clean |
+| 2: eight power losses of all, also during starts and on slow disks; SIGTERM to all | 3 | 847,386 | 337,518 | 279 | **1 key expired at the wrong time** |
+| | 5 | 1,091,641 | 357,443 | 201 | clean |
+| 3: clocks that jump by up to two hours, among the other faults | 3 | 699,268 | 280,477 | 106 | **132 such keys** |
+| | 5 | 881,434 | 291,515 | 156 | **96 such keys** |
+| On one of the machines, with 141 faults | 3 | 1,357,846 | 542,863 | 4,005 | clean |
+| The same, with 83 | 5 | 851,651 | 265,542 | 2,926 | clean |
+
+**The five promises held in every run**, and the longest loss spanned 243 ms. No node found its log or a checkpoint damaged after a power loss, which
+matters now that both are written over old files.
+
+The checker times expiry by its own clock, and edkv, as documented, by the leader's. In run 2 a key was seen 3.3 ms late, on a new leader whose clock
+was measured 21 ms behind. In run 3 every such key came after the first jump. No expired key came back. We did not change the checker, or run these again.
+Its test of itself timed out this time, so that rests on the check before. Old copies of disks were tried only on the one machine.
+
+The changes to tests in `6829156`, `da3e6df`, `9c3fb4b`, `910b397`, `8ef2da4`, `efc717f`, `f7976c3`, `dea8fc5` and `731a12b` were read too, and none
+loosens anything. The scenario `will` does not itself assert that a will was sent; an end-to-end test does.
