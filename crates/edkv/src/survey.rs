@@ -138,6 +138,12 @@ impl Survey {
         }
     }
 
+    /// What a replica says is wrong, unless it has not seen that disks are lost, and would say to start running nodes.
+    fn remark(&self, replica: &ReplicaStatus) -> Option<String> {
+        let is_misled = || !replica.suspects_data_loss && matches!(self.outlook(replica.shard), Outlook::DisksLost);
+        replica.problem.clone().filter(|_| !is_misled())
+    }
+
     /// All that is wrong, and what to do about it.
     pub(crate) fn problems(&self) -> Vec<String> {
         let unserved = (0..self.shards).filter(|&shard| self.leader(shard).is_none());
@@ -153,16 +159,9 @@ impl Survey {
                 problems
                     .push(format!("Node {id} does not answer at {address} ({error}). Start it, or check the network."));
             }
-            // A replica that has not seen the loss would say to start nodes that are running.
-            let is_misled = |replica: &&ReplicaStatus| {
-                !replica.suspects_data_loss && matches!(self.outlook(replica.shard), Outlook::DisksLost)
-            };
-            let remarks = node
-                .replicas()
-                .filter(|it| it.problem.is_some() && !is_misled(it))
-                .filter_map(|replica| Some((replica.shard, replica.problem.clone()?)));
+            let remarks = node.replicas().filter_map(|replica| Some((replica.shard, self.remark(replica)?)));
             problems.extend(gather(remarks).map(|remark| format!("On {id}, {remark}")));
-            let registry = node.status.iter().filter_map(|status| status.registry.as_ref()?.problem.as_ref());
+            let registry = node.status.iter().filter_map(|status| self.remark(status.registry.as_ref()?));
             problems.extend(registry.map(|problem| format!("On {id}, the registry: {problem}")));
         }
         problems
