@@ -267,3 +267,10 @@ Its test of itself timed out this time, so that rests on the check before. Old c
 
 The changes to tests in `6829156`, `da3e6df`, `9c3fb4b`, `910b397`, `8ef2da4`, `efc717f`, `f7976c3`, `dea8fc5` and `731a12b` were read too, and none
 loosens anything. The scenario `will` does not itself assert that a will was sent; an end-to-end test does.
+
+## Last, at `26dfbbf`
+
+Only `edkv status` had changed. Four more runs on one machine, with new seeds, had 240 faults and 887,527 acknowledged writes, of which 6,994 were
+lost as permitted. **Every promise held**, and this time the checker's test of itself ran, and rejected all 14 falsified records. Its list leaves out three
+things that the documents say, and that only our own tests hold: that one slow follower never fills the window, that a node which stops without a
+majority logs what is unreplicated, and that a refounded shard confirms no old receipt.
