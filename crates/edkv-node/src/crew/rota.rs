@@ -10,12 +10,9 @@ use super::load::Load;
 /// When the threads on duty have just been this busy, on average, one more joins them for a `TRIAL`.
 const FULL: f32 = 0.85;
 const TRIAL: Duration = Duration::from_millis(250);
-/// The load that one thread carries in comfort, and what each further one adds. That is less, because they wait for
-/// each other's locks, and the busiest of several is busier than their mean.
-const FIRST_CARRIES: f32 = 0.75;
-const NEXT_CARRIES: f32 = 0.6;
-/// A thread stays for as long as those before it could not carry the load, and then for this long. No longer, because
-/// one that polls takes a whole core from whatever shares the machine.
+/// It stays for as long as those before it would be busier than this without it, and then for a `LULL`. No longer,
+/// because a thread that polls takes a whole core from whatever shares the machine.
+const COMFORTABLE: f32 = 0.75;
 const LULL: Duration = Duration::from_secs(1);
 /// But a rush that has come twice tends to come again. If it is needed within this long of leaving, it stays as long.
 const LONG_LULL: Duration = Duration::from_secs(10);
@@ -77,7 +74,7 @@ impl Rota {
         let (latest, usual) = loads.iter().fold((0.0, 0.0), |sum, load| (sum.0 + load.latest, sum.1 + load.usual));
 
         let last = self.shifts.len() - 1;
-        self.shifts[last.min(((usual - FIRST_CARRIES) / NEXT_CARRIES).ceil() as usize)].need(now);
+        self.shifts[last.min((usual / COMFORTABLE) as usize)].need(now);
         self.shifts[last.min((latest / FULL) as usize)].on_trial_until = Some(now + TRIAL);
         let threads = 1 + self.shifts.iter().rposition(|shift| shift.is_on(now)).unwrap_or(0);
 
