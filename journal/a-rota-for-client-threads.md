@@ -30,10 +30,18 @@ connections and small batches, and if the thread had less time it would only get
 one *pass* over the thread's connections. So a thread's load counts only as far as that pass is long.
 
 The last column showed the opposite: at ten times the load three threads had short passes and still a long tail. The two
-cases have about the same pass, so no one threshold serves both. `985d5b2` keeps 250 µs, and lets the first thread carry
-75% but each further one only 60%. These numbers come from one kind of machine, shared with its load.
+cases have about the same pass, so no one threshold serves both. `985d5b2` kept 250 µs, and let the first thread carry
+75% but each further one only 60%.
+
+That was a guess, committed unmeasured, and it was wrong. At 1,000,000 puts a second p99 stayed at 2.5 to 3.2 ms, and plain
+connections got a fourth thread. In alternating runs they had a p99 of 5.0, 35 and 59 ms on 13.8 to 14.4 cores with it, and
+1.2, 1.8 and 44 on 11.4 to 13.0 without. `eef09fe` took it back. All these numbers come from one kind of machine, shared with its load.
 
 ## What it did not mend
+
+We cannot show that the rota is better than the first rule for plain connections. That had a p99 of 0.52 to 0.97 ms under an
+earlier load generator, and under the present one 0.77 with a worst second of 60, in one run. The best plain run of all was
+held to three threads. On a machine shared with the load, a ceiling may serve better than any rule.
 
 Most runs with plain connections still have one second with a p99 of 30 to 140 ms. In the runs where we logged the rota,
 it usually did nothing in that second, no turn was slow, and requests were being *sent* late. The load's ten threads are
