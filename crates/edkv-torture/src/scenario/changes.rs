@@ -84,10 +84,15 @@ pub(super) fn interrupted(stage: &mut Stage) -> Result<()> {
 pub(super) fn replace(stage: &mut Stage) -> Result<()> {
     stage.expect(expect::faults_bite);
     let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
-    stage.cut_off_and_kill(old, stage.lease / 2)?;
-    cluster.heal();
+    let trapped = stage.cut_off_and_kill(old, stage.lease / 2)?;
     let new = cluster.start_spare(old.zone())?;
     cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
+    // Healing delivers what the dead node had sent, and before a failover that would save the puts that it took.
+    wait_for("a failover", || {
+        ensure!(stage.load.board().has_left_behind(&trapped), "no other leader has taken a put");
+        Ok(())
+    })?;
+    cluster.heal();
     crash_amid_moves(stage, new, "is killed as it replaces a dead node", |_| Ok(()))?;
     stage.note(format!("{} is replaced", old.id()), Stranded::Nobody, || {
         wait_for("the replacement to finish", || cluster.check_ready())
