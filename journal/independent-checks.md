@@ -274,3 +274,5 @@ Only `edkv status` had changed. Four more runs on one machine, with new seeds, h
 lost as permitted. **Every promise held**, and this time the checker's test of itself ran, and rejected all 14 falsified records. Its list leaves out three
 things that the documents say, and that only our own tests hold: that one slow follower never fills the window, that a node which stops without a
 majority logs what is unreplicated, and that a refounded shard confirms no old receipt.
+
+After `eef09fe`, which changed one threshold of the client threads, two more runs had 115 faults and 356,758 acknowledged writes. Every promise held.

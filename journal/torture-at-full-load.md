@@ -226,6 +226,14 @@ was stopped without a verdict; it also passed alone, shortly before these.
 | recover | 3 | 11 | 148,729 | 4,088 | 2,872 | 105 ms |
 | recover | 5 | 12 | 148,552 | 2,539 | 1,836 | 111 ms |
 
+## `replace` lost puts only by luck
+
+Its short form with 3 replicas failed once, at e837079: every promise was kept, but no write was lost. The script healed the cut just after
+the kill, so the relay delivered what the dead node had sent, and the followers stored it before they held an election. Only puts that had not
+yet been sent were lost. The table above shows it too: that scenario's losses span 7 and 19 ms, where a cut of 100 ms should show. The script now
+heals after the failover, with the same times, load and expectations. Its first runs lost 44 and 68 writes, over 94 and 100 ms. It has not been
+played at full load since.
+
 ## What the checking costs
 
 `kill` with 3 replicas recorded 8 million operations in 21 s. The whole command took 28 s, with the start, the reading back and the
