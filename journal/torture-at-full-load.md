@@ -229,10 +229,11 @@ was stopped without a verdict; it also passed alone, shortly before these.
 ## `replace` lost puts only by luck
 
 Its short form with 3 replicas failed once, at e837079: every promise was kept, but no write was lost. The script healed the cut just after
-the kill, so the relay delivered what the dead node had sent, and the followers stored it before they held an election. Only puts that had not
-yet been sent were lost. The table above shows it too: that scenario's losses span 7 and 19 ms, where a cut of 100 ms should show. The script now
+the kill, so the relay could deliver what the dead node had sent, and the followers store it before they held an election. Then only puts that had
+not yet been sent are lost. That is inferred, not traced in the record. The table above shows it too: that scenario's losses span 7 and 19 ms, where a cut of 100 ms should show. The script now
 heals after the failover, with the same times, load and expectations. Its first runs lost 44 and 68 writes, over 94 and 100 ms. It has not been
-played at full load since.
+played at full load since. An independent review, by reading, found the new script as strict and the cause plausible, though it could not
+rule out another. It noted that the replacement's crash may now come a little later in the moves.
 
 ## What the checking costs
 

@@ -87,7 +87,7 @@ pub(super) fn replace(stage: &mut Stage) -> Result<()> {
     let trapped = stage.cut_off_and_kill(old, stage.lease / 2)?;
     let new = cluster.start_spare(old.zone())?;
     cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
-    // Healing delivers what the dead node had sent, and before a failover that would save the puts that it took.
+    // Healing may deliver what the dead node had sent, and before a failover that would save the puts that it took.
     wait_for("a failover", || {
         ensure!(stage.load.board().has_left_behind(&trapped), "no other leader has taken a put");
         Ok(())
