@@ -6,12 +6,12 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, File};
 use crate::envelope::{self, Magic};
 use crate::name::Name;
+use crate::used::UsedFiles;
 use crate::{Error, Group, Result};
 
 const MAGIC: &Magic = b"edkv-chk";
@@ -38,8 +38,7 @@ impl Checkpoint {
 pub struct Checkpoints {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) run: u64,
-    /// Old checkpoints to write over. [Chores](crate::Chores) put them here.
-    pub(crate) used: Arc<Mutex<Vec<Name>>>,
+    pub(crate) used: UsedFiles,
 }
 
 impl Checkpoints {
@@ -48,11 +47,7 @@ impl Checkpoints {
     pub fn create(&self, group: Group, id: u64) -> Result<CheckpointWriter> {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
         let (buffer, checksum) = header(&name);
-        let used = self.used.lock().pop();
-        let file = match used {
-            Some(used) => self.disk.rename(&used.to_string(), &name).and_then(|()| self.disk.edit(&name))?,
-            None => self.disk.create(&name)?,
-        };
+        let file = self.used.create(&*self.disk, &name)?;
         Ok(CheckpointWriter { file, disk: self.disk.clone(), buffer, size: 0, checksum })
     }
 }

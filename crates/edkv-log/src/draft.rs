@@ -4,23 +4,16 @@ use std::io;
 
 use crate::disk::{Disk, File};
 use crate::name::Name;
+use crate::used::UsedFiles;
 
 /// A file that appears under its name whole, or not at all.
 pub(crate) struct Draft(String);
 
 impl Draft {
-    /// Starts the file under a name that recovery takes for garbage.
-    pub(crate) fn create(disk: &dyn Disk, name: String) -> io::Result<(Draft, Box<dyn File>)> {
-        let draft = Draft(name);
-        let file = disk.create(&draft.temporary_name())?;
-        Ok((draft, file))
-    }
-
-    /// Like [`Draft::create`], but starts from the file `used`, with whatever it holds.
-    pub(crate) fn reuse(disk: &dyn Disk, used: &str, name: String) -> io::Result<(Draft, Box<dyn File>)> {
-        let draft = Draft(name);
-        disk.rename(used, &draft.temporary_name())?;
-        let file = disk.edit(&draft.temporary_name())?;
+    /// Starts the file under a name that recovery takes for garbage, over one of the `used` files if there is any.
+    pub(crate) fn create(disk: &dyn Disk, name: Name, used: &UsedFiles) -> io::Result<(Draft, Box<dyn File>)> {
+        let draft = Draft(name.to_string());
+        let file = used.create(disk, &draft.temporary_name())?;
         Ok((draft, file))
     }
 

@@ -58,6 +58,7 @@ mod pace;
 mod recovered;
 mod segment;
 mod survey;
+mod used;
 mod witness;
 
 pub use batch::Batch;

@@ -12,6 +12,7 @@ use crate::chores::Spare;
 use crate::disk::{Disk, Lock};
 use crate::name::Name;
 use crate::segment::{FrameBuffer, Link, Writer};
+use crate::used::UsedFiles;
 use crate::witness::Testimony;
 use crate::{Batch, Checkpoints, Chores, Error, Group, Position, Result, Witness, pace};
 
@@ -51,7 +52,7 @@ pub struct Log {
     closed: VecDeque<Closed>,
     spare: Arc<Mutex<Spare>>,
     spare_is_ordered: bool,
-    used_checkpoints: Arc<Mutex<Vec<Name>>>,
+    used_checkpoints: UsedFiles,
     /// Checkpoints for the next chores to delete.
     garbage: Vec<Name>,
     poisoned: bool,
@@ -105,7 +106,7 @@ impl Log {
             closed,
             spare: Arc::new(Mutex::new(spare)),
             spare_is_ordered: false,
-            used_checkpoints: Arc::default(),
+            used_checkpoints: UsedFiles::default(),
             garbage: Vec::new(),
             poisoned: false,
             _lock: lock,

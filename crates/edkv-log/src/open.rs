@@ -22,6 +22,7 @@ use crate::name::Name;
 use crate::owner::OwnerFile;
 use crate::segment::{FrameBuffer, Writer};
 use crate::survey::Survey;
+use crate::used::UsedFiles;
 use crate::witness::Testimony;
 use crate::{Batch, Error, Log, Options, Owner, Recovered, Result, Witness};
 
@@ -149,7 +150,7 @@ fn flush_all(disk: &dyn Disk, survey: &Survey) -> io::Result<()> {
 /// Step 3: begins a new segment, with a copy of every record that is kept if this is a repair.
 fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, stamp: u64) -> io::Result<Head> {
     let number = survey.segments.last().map_or(0, |segment| segment.number) + 1;
-    let (draft, segment) = Writer::create(disk, &file.owner, number, stamp, None)?;
+    let (draft, segment) = Writer::create(disk, &file.owner, number, stamp, &UsedFiles::default())?;
     let mut head = Head { segment, end: survey.end, catalog: survey.catalog.clone(), frame: FrameBuffer::default() };
     if file.repairing.is_some() {
         head.catalog.groups.values_mut().for_each(|holdings| holdings.first_record = None);

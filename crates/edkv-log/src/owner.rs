@@ -8,6 +8,7 @@ use crate::disk::Disk;
 use crate::draft::Draft;
 use crate::envelope::{self, Magic};
 use crate::name::Name;
+use crate::used::UsedFiles;
 use crate::witness::Testimony;
 use crate::{Position, Result};
 
@@ -53,7 +54,7 @@ impl OwnerFile {
 
     /// Replaces the file, atomically and durably.
     pub(crate) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let (draft, file) = Draft::create(disk, Name::Owner.to_string())?;
+        let (draft, file) = Draft::create(disk, Name::Owner, &UsedFiles::default())?;
         file.write_at(0, &envelope::wrap(MAGIC, self))?;
         draft.publish(disk, &*file)
     }

@@ -19,6 +19,7 @@ use crate::disk::{Disk, File};
 use crate::draft::Draft;
 use crate::envelope::{self, Magic, take_u32, take_u64};
 use crate::name::Name;
+use crate::used::UsedFiles;
 use crate::{Owner, Position, Result};
 
 const MAGIC: &Magic = b"edkv-log";
@@ -88,13 +89,9 @@ impl Writer {
         owner: &Owner,
         number: u64,
         stamp: u64,
-        used: Option<Name>,
+        used: &UsedFiles,
     ) -> io::Result<(Draft, Writer)> {
-        let name = Name::Segment(number).to_string();
-        let (draft, file) = match used {
-            Some(used) => Draft::reuse(disk, &used.to_string(), name)?,
-            None => Draft::create(disk, name)?,
-        };
+        let (draft, file) = Draft::create(disk, Name::Segment(number), used)?;
         let header = envelope::wrap(MAGIC, &Header { owner: owner.clone(), number, stamp });
         file.write_at(0, &header)?;
         Ok((draft, Writer { number, file, size: header.len() as u64, stamp }))
