@@ -85,14 +85,14 @@ pub(super) fn replace(stage: &mut Stage) -> Result<()> {
     stage.expect(expect::faults_bite);
     let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
     let trapped = stage.cut_off_and_kill(old, stage.lease / 2)?;
-    let new = cluster.start_spare(old.zone())?;
-    cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
     // Healing may deliver what the dead node had sent, and before a failover that would save the puts that it took.
     wait_for("a failover", || {
         ensure!(stage.load.board().has_left_behind(&trapped), "no other leader has taken a put");
         Ok(())
     })?;
     cluster.heal();
+    let new = cluster.start_spare(old.zone())?;
+    cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
     crash_amid_moves(stage, new, "is killed as it replaces a dead node", |_| Ok(()))?;
     stage.note(format!("{} is replaced", old.id()), Stranded::Nobody, || {
         wait_for("the replacement to finish", || cluster.check_ready())
