@@ -17,6 +17,8 @@ use edkv_torture::report::Report;
 use edkv_torture::scenario::{self, Scenario, Setup};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::secrets::CredentialFlags;
+
 /// The exit code when a run was made, and the cluster failed it.
 const FAILED: u8 = 3;
 
@@ -78,6 +80,8 @@ struct LoadArgs {
     patience: humantime::Duration,
     #[command(flatten)]
     rates: Rates,
+    #[command(flatten)]
+    credentials: CredentialFlags,
 }
 
 #[derive(clap::Args)]
@@ -153,7 +157,7 @@ fn play(args: &Args, scenario: &Scenario, replicas: usize, stem: &Path) -> Resul
 }
 
 fn load(args: &LoadArgs) -> Result<()> {
-    let file = ClusterFile::load(&args.cluster)?;
+    let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
     // Better to learn of this before the load than after it.
     fs::File::create(&args.record).with_context(|| format!("cannot write {}", args.record.display()))?;
     let interrupted = Arc::new(AtomicBool::new(false));
@@ -164,7 +168,7 @@ fn load(args: &LoadArgs) -> Result<()> {
     }
 
     let workload = Workload { patience: *args.patience, ..args.rates.applied_to(Workload::FULL) };
-    let (load, end) = (Load::start(&file, Routes::new(), workload), Instant::now() + *args.duration);
+    let (load, end) = (Load::start(&file, Routes::new(), credentials, workload), Instant::now() + *args.duration);
     eprintln!("loading {} for {}", file.name, args.duration);
     while Instant::now() < end && !interrupted.load(Ordering::Relaxed) {
         thread::sleep(Duration::from_millis(50));

@@ -3,11 +3,13 @@
 //! A failure here is a bug until shown otherwise: it prints its counterexample, and leaves its page and record behind.
 
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use edkv_lab::Cluster;
+use edkv_torture::record::{Caller, Op, Record};
+use edkv_torture::report::Report;
 use edkv_torture::scenario::{self, Scenario, Setup};
 
 const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
@@ -82,16 +84,12 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
     load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
     let mut load = load.arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
     start_all()?;
-    edkv_lab::wait_for("the load to write", || {
-        let keys: u64 = cluster.nodes()[0].status()?.replicas.iter().map(|replica| replica.keys).sum();
-        anyhow::ensure!(keys > 1_000, "there are {keys} keys");
-        Ok(())
-    })?;
+    wait_for_keys(&cluster)?;
 
     cluster.kill_all();
     let down = now();
     thread::sleep(Duration::from_millis(500));
-    rustix::process::kill_process(rustix::process::Pid::from_child(&load), rustix::process::Signal::TERM)?;
+    terminate(&load)?;
     // Longer than the client's timeout, so the reading back begins with no cluster.
     thread::sleep(Duration::from_secs(7));
     std::fs::write(&faults, format!("{down} {} no-majority every node is killed", now()))?;
@@ -102,4 +100,40 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
     assert!(check.status.success(), "{}", String::from_utf8_lossy(&check.stdout));
     assert!(std::fs::read_to_string(record.with_extension("html"))?.contains("every node is killed"));
     Ok(())
+}
+
+#[test]
+fn every_kind_of_client_gets_into_a_cluster_that_is_closed_to_strangers() -> anyhow::Result<()> {
+    let cluster = Cluster::start(edkv_lab::Options { secure: true, ..Setup::short(EDKV, 3).cluster })?;
+    cluster.wait_ready()?;
+    let (record, secrets) = (cluster.dir().join("run.record"), cluster.secrets().expect("it was asked for"));
+
+    let mut load = Command::new(EDKV);
+    load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
+    load.arg("--password-file").arg(&secrets.password_file).arg("--tls-ca").arg(secrets.authority.certificate());
+    let load = load.arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
+    let written = wait_for_keys(&cluster);
+    terminate(&load)?;
+    written?;
+    assert!(load.wait_with_output()?.status.success());
+
+    let record = Record::open(&record)?;
+    let got_in = |is_of_kind: fn(&Op) -> bool| record.ops().any(|op| is_of_kind(op) && op.succeeded());
+    assert!(got_in(|op| matches!(op.caller, Caller::Tracker(_))));
+    assert!(got_in(|op| matches!(op.caller, Caller::Pinned(_))));
+    assert!(got_in(|op| matches!(op.caller, Caller::ReadBack)));
+    assert!(Report::of(record).passed());
+    Ok(())
+}
+
+fn wait_for_keys(cluster: &Cluster) -> anyhow::Result<()> {
+    edkv_lab::wait_for("the load to write", || {
+        let keys: u64 = cluster.nodes()[0].status()?.replicas.iter().map(|replica| replica.keys).sum();
+        anyhow::ensure!(keys > 1_000, "there are {keys} keys");
+        Ok(())
+    })
+}
+
+fn terminate(load: &Child) -> anyhow::Result<()> {
+    Ok(rustix::process::kill_process(rustix::process::Pid::from_child(load), rustix::process::Signal::TERM)?)
 }

@@ -23,7 +23,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use edkv_client::Client;
+use edkv_client::{Client, Credentials};
 use edkv_cluster::{ClusterFile, Placement};
 use tokio::task::LocalSet;
 
@@ -82,6 +82,7 @@ struct Shared {
     file: ClusterFile,
     placement: Placement,
     routes: Routes,
+    credentials: Credentials,
     workload: Workload,
     keys: Keys,
     board: Board,
@@ -104,7 +105,7 @@ struct Seat {
 
 impl Load {
     /// Starts the clients. They use keys of their own, which no other run or application has.
-    pub fn start(file: &ClusterFile, routes: Routes, workload: Workload) -> Self {
+    pub fn start(file: &ClusterFile, routes: Routes, credentials: Credentials, workload: Workload) -> Self {
         let placement = Placement::founding(file);
         let shared = Arc::new(Shared {
             keys: Keys::new(file, &placement, workload.drivers),
@@ -112,6 +113,7 @@ impl Load {
             file: file.clone(),
             placement,
             routes,
+            credentials,
             workload,
             began: Instant::now(),
             next_id: AtomicU32::new(0),
@@ -217,7 +219,7 @@ impl Shared {
         let routes = self.routes.get(zone).cloned().unwrap_or_default();
         let dial = Arc::new(move |address: &str| routes.get(address).map_or(address, String::as_str).to_owned());
         let seeds: Vec<String> = self.file.nodes.iter().map(|node| dial(&node.client)).collect();
-        let options = edkv_client::Options { dial, ..Default::default() };
+        let options = edkv_client::Options { dial, credentials: self.credentials.clone(), ..Default::default() };
         let deadline = Instant::now() + self.workload.patience;
         loop {
             match Client::connect_with(&seeds, options.clone()).await {

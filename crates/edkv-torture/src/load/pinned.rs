@@ -13,7 +13,6 @@ use edkv_cluster::Node;
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, encode_request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 use tokio::time::{interval, sleep, timeout};
 
@@ -71,25 +70,26 @@ impl Pinned {
 
     async fn converse(&self, calls: Calls, unanswered: &mut VecDeque<OpenOp>) -> io::Result<()> {
         let shared = &self.desk.shared;
-        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
-        stream.set_nodelay(true)?;
-        let (mut reader, mut writer) = stream.split();
-        let (mut inbox, mut outbox) = (Vec::new(), Vec::new());
-        encode_request(&mut outbox, &["ED.HOLD", "0"]);
-        let mut greeted = false;
+        let stream = timeout(CONNECT_TIMEOUT, shared.credentials.dial(&self.address, &self.address)).await??;
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let (mut inbox, mut outbox, mut is_flushed) = (Vec::new(), Vec::new(), true);
+        let mut greetings = self.greet(&mut outbox);
         let mut ticks = interval(if matches!(calls, Calls::Prompt) { PROMPT_GAP } else { WAITING_GAP });
 
         while !shared.is_stopped() {
             tokio::select! {
                 _ = ticks.tick() => unanswered.extend(self.call(calls, &mut outbox)),
-                written = writer.write(&outbox), if !outbox.is_empty() => drop(outbox.drain(..written?)),
+                written = push(&mut writer, &outbox), if !outbox.is_empty() || !is_flushed => {
+                    is_flushed = outbox.is_empty();
+                    outbox.drain(..written?);
+                }
                 read = reader.read_buf(&mut inbox) => if read? == 0 { break },
             }
             while let Some((reply, length)) = Reply::parse(&inbox).map_err(io::Error::other)? {
                 inbox.drain(..length);
-                // The first reply is to `ED.HOLD`.
-                if std::mem::replace(&mut greeted, true) {
-                    self.conclude(unanswered.pop_front().ok_or(io::ErrorKind::InvalidData)?, &reply);
+                match greetings {
+                    0 => self.conclude(unanswered.pop_front().ok_or(io::ErrorKind::InvalidData)?, &reply),
+                    _ => greetings -= 1,
                 }
             }
             if unanswered.front().is_some_and(|oldest| shared.now() - oldest.op.sent > nanos(REPLY_TIMEOUT)) {
@@ -97,6 +97,17 @@ impl Pinned {
             }
         }
         Ok(())
+    }
+
+    /// Puts in `outbox` the requests that open a connection, and returns how many they are. The calls do not wait for
+    /// their replies, or a paused node would be sent none.
+    fn greet(&self, outbox: &mut Vec<u8>) -> usize {
+        let password = &self.desk.shared.credentials.password;
+        if let Some(password) = password {
+            encode_request(outbox, &[b"AUTH", password.reveal()]);
+        }
+        encode_request(outbox, &["ED.HOLD", "0"]);
+        1 + usize::from(password.is_some())
     }
 
     /// Makes up a call, and puts its request in `outbox`.
@@ -142,4 +153,9 @@ impl Pinned {
         };
         Ok((found, receipt.as_str().and_then(|text| text.parse::<Receipt>().ok())))
     }
+}
+
+/// Writes some of `outbox`, and says how much. If that is empty, it sends what TLS has kept back. It may be cancelled.
+async fn push(writer: &mut (impl AsyncWriteExt + Unpin), outbox: &[u8]) -> io::Result<usize> {
+    if outbox.is_empty() { writer.flush().await.map(|()| 0) } else { writer.write(outbox).await }
 }
