@@ -26,6 +26,7 @@ impl Candidate {
             local.enter_term(local.term().next());
             local.hard.vote = Some((local.id, local.standing().incarnation));
             local.interregnum.campaigns += 1;
+            local.wills_used += u64::from(local.is_freed_by_will(now));
             own_vote = local.disk.write_for(&local.hard);
         }
         local.await_campaign(now);

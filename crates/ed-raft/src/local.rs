@@ -27,6 +27,8 @@ pub(crate) struct Local {
     pub(crate) interregnum: Interregnum,
     /// Whether its host is about to stop it.
     pub(crate) retiring: bool,
+    /// See [`Replica::wills_used`](crate::Replica::wills_used).
+    pub(crate) wills_used: u64,
     /// It promised the leader of this term not to vote or campaign until this time.
     promise: (Term, Time),
     /// It may have made a promise before it started, to a term that it never stored. No release can void that one.
@@ -61,6 +63,7 @@ impl Local {
             campaign_at: Time::NEVER,
             interregnum: Interregnum::default(),
             retiring: false,
+            wills_used: 0,
             promise: (Term(0), Time::ZERO),
             starting_until: now + config.lease,
             ending_loss: None,
@@ -135,6 +138,12 @@ impl Local {
     pub(crate) fn is_bound(&self, now: Time) -> bool {
         let (term, until) = self.promise;
         self.is_starting(now) || (now < until && !self.is_released_from(term))
+    }
+
+    /// Whether its promise would still bind it, but for the will of the leader that it was made to.
+    pub(crate) fn is_freed_by_will(&self, now: Time) -> bool {
+        let (term, until) = self.promise;
+        now < until && self.hard.release == Some(Release::posthumous(term))
     }
 
     pub(crate) fn is_released_from(&self, term: Term) -> bool {

@@ -366,6 +366,11 @@ impl Replica {
         self.local.interregnum.data_lost
     }
 
+    /// How many terms it has stood for, since it started, that it would have had to wait for without a [will](Self::will).
+    pub fn wills_used(&self) -> u64 {
+        self.local.wills_used
+    }
+
     /// As a leader, its uncommitted tail.
     pub fn tail(&self, now: Time) -> Option<Tail> {
         self.as_leader().ok().map(|leader| leader.tail(&self.local, now))

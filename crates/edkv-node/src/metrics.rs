@@ -30,7 +30,7 @@ const OF_THE_NODE: [Figure<NodeStatus>; 6] = [
     ("checkpoint_bytes", GAUGE, "The checkpoints that it would load", |node| node.checkpoint_bytes as f64),
 ];
 
-const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 13] = [
+const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 14] = [
     ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),
     ("shard_away_from_home", GAUGE, "1 if it leads, and another should", |it| it.is_away_from_home().into()),
     ("shard_proved", GAUGE, "1 if it counts towards a majority", |it| it.proved.into()),
@@ -39,6 +39,7 @@ const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 13] = [
     ("shard_keys", GAUGE, "The keys that it holds", |it| it.keys as f64),
     ("shard_commits", COUNTER, "Durable entries in the shard's history", |it| it.commit_index as f64),
     ("shard_cuts", COUNTER, "Epochs of that history that ended cut", |it| it.cuts as f64),
+    ("shard_wills_used", COUNTER, "Elections that a will let it begin early", |it| it.wills_used as f64),
     ("shard_backpressure", COUNTER, "Times that a write met a full window here", |it| it.backpressure as f64),
     ("shard_window_entries", GAUGE, "Entries that are speculative", |it| it.window_entries as f64),
     ("shard_window_bytes", GAUGE, "The size of those entries", |it| it.window_bytes as f64),

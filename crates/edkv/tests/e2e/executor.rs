@@ -26,6 +26,10 @@ fn is_running(pid: u32) -> bool {
     std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
 }
 
+fn has_used_a_will(node: &Node) -> Result<bool> {
+    Ok(node.status()?.replicas.iter().any(|replica| replica.wills_used > 0))
+}
+
 #[test]
 fn nobody_waits_for_the_lease_of_a_leader_that_was_killed() -> Result<()> {
     let timing = Timing { lease: LEASE, ..small().timing };
@@ -35,8 +39,9 @@ fn nobody_waits_for_the_lease_of_a_leader_that_was_killed() -> Result<()> {
 
     let (executor, killed_at) = (executor_of(leader)?, Instant::now());
     leader.kill_sparing_executor();
-    cluster.wait_for_leader(0)?;
+    let successor = cluster.wait_for_leader(0)?;
     assert!(killed_at.elapsed() < LEASE * 9 / 10, "it took {:?}", killed_at.elapsed());
+    assert!(has_used_a_will(successor)?);
     router.check(&records)?;
     wait_until("the executor to end", || Ok(!is_running(executor)))
 }
@@ -48,8 +53,9 @@ fn a_leader_that_dies_with_its_executor_is_waited_for() -> Result<()> {
     let cluster = start(Options { timing, ..small() })?;
     let killed_at = Instant::now();
     cluster.home_node(0).kill();
-    cluster.wait_for_leader(0)?;
+    let successor = cluster.wait_for_leader(0)?;
     assert!(killed_at.elapsed() > timing.lease / 2, "it took only {:?}", killed_at.elapsed());
+    assert!(!has_used_a_will(successor)?);
     Ok(())
 }
 
