@@ -233,7 +233,8 @@ the kill, so the relay could deliver what the dead node had sent, and the follow
 not yet been sent are lost. That is inferred, not traced in the record. The table above shows it too: that scenario's losses span 7 and 19 ms, where a cut of 100 ms should show. The script now
 heals after the failover, with the same times, load and expectations. Its first runs lost 44 and 68 writes, over 94 and 100 ms. It has not been
 played at full load since. An independent review, by reading, found the new script as strict and the cause plausible, though it could not
-rule out another. It noted that the replacement's crash may now come a little later in the moves.
+rule out another. It noted that the replacement's crash may now come a little later in the moves. So the script now waits for the failover,
+and heals, before it starts the replacement. From there on it is as it first was. Its first runs in that form lost 63 and 40 writes, over 105 and 97 ms.
 
 ## What the checking costs
 
