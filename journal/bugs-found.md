@@ -237,3 +237,14 @@ Found by reading. Held by `active_expiry_needs_only_the_room_that_it_takes`.
 The nodes' own packets and backlogs filled a slow network, and half of the nodes took over all of the lost zone's shards.
 [A page of its own](making-room-on-a-crowded-network.md) has the story. The tests in `beat.rs` and
 `the_nodes_of_a_zone_would_take_over_a_lost_zones_shards_evenly` hold two parts of the fix. The whole needs separate machines.
+
+## Node: a home with a slow disk paused its shards once a second
+
+A replica was fit to take over if it had flushed all but 256 KiB of the log, which at Kestrel's load can be most of a second behind. But it
+must flush its vote before it may canvass, and the old leader campaigns again a quarter to half a lease after it has heard of the new term. So the
+handover failed, the old leader won, and five leases later it tried again. With flushes of 150 ms, a busy shard failed nine times in ten seconds,
+and refused 11% of its puts. Nothing was lost. Now leadership goes home only when that node has just flushed a committed entry within half a
+lease. A leader that is stopping, or that a move waits for, does not ask this. A shard with hardly any writes shows nothing of the disk, and still tries.
+
+Found by reading, after [4 of 65 handovers home](on-separate-machines.md) had failed on a node that was catching up. They fit this, but were not traced.
+Held by `a_home_that_could_not_flush_its_vote_in_time_is_left_until_it_can`.

@@ -233,6 +233,11 @@ Each run was of `1565c68`, in the development profile, on 16 cores of a busy mac
 | 5 | 150,000 | | | **No verdict.** It was stopped at 150 s, at the fourth node of five. Lanes stalled for up to 208 ms, and a restarted node's shards took 30 s to come home |
 | 5 | 50,000 | 20 | 914 | Every promise kept. This lighter run does not clear the one above |
 
+The way home was later read through for a cause of those 30 s, and none was shown. No wait on it grows without a bound: redialling stops
+at 160 ms, a campaign's limit at 16 times its first and is reset by any leader, a peer's turn comes within 20 ms in a cluster of five, and a stalled snapshot begins again after
+ten leases. Two things can take that long on a starved machine. A node that is away until a shard is 4 MiB ahead needs a snapshot of it, and a lane sends two
+at a time. And each handover that failed [for a slow disk](bugs-found.md#node-a-home-with-a-slow-disk-paused-its-shards-once-a-second) cost five leases more.
+
 ## The check again, at `db632f3` and `1565c68`
 
 A fresh list of promises, and 51 kinds of fault, now including every combination of killing or pausing a node and its executor, and shards that

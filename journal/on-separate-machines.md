@@ -45,6 +45,7 @@ These are all the runs that were made. `029ceae` is from before replication went
 - In the last run, 4 of 65 handovers back home failed at first. The old leader won again, and the next attempt worked.
   All four came about half a second after the returning node had started, while it was still catching up on its
   other shards. The likely cause is that its vote waited for a busy disk, but that has not been shown.
+  A slow disk [does have that effect](bugs-found.md#node-a-home-with-a-slow-disk-paused-its-shards-once-a-second), and a leader now looks for one first.
 
 To repeat it, on each node and then on the load's machine:
 

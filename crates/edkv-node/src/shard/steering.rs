@@ -1,7 +1,7 @@
 //! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping or that the
 //! shard is [moving](super::moving) from.
 
-use ed_raft::{Change, ChangeError, Config, NodeId, Refusal, Release, Term, Time};
+use ed_raft::{Change, ChangeError, Config, Index, NodeId, Refusal, Release, Term, Time};
 
 use super::{Now, Shard, Urgency};
 
@@ -14,6 +14,8 @@ const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
 pub(super) struct Steering {
     home: Option<NodeId>,
     next_handover: Time,
+    /// An entry that the home node has yet to flush, and a time by which it had committed.
+    home_owes: Option<(Index, Time)>,
     /// Since when a move has waited for nothing but this leader to hand over.
     in_the_way_since: Option<Time>,
     stage: Stage,
@@ -104,6 +106,10 @@ impl Shard {
         if self.replica.leading().is_none() || (stage == Stage::Running && !is_away && !self.is_closing()) {
             return;
         }
+        let can_wait = stage == Stage::Running && !self.is_closing() && !is_in_the_way;
+        if can_wait && !home.is_some_and(|home| self.flushes_promptly(now, home)) {
+            return;
+        }
         let fit = self.replica.successors(now.time);
         let patience = self.replica.config().lease * LEASES_TO_WAIT_FOR_HOME;
         let has_waited = self.steering.in_the_way_since.is_some_and(|since| now.time - since >= patience);
@@ -117,5 +123,15 @@ impl Shard {
         } else if self.is_closing() && self.replica.last() == self.replica.ledger().last() {
             self.replica.abdicate(now.time);
         }
+    }
+
+    /// Whether `home` has just flushed what was committed less than half a lease ago. A successor must flush its own vote
+    /// in about that time, or the old leader is elected again, and the shard has paused for nothing.
+    fn flushes_promptly(&mut self, now: Now, home: NodeId) -> bool {
+        let commit = self.replica.ledger().last().index;
+        let (owed, since) = *self.steering.home_owes.get_or_insert((commit, now.time));
+        let has_flushed = self.replica.lag(home).is_some_and(|lag| lag <= commit.since(owed));
+        self.steering.home_owes.take_if(|_| has_flushed);
+        has_flushed && now.time - since < self.replica.config().lease / 2
     }
 }

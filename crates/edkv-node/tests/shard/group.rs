@@ -1,14 +1,15 @@
 //! A few real shards, joined by hand.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ed_raft::{Boot, Config, NodeId, Time};
+use ed_raft::{Boot, Config, NodeId, Refusal, Time};
 use edkv_log::Batch;
-use edkv_node::shard::{Letter, Now, Output, Shard, Start, Target};
+use edkv_node::shard::{FlushToken, Letter, Now, Output, Shard, Start, Target};
 use edkv_wire::resp::Writer;
 
-/// Nodes 0 to 2 have founded a shard, which 0 leads, and 3 waits to be added. Disks and networks take no time.
+/// Nodes 0 to 2 have founded a shard, which 0 leads, and 3 waits to be added. Networks take no time, and nor do disks
+/// unless they are made slow.
 pub(crate) struct Group {
     pub(crate) shards: Vec<Shard>,
     pub(crate) now: Now,
@@ -16,6 +17,10 @@ pub(crate) struct Group {
     /// If set, dismissals are kept here instead of being delivered.
     pub(crate) held: Option<Vec<Letter>>,
     pub(crate) rate: Option<u64>,
+    /// How long a flush takes, on the nodes where it takes any time.
+    pub(crate) slow_disks: BTreeMap<u32, Duration>,
+    /// The flushes under way: on which node, and when each will end.
+    pub(crate) flushes: Vec<(u32, Time, FlushToken)>,
 }
 
 impl Group {
@@ -34,8 +39,15 @@ impl Group {
             shard.set_home(NodeId(0));
             shard
         };
-        let mut group =
-            Self { shards: (0..4).map(start).collect(), now, cut_off: BTreeSet::new(), held: None, rate: None };
+        let mut group = Self {
+            shards: (0..4).map(start).collect(),
+            now,
+            cut_off: BTreeSet::new(),
+            held: None,
+            rate: None,
+            slow_disks: BTreeMap::new(),
+            flushes: Vec::new(),
+        };
         group.wait();
         group
     }
@@ -48,16 +60,22 @@ impl Group {
 
     /// Lets ten leases pass.
     pub(crate) fn wait(&mut self) {
-        for _ in 0..2_000 {
-            self.now.time = self.now.time + Duration::from_millis(1);
-            (0..4).for_each(|node| self.turn(node));
-        }
+        (0..2_000).for_each(|_| self.tick());
+    }
+
+    /// Lets a millisecond pass.
+    pub(crate) fn tick(&mut self) {
+        self.now.time = self.now.time + Duration::from_millis(1);
+        (0..4).for_each(|node| self.turn(node));
     }
 
     pub(crate) fn turn(&mut self, node: u32) {
         let (shard, mut output, mut letters) = (&mut self.shards[node as usize], Output::default(), Vec::new());
         shard.collect(self.now, true, &mut output);
         if let Some(token) = output.deliver(0, &mut Batch::new(), |to, letter| letters.push((to, letter))) {
+            self.flushes.push((node, self.now.time + self.slow_disks.get(&node).copied().unwrap_or_default(), token));
+        }
+        for (_, _, token) in self.flushes.extract_if(.., |&mut (on, end, _)| on == node && end <= self.now.time) {
             shard.flushed(self.now, token);
         }
         for (to, letter) in letters {
@@ -71,14 +89,15 @@ impl Group {
 
     /// Writes so many values of 1 MiB.
     pub(crate) fn fill(&mut self, mib: u32) {
-        let (set, value) = (edkv_store::lookup(b"set").unwrap(), vec![0; 1 << 20]);
-        for key in 0..mib {
-            let args: [&[u8]; 3] = [b"set", &key.to_le_bytes(), &value];
-            self.shards[0]
-                .execute(self.now, true, &mut Writer::default(), |keys, out| keys.run(set, &args, out))
-                .unwrap();
-        }
+        let value = vec![0; 1 << 20];
+        (0..mib).for_each(|key| self.set(0, &key.to_le_bytes(), &value).unwrap());
         self.wait();
+    }
+
+    pub(crate) fn set(&mut self, node: u32, key: &[u8], value: &[u8]) -> Result<(), Refusal> {
+        let (set, args) = (edkv_store::lookup(b"set").unwrap(), [b"set", key, value]);
+        let shard = &mut self.shards[node as usize];
+        shard.execute(self.now, true, &mut Writer::default(), |keys, out| keys.run(set, &args, out)).map(drop)
     }
 
     /// How many [waits](Self::wait) it takes to move the replica on node 2 to node 3.

@@ -3,4 +3,5 @@
 mod group;
 mod impossible;
 mod moving;
+mod steering;
 mod waiting;

@@ -1,0 +1,48 @@
+//! Leadership goes home, but does not pause a shard for a handover that will fail.
+
+use std::time::Duration;
+
+use ed_raft::NodeId;
+
+use crate::group::Group;
+
+/// Node 0 leads a shard that is being written to. Then node 1, whose flushes take `flush`, becomes its home.
+fn with_a_new_home(flush: Duration) -> Group {
+    let mut group = Group::new();
+    group.slow_disks.insert(1, flush);
+    write_for(&mut group, 500);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    group
+}
+
+/// Offers every replica a put each millisecond, and returns how many of those nobody took.
+fn write_for(group: &mut Group, millis: usize) -> usize {
+    let is_refused = |_: &usize| {
+        group.tick();
+        (0..3).all(|node| group.set(node, b"driver", b"here").is_err())
+    };
+    (0..millis).filter(is_refused).count()
+}
+
+fn is_home(group: &Group) -> bool {
+    group.shards[1].serving(group.now).is_ok()
+}
+
+#[test]
+fn a_home_whose_disk_is_a_little_slow_is_handed_a_busy_shard() {
+    let mut group = with_a_new_home(Duration::from_millis(40));
+    write_for(&mut group, 500);
+    assert!(is_home(&group));
+}
+
+#[test]
+fn a_home_that_could_not_flush_its_vote_in_time_is_left_until_it_can() {
+    let mut group = with_a_new_home(Duration::from_millis(150));
+    let term = group.shards[0].replica().term();
+    let refused = write_for(&mut group, 10_000);
+    assert_eq!((refused, group.shards[0].replica().term()), (0, term));
+
+    group.slow_disks.clear();
+    write_for(&mut group, 500);
+    assert!(is_home(&group));
+}
