@@ -248,3 +248,13 @@ lease. A leader that is stopping, or that a move waits for, does not ask this. A
 
 Found by reading, after [4 of 65 handovers home](on-separate-machines.md) had failed on a node that was catching up. They fit this, but were not traced.
 Held by `a_home_that_could_not_flush_its_vote_in_time_is_left_until_it_can`.
+
+## Node: a recovery that was given up could supersede the one that served
+
+A refounded history was ranked by the clock of the node that took it up, although nodes need not agree on the time. Say that this clock was an hour
+ahead, the node was cut off before any other had heard, and the operator recovered again without it. When it came back, its history was the "later"
+one. The shard set aside all that it had confirmed since, in files, and went back to that node's keys. Now `edkv recover` and `restore` name the term,
+from their own clock, and a node reads none. Two operators' machines that disagree can still do this, which the runbook says.
+
+Found by reading. The simulator could not have found it, since its operator remembers every term that it has used. Held by
+`an_abandoned_recovery_on_a_node_whose_clock_is_ahead_does_not_supersede_the_next`.

@@ -27,7 +27,7 @@ two voters of three, or four of five. Three of five would be a majority, but wou
 We first meant to compare current terms, since the new history starts far higher. That is wrong: a blank replica listens to both
 histories, and passes the new one's term to the old. The simulator shows the old one then winning higher terms still. So histories are
 ranked by the term *in which they began*, which never changes. That term is the time in milliseconds, because a second recovery may
-know nothing of the first.
+know nothing of the first. It was at first the node's time, [which was a bug](bugs-found.md#node-a-recovery-that-was-given-up-could-supersede-the-one-that-served), and is now the operator's.
 
 One effect remains. If the old history still has a quorum, as in a restore over a shard that serves, it may announce an epoch as high as
 the new one's. Gossip then points to the wrong replica until the next election, and clients pay a redirection.

@@ -8,6 +8,9 @@
 //! Replicas of different histories ignore each other, except to compare [`Pedigree`]s. One that finds its history
 //! **superseded** falls silent. Its host saves its [remains](Shard::remains), and only then lets it give way to a blank
 //! replica, which the new history fills. If the host crashes first, the replica is merely superseded again.
+//!
+//! The history that began in the later term stands, and it is the operator who names that term. A node's own calendar
+//! has no say: if it were ahead, a recovery that was given up could come back and supersede the one that serves.
 
 use ed_raft::{Entry, Header, History, Index, NodeId, Payload, Term};
 use edkv_store::{Snapshot, Store};
@@ -82,9 +85,7 @@ impl Shard {
         record: fn(ed_raft::Write) -> Record<'static>,
     ) -> History {
         self.gather_writes();
-        // Clients and gossip believe the highest epoch, and replicas that are out of reach may know of terms that
-        // nobody here does. But elections are far rarer than milliseconds, so no term has caught up with the clock.
-        let history = self.replica.refound(now.time, Term(now.unix_ms).max(after.next()));
+        let history = self.replica.refound(now.time, after.next());
         let (id, write) = self.replica.poll_write().expect("a new history must be stored");
         self.last_write = id;
         self.output.log.push(LogEntry::Record(record(write)));

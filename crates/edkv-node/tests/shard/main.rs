@@ -3,5 +3,6 @@
 mod group;
 mod impossible;
 mod moving;
+mod refounding;
 mod steering;
 mod waiting;

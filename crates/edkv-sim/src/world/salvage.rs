@@ -29,6 +29,13 @@ struct Operator {
     latest: Term,
 }
 
+impl Operator {
+    /// The term after which to refound, chosen as `edkv` chooses it.
+    fn after(&self, now: Now) -> Term {
+        self.latest.max(Term(now.unix_ms))
+    }
+}
+
 impl World<Node> {
     pub(crate) fn run_salvage(mut self) -> (Vec<Violation>, Tally) {
         let mut operator = Operator::default();
@@ -87,9 +94,10 @@ impl World<Node> {
                 return;
             }
         }
-        let (pause, after) = (self.io.rng.scaled(self.scenario.config.lease * 2, 4), operator.latest);
+        let pause = self.io.rng.scaled(self.scenario.config.lease * 2, 4);
         self.run_for(pause);
-        if let Some(history) = self.operate(id, |shard, now| shard.finish_restore(now, transfer, after).ok()) {
+        let finish = |shard: &mut Shard, now| shard.finish_restore(now, transfer, operator.after(now)).ok();
+        if let Some(history) = self.operate(id, finish) {
             self.io.tally.count(Count::Restores);
             let values = values_in(&operator.backup);
             self.note_origin(operator, id, history, values);
@@ -98,7 +106,7 @@ impl World<Node> {
 
     fn recover(&mut self, operator: &mut Operator, id: NodeId) {
         let Some((old, last)) = self.replica(id, 0).map(|it| (it.ledger().history(), it.last())) else { return };
-        let Some(history) = self.operate(id, |shard, now| shard.refound(now, operator.latest)) else { return };
+        let Some(history) = self.operate(id, |shard, now| shard.refound(now, operator.after(now))) else { return };
         self.io.tally.count(Count::Recoveries);
         let values = self.machine(id).process.as_mut().expect("it has just answered").host.committed(0);
         old.into_iter().for_each(|old| self.check_copy(old, last, &values));

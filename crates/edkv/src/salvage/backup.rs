@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
@@ -14,7 +14,7 @@ use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{NodeConnection, POLL_EVERY};
+use super::{NodeConnection, POLL_EVERY, unix_ms};
 use crate::remote::{Exit, Remote, Report, line};
 use crate::survey::{Replica, Survey};
 
@@ -103,7 +103,7 @@ impl Backup<'_> {
         let is_same_history = leader.state.history == Some(format!("{:016x}", as_of.history));
         ensure!(is_same_history && as_of.index >= leader.state.commit_index, "{} is behind its leader", source.node.id);
 
-        let (cluster, unix_ms) = (self.survey.cluster().to_owned(), UNIX_EPOCH.elapsed()?.as_millis() as u64);
+        let (cluster, unix_ms) = (self.survey.cluster().to_owned(), unix_ms());
         let mut file = Writer::create(path, Label { cluster, shards: self.survey.shards, as_of, unix_ms })?;
         let (began, mut bytes) = (Instant::now(), 0);
         while let Some(chunk) = connection.call(&[b"ED.BACKUP", b"NEXT"]).await? {

@@ -7,7 +7,7 @@ pub(crate) mod restore;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_client::{Client, Connection, NodeInfo};
@@ -98,9 +98,14 @@ fn require_nodes(survey: &Survey, group: u32) -> Result<()> {
     Ok(())
 }
 
-/// The latest term that any replica of `group` has seen, as an argument.
+/// A term that no replica of `group` has passed, as an argument. Those that are out of reach may know of terms that nobody
+/// else does. But elections are far rarer than milliseconds, so none of those has caught up with this machine's clock.
 fn latest_term(survey: &Survey, group: u32) -> String {
-    survey.replicas(group).map(|replica| replica.state.term).fold(0, u64::max).to_string()
+    survey.replicas(group).map(|replica| replica.state.term).fold(unix_ms(), u64::max).to_string()
+}
+
+fn unix_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 /// Some groups, in order, as `shards 0-3 and the registry`.
