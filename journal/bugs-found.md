@@ -258,3 +258,11 @@ from their own clock, and a node reads none. Two operators' machines that disagr
 
 Found by reading. The simulator could not have found it, since its operator remembers every term that it has used. Held by
 `an_abandoned_recovery_on_a_node_whose_clock_is_ahead_does_not_supersede_the_next`.
+
+## Node: shortening the lease could leave two leaders serving
+
+A node that starts waits a lease before it votes, because it does not know what it last promised. It waited the *new* lease. So if two nodes of three were
+killed, and started with a shorter one, they elected a leader while the third still served on their old promises, and its gets were stale. Nodes whose leases differ
+do not talk, which we had taken for enough, and the runbook says to stop every node first. Now a node that finds a longer lease in its charter waits for that too.
+
+Found by reading. Held by `nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under_the_longer`.

@@ -62,7 +62,10 @@ impl Charter {
             (Origin::Join(addresses), None) => Self::join(addresses, id, tls).await,
             (Origin::File(file), saved) => {
                 let mut placement = match saved {
-                    Some(saved) => saved.placement,
+                    Some(saved) => {
+                        outwait_promises(saved.settings.timing.lease, file.timing.lease).await;
+                        saved.placement
+                    }
                     None => ask_founders(file, id, tls).await,
                 };
                 placement.take_addresses(file);
@@ -116,6 +119,15 @@ impl Charter {
         file.sync_all()?;
         fs::rename(draft, data.join(FILE_NAME))?;
         File::open(data)?.sync_all()
+    }
+}
+
+/// A replica that starts keeps out of elections for a lease, in case it made a promise in its last run. That is too short
+/// if the lease was longer then: a leader that has not been restarted may still be serving on that promise.
+async fn outwait_promises(old_lease: Duration, lease: Duration) {
+    if old_lease > lease {
+        tracing::warn!("the lease has been shortened, so this start waits for the old one ({old_lease:?}) to run out");
+        tokio::time::sleep(old_lease).await;
     }
 }
 
