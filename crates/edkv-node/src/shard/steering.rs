@@ -95,27 +95,11 @@ impl Shard {
     }
 
     pub(super) fn steer(&mut self, now: Now) {
-        self.steering.led =
-            self.steering.led.max(self.leading.filter(|&term| term == self.replica.ledger().last().term));
-        // When the whole cluster is stopping, the followers must hear the release before they go.
-        self.steering.is_deserted = self.replica.is_deserted(now.time);
-        let Steering { home, next_handover, stage, .. } = self.steering;
-        let is_in_the_way = self.leading.is_some() && self.heirs().is_some();
-        self.steering.in_the_way_since = is_in_the_way.then(|| self.steering.in_the_way_since.unwrap_or(now.time));
-        let is_away = home.is_some_and(|home| home != self.replica.id()) && now.time >= next_handover;
-        if self.replica.leading().is_none() || (stage == Stage::Running && !is_away && !self.is_closing()) {
+        self.take_bearings(now);
+        if self.replica.leading().is_none() || !self.should_give_up_the_lead(now) {
             return;
         }
-        let can_wait = stage == Stage::Running && !self.is_closing() && !is_in_the_way;
-        if can_wait && !home.is_some_and(|home| self.flushes_promptly(now, home)) {
-            return;
-        }
-        let fit = self.replica.successors(now.time);
-        let patience = self.replica.config().lease * LEASES_TO_WAIT_FOR_HOME;
-        let has_waited = self.steering.in_the_way_since.is_some_and(|since| now.time - since >= patience);
-        let heirs = self.heirs().filter(|_| has_waited).unwrap_or_default();
-        let anyone = fit.iter().copied().find(|id| stage != Stage::Running || heirs.contains(id));
-        if let Some(successor) = home.filter(|home| fit.contains(home)).or(anyone) {
+        if let Some(successor) = self.successor(now) {
             if self.replica.hand_over(now.time, successor).is_ok() {
                 self.steering.handed_over = Some(self.replica.term());
                 self.steering.next_handover = now.time + self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
@@ -123,6 +107,36 @@ impl Shard {
         } else if self.is_closing() && self.replica.last() == self.replica.ledger().last() {
             self.replica.abdicate(now.time);
         }
+    }
+
+    fn take_bearings(&mut self, now: Now) {
+        self.steering.led =
+            self.steering.led.max(self.leading.filter(|&term| term == self.replica.ledger().last().term));
+        // When the whole cluster is stopping, the followers must hear the release before they go.
+        self.steering.is_deserted = self.replica.is_deserted(now.time);
+        let is_in_the_way = self.leading.is_some() && self.heirs().is_some();
+        self.steering.in_the_way_since = is_in_the_way.then(|| self.steering.in_the_way_since.unwrap_or(now.time));
+    }
+
+    fn should_give_up_the_lead(&mut self, now: Now) -> bool {
+        let Steering { home, next_handover, stage, in_the_way_since, .. } = self.steering;
+        if stage != Stage::Running || self.is_closing() {
+            return true;
+        }
+        let elsewhere = home.filter(|&home| home != self.replica.id() && now.time >= next_handover);
+        elsewhere.is_some_and(|home| in_the_way_since.is_some() || self.flushes_promptly(now, home))
+    }
+
+    /// The home node if it is fit. Failing that, any that is: at once for a node that is stopping, and after a while for
+    /// one that a move waits for.
+    fn successor(&self, now: Now) -> Option<NodeId> {
+        let Steering { home, stage, in_the_way_since, .. } = self.steering;
+        let fit = self.replica.successors(now.time);
+        let patience = self.replica.config().lease * LEASES_TO_WAIT_FOR_HOME;
+        let has_waited = in_the_way_since.is_some_and(|since| now.time - since >= patience);
+        let heirs = self.heirs().filter(|_| has_waited).unwrap_or_default();
+        let anyone = fit.iter().copied().find(|id| stage != Stage::Running || heirs.contains(id));
+        home.filter(|home| fit.contains(home)).or(anyone)
     }
 
     /// Whether `home` has just flushed what was committed less than half a lease ago. A successor must flush its own vote
