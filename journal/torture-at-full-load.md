@@ -231,10 +231,19 @@ was stopped without a verdict; it also passed alone, shortly before these.
 Its short form with 3 replicas failed once, at e837079: every promise was kept, but no write was lost. The script healed the cut just after
 the kill, so the relay could deliver what the dead node had sent, and the followers store it before they held an election. Then only puts that had
 not yet been sent are lost. That is inferred, not traced in the record. The table above shows it too: that scenario's losses span 7 and 19 ms, where a cut of 100 ms should show. The script now
-heals after the failover, with the same times, load and expectations. Its first runs lost 44 and 68 writes, over 94 and 100 ms. It has not been
-played at full load since. An independent review, by reading, found the new script as strict and the cause plausible, though it could not
+heals after the failover, with the same times, load and expectations. Its first runs lost 44 and 68 writes, over 94 and 100 ms.
+An independent review, by reading, found the new script as strict and the cause plausible, though it could not
 rule out another. It noted that the replacement's crash may now come a little later in the moves. So the script now waits for the failover,
 and heals, before it starts the replacement. From there on it is as it first was. Its first runs in that form lost 63 and 40 writes, over 105 and 97 ms.
+At full load with 3 replicas (22bb891, a development build, one run) it lost 2,993 over 105 ms, and passed.
+
+## `will` did not show that a will was used
+
+It would have passed with no executor at all. Timing a failover from outside would assert a speed, so each replica counts the terms that it stands for
+while only a will frees it from its promise, and the scenario demands one. If there is none it goes through its faults again, ten times at most, because a
+busy machine can make every will late. The faults and their times are as they were. At 22bb891, with `EDKV_NO_EXECUTOR=true`, the short form counted 0 in 120
+faults, and failed as it should. At full load with 5 replicas (a development build on 32 cores, one run) it counted 86, and passed in 75 s. That does
+not clear [the run with no verdict](independent-checks.md#will-under-load), which had half the cores.
 
 ## What the checking costs
 
