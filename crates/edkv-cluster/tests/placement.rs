@@ -194,6 +194,19 @@ fn a_drain_moves_leaders_first_within_their_zone_and_at_the_pace() {
 }
 
 #[test]
+fn the_other_zones_share_the_leaders_of_one_that_is_drained() {
+    let (three, five) = (&[1; 3][..], &[1; 5][..]);
+    for (zones, homes) in [(three, &[][..]), (three, &["a"]), (three, &["a", "b"]), (five, &[]), (five, &["a"])] {
+        let founding = Placement::founding(&cluster(64, zones.len(), zones, homes));
+        let drained = founding.obey(&Order::Drain("a0".to_owned())).unwrap().unwrap().outcome();
+        let orphans = || (0..64).filter(|&shard| founding.home_node(shard).id == "a0");
+        let taken_by = |node: &Node| orphans().filter(|&shard| drained.home_node(shard) == node).count();
+        assert_eq!(taken_by(&drained.nodes[0]), 0);
+        assert!(spread(drained.nodes[1..].iter().map(taken_by)) <= 1, "{zones:?}, at home in {homes:?}");
+    }
+}
+
+#[test]
 fn a_new_node_among_a_thousand_gets_its_share_and_nothing_else_moves() {
     let founding = Placement::founding(&cluster(4096, 3, &[334, 333, 333], &[]));
     let outcome = founding.obey(&Order::Add(newcomer("b", 0))).unwrap().unwrap().outcome();
