@@ -1,5 +1,6 @@
 //! `edkv torture`: scenarios on a local cluster, or the load and the check apart for a cluster elsewhere.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use edkv_cluster::ClusterFile;
 use edkv_torture::fault_list;
@@ -18,6 +19,7 @@ use edkv_torture::scenario::{self, Scenario, Setup};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::secrets::CredentialFlags;
+use crate::text::shard_range;
 
 /// The exit code when a run was made, and the cluster failed it.
 const FAILED: u8 = 3;
@@ -72,6 +74,9 @@ struct LoadArgs {
     /// The cluster's file
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
+    /// Load only these, such as 0-63, and leave the others to other machines [default: all]
+    #[arg(long, value_name = "RANGE", value_parser = shard_range)]
+    shards: Option<RangeInclusive<u32>>,
     /// How long to go on. Ctrl-C or SIGTERM ends the load sooner; either way every key is then read back
     #[arg(long, default_value = "60s")]
     duration: humantime::Duration,
@@ -158,6 +163,8 @@ fn play(args: &Args, scenario: &Scenario, replicas: usize, stem: &Path) -> Resul
 
 fn load(args: &LoadArgs) -> Result<()> {
     let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
+    let shards = args.shards.as_ref().map_or(0..file.shards, |range| *range.start()..range.end() + 1);
+    ensure!(shards.end <= file.shards, "the cluster has only {} shards, which count from 0", file.shards);
     // Better to learn of this before the load than after it.
     fs::File::create(&args.record).with_context(|| format!("cannot write {}", args.record.display()))?;
     let interrupted = Arc::new(AtomicBool::new(false));
@@ -168,7 +175,8 @@ fn load(args: &LoadArgs) -> Result<()> {
     }
 
     let workload = Workload { patience: *args.patience, ..args.rates.applied_to(Workload::FULL) };
-    let (load, end) = (Load::start(&file, Routes::new(), credentials, workload), Instant::now() + *args.duration);
+    let (load, end) =
+        (Load::start(&file, shards, Routes::new(), credentials, workload), Instant::now() + *args.duration);
     eprintln!("loading {} for {}", file.name, args.duration);
     while Instant::now() < end && !interrupted.load(Ordering::Relaxed) {
         thread::sleep(Duration::from_millis(50));

@@ -126,6 +126,27 @@ fn every_kind_of_client_gets_into_a_cluster_that_is_closed_to_strangers() -> any
     Ok(())
 }
 
+#[test]
+fn a_load_keeps_to_its_range_of_shards() -> anyhow::Result<()> {
+    let cluster = Cluster::start(edkv_lab::Options { nodes_per_zone: 2, ..Setup::short(EDKV, 3).cluster })?;
+    cluster.wait_ready()?;
+    let record = cluster.dir().join("run.record");
+
+    let mut load = Command::new(EDKV);
+    load.args(["torture", "load", "--shards=2-5", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
+    let load = load.arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
+    let written = wait_for_keys(&cluster);
+    terminate(&load)?;
+    written?;
+    assert!(load.wait_with_output()?.status.success());
+
+    let record = Record::open(&record)?;
+    let in_use = record.shards.iter().enumerate().filter(|(_, ops)| !ops.is_empty()).map(|(shard, _)| shard);
+    assert_eq!(Vec::from_iter(in_use), [2, 3, 4, 5]);
+    assert!(Report::of(record).passed());
+    Ok(())
+}
+
 fn wait_for_keys(cluster: &Cluster) -> anyhow::Result<()> {
     edkv_lab::wait_for("the load to write", || {
         let keys: u64 = cluster.nodes()[0].status()?.replicas.iter().map(|replica| replica.keys).sum();

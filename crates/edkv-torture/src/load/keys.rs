@@ -1,5 +1,7 @@
 //! Which shards and keys the clients choose, and the bytes of keys and values.
 
+use std::ops::Range;
+
 use edkv_cluster::{ClusterFile, Placement};
 use edkv_wire::key_for_shard;
 use fastrand::Rng;
@@ -18,44 +20,43 @@ pub(super) struct Keys {
     run: u32,
     /// For each shard, a hash tag that routes to it.
     tags: Vec<String>,
-    /// The shards below this number are busy, and the rest quiet.
-    busy: u32,
-    /// For each zone, the shards that are at home there.
+    /// The shards in use begin with these, and the rest are quiet.
+    busy: Range<u32>,
+    /// For each zone, the shards in use that are at home there.
     homes: Vec<Vec<u32>>,
     drivers_per_shard: u32,
 }
 
 impl Keys {
-    pub(super) fn new(file: &ClusterFile, placement: &Placement, drivers: u32) -> Self {
-        let busy = file.shards - file.shards / QUIET_ONE_IN;
-        let at_home = |zone| (0..file.shards).filter(|&shard| placement.home_node(shard).zone == zone).collect();
+    pub(super) fn new(file: &ClusterFile, placement: &Placement, shards: &Range<u32>, drivers: u32) -> Self {
+        let busy = shards.start..shards.end - shards.len() as u32 / QUIET_ONE_IN;
+        let at_home = |zone| shards.clone().filter(|&shard| placement.home_node(shard).zone == zone).collect();
         Self {
             run: fastrand::u32(..),
             tags: (0..file.shards).map(|shard| key_for_shard(shard, file.shards)).collect(),
-            busy,
             homes: file.zones().into_iter().map(at_home).collect(),
-            drivers_per_shard: drivers.div_ceil(busy).max(1),
+            drivers_per_shard: drivers.div_ceil(busy.len() as u32).max(1),
+            busy,
         }
     }
 
     /// The busy shards that are at home in `zone`, and the quiet ones.
     pub(super) fn at_home(&self, zone: usize) -> (&[u32], &[u32]) {
         let shards = &self.homes[zone];
-        shards.split_at(shards.partition_point(|&shard| shard < self.busy))
+        shards.split_at(shards.partition_point(|&shard| self.is_busy(shard)))
     }
 
     pub(super) fn is_busy(&self, shard: u32) -> bool {
-        shard < self.busy
+        self.busy.contains(&shard)
     }
 
     pub(super) fn busy_share(&self, zone: usize) -> f64 {
-        self.at_home(zone).0.len() as f64 / f64::from(self.busy)
+        self.at_home(zone).0.len() as f64 / self.busy.len() as f64
     }
 
     /// A busy shard for a client of `zone`.
     pub(super) fn pick_shard(&self, zone: usize) -> u32 {
-        let near = fastrand::choice(self.at_home(zone).0).filter(|_| fastrand::u8(..FAR_ONE_IN) != 0);
-        near.copied().unwrap_or_else(|| fastrand::u32(..self.busy))
+        pick_near(self.at_home(zone).0).unwrap_or_else(|| fastrand::u32(self.busy.clone()))
     }
 
     pub(super) fn pick_driver(&self) -> Key {
@@ -92,13 +93,18 @@ impl Keys {
     }
 }
 
+/// One of `near`, except when it is the turn of a shard that may be far.
+pub(super) fn pick_near(near: &[u32]) -> Option<u32> {
+    fastrand::choice(near).copied().filter(|_| fastrand::u8(..FAR_ONE_IN) != 0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_value_names_its_put_only_if_it_is_whole_and_of_this_run() {
-        let of_run = |run| Keys { run, tags: Vec::new(), busy: 0, homes: Vec::new(), drivers_per_shard: 0 };
+        let of_run = |run| Keys { run, tags: Vec::new(), busy: 0..0, homes: Vec::new(), drivers_per_shard: 0 };
         let (keys, mut value) = (of_run(1), of_run(1).value(7));
         assert_eq!(keys.recognise(Some(&value)), Found::Value(7));
         assert_eq!(of_run(2).recognise(Some(&value)), Found::Garbage);

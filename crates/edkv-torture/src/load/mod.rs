@@ -15,6 +15,7 @@ mod read_back;
 mod services;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::panic::resume_unwind;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -104,11 +105,18 @@ struct Seat {
 }
 
 impl Load {
-    /// Starts the clients. They use keys of their own, which no other run or application has.
-    pub fn start(file: &ClusterFile, routes: Routes, credentials: Credentials, workload: Workload) -> Self {
+    /// Starts the clients, who spread `workload` over `shards`. They use keys of their own, which no other run or
+    /// application has.
+    pub fn start(
+        file: &ClusterFile,
+        shards: Range<u32>,
+        routes: Routes,
+        credentials: Credentials,
+        workload: Workload,
+    ) -> Self {
         let placement = Placement::founding(file);
         let shared = Arc::new(Shared {
-            keys: Keys::new(file, &placement, workload.drivers),
+            keys: Keys::new(file, &placement, &shards, workload.drivers),
             board: Board::new(file.shards),
             file: file.clone(),
             placement,

@@ -16,14 +16,17 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::spawn_local;
 use tokio::time::{interval, sleep, timeout};
 
-use super::RETRY_PAUSE;
 use super::board::Answered;
 use super::desk::{Desk, Heard, OpenOp, error_reply, found_by_delete};
+use super::keys::pick_near;
+use super::{RETRY_PAUSE, Shared};
 use crate::record::{Call, Caller, Found, Outcome, nanos};
 
 /// The time between two calls on one connection.
 const PROMPT_GAP: Duration = Duration::from_millis(4);
 const WAITING_GAP: Duration = Duration::from_millis(20);
+/// With more nodes than this in a zone, the gaps widen in proportion, or these calls would crowd out all others.
+const NODES_AT_FULL_RATE: usize = 4;
 /// A connection is given up when a call has waited this long. That also bounds the calls that wait on it.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,17 +44,33 @@ struct Pinned {
     desk: Rc<Desk>,
     caller: Caller,
     address: String,
+    /// The busy shards that the node holds, and those of them that are at home there.
+    held: Vec<u32>,
+    at_home: Vec<u32>,
+    /// How many times as long as usual its gaps are.
+    slowness: u32,
     /// The node's latest answer about each shard: where the next sync starts.
     latest: RefCell<HashMap<u32, Answered>>,
 }
 
-/// Starts a pinned client for each node of the desk's zone.
+/// Starts a pinned client for each node of the desk's zone that holds a busy shard.
 pub(super) fn start(desk: &Rc<Desk>) {
-    let zone = desk.shared.file.zones()[desk.seat.zone];
-    for Node { number, client, .. } in desk.shared.placement.nodes.iter().filter(|node| node.zone == zone) {
-        let caller = Caller::Pinned(*number as u16);
-        let pinned =
-            Rc::new(Pinned { desk: desk.clone(), caller, address: client.clone(), latest: RefCell::default() });
+    let Shared { file, placement, keys, .. } = &*desk.shared;
+    let zone = file.zones()[desk.seat.zone];
+    let held_by = |node: &Node| Vec::from_iter(placement.shards_on(node.number).filter(|&shard| keys.is_busy(shard)));
+    let of_zone = placement.nodes.iter().filter(|node| node.zone == zone);
+    let nodes: Vec<_> = of_zone.map(|node| (node, held_by(node))).filter(|(_, held)| !held.is_empty()).collect();
+    let slowness = nodes.len().div_ceil(NODES_AT_FULL_RATE) as u32;
+    for (node, held) in nodes {
+        let pinned = Rc::new(Pinned {
+            desk: desk.clone(),
+            caller: Caller::Pinned(node.number as u16),
+            address: node.client.clone(),
+            at_home: held.iter().copied().filter(|&shard| placement.home_node(shard) == node).collect(),
+            held,
+            slowness,
+            latest: RefCell::default(),
+        });
         spawn_local(pinned.clone().keep_calling(Calls::Prompt));
         spawn_local(pinned.keep_calling(Calls::Waiting));
     }
@@ -74,7 +93,8 @@ impl Pinned {
         let (mut reader, mut writer) = tokio::io::split(stream);
         let (mut inbox, mut outbox, mut is_flushed) = (Vec::new(), Vec::new(), true);
         let mut greetings = self.greet(&mut outbox);
-        let mut ticks = interval(if matches!(calls, Calls::Prompt) { PROMPT_GAP } else { WAITING_GAP });
+        let gap = if matches!(calls, Calls::Prompt) { PROMPT_GAP } else { WAITING_GAP };
+        let mut ticks = interval(gap * self.slowness);
 
         while !shared.is_stopped() {
             tokio::select! {
@@ -112,7 +132,8 @@ impl Pinned {
 
     /// Makes up a call, and puts its request in `outbox`.
     fn call(&self, calls: Calls, outbox: &mut Vec<u8>) -> Option<OpenOp> {
-        let (desk, keys, shard) = (&self.desk, &self.desk.shared.keys, self.desk.pick_shard());
+        let (desk, keys) = (&self.desk, &self.desk.shared.keys);
+        let shard = pick_near(&self.at_home).or_else(|| fastrand::choice(&self.held).copied())?;
         if let Calls::Waiting = calls {
             let start = *self.latest.borrow().get(&shard)?;
             encode_request(outbox, &["ED.SYNC", keys.tag(shard), &start.receipt.to_string()]);

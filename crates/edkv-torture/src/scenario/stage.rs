@@ -184,7 +184,7 @@ fn start_load(cluster: &Cluster, workload: Workload) -> Result<Load> {
         Ok(routes.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
     };
     let routes = cluster.file().zones().into_iter().map(routes_of).collect::<Result<_>>()?;
-    Ok(Load::start(cluster.file(), routes, cluster.credentials(), workload))
+    Ok(Load::start(cluster.file(), 0..cluster.file().shards, routes, cluster.credentials(), workload))
 }
 
 pub(super) fn ids<'n>(nodes: &[&'n Node]) -> Vec<&'n str> {
