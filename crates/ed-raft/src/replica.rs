@@ -71,12 +71,18 @@ impl Replica {
     }
 
     /// Tells a leader which followers' links are congested. Until it is told otherwise, it sends those nothing that has
-    /// committed already. A host that carries many groups on one link needs this, or they would all catch a returning
-    /// follower up at once, each with its own [`Config::in_flight_bytes`].
+    /// committed already, and wants no snapshot for them. A host that carries many groups on one link needs this, or
+    /// they would all catch a returning follower up at once, each with its own [`Config::in_flight_bytes`].
     pub fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
         if let Role::Leader(leader) = &mut self.role {
             leader.note_congestion(is_congested);
         }
+    }
+
+    /// The followers that a host should not put off catching up: nothing has committed for a lease, and yet they answer
+    /// promptly. If none does, the trouble is this leader's own network, and a backlog would only add to it.
+    pub fn needed(&self, now: Time) -> Vec<NodeId> {
+        self.as_leader().map(|leader| leader.needed(&self.local, now)).unwrap_or_default()
     }
 
     /// Adds to `out` what should be sent now. None of it needs to wait for the disk.

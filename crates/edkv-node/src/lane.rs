@@ -134,11 +134,9 @@ impl Lane {
         let collect = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
             round.longest_wait = round.longest_wait.max(waited);
-            // No peer waits its turn while the shard cannot serve or commit without it.
-            let can_spare = shard.serving(now).is_ok() && waited < self.node.cluster.timing.lease;
-            let links = &self.links;
+            let (links, needed) = (&self.links, shard.replica().needed(now.time));
             shard.note_congestion(|peer| {
-                links.is_congested(peer) || (can_spare && links.waits_its_turn(peer, now.time))
+                links.is_congested(peer) || (links.waits_its_turn(peer, now.time) && !needed.contains(&peer))
             });
             tended.due = shard.collect(now, may_transfer, &mut self.output);
             tended.transferring = shard.is_transferring();

@@ -47,6 +47,13 @@ impl Leader {
         self.followers.iter_mut().for_each(|(&id, progress)| progress.congested = is_congested(id));
     }
 
+    pub(crate) fn needed(&self, local: &Local, now: Time) -> Vec<NodeId> {
+        let is_settling = local.log.ledger().last().term != local.term();
+        let waited = if is_settling { now - self.elected_at } else { self.tail(local, now).age };
+        let prompt = self.followers.iter().filter(|(_, progress)| progress.is_alive(local, now));
+        prompt.filter(|_| waited >= local.config.lease).map(|(&id, _)| id).collect()
+    }
+
     pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, sender: Header, answer: Answer) {
         // An answer to a round that was never sent would pass barriers that nobody has heard of.
         if answer.stamp.round > self.round {
@@ -121,10 +128,9 @@ impl Leader {
     }
 
     pub(crate) fn snapshot_wanted(&self, local: &Local, now: Time) -> Option<NodeId> {
-        let wants = |progress: &Progress| {
-            progress.is_stranded(&local.log) && !progress.is_awaiting_snapshot() && progress.is_alive(local, now)
-        };
-        self.followers.iter().find(|(_, progress)| wants(progress)).map(|(&id, _)| id)
+        let wants = |progress: &Progress| progress.is_stranded(&local.log) && !progress.is_awaiting_snapshot();
+        let can_take = |progress: &Progress| progress.is_alive(local, now) && !progress.congested;
+        self.followers.iter().find(|(_, progress)| wants(progress) && can_take(progress)).map(|(&id, _)| id)
     }
 
     pub(crate) fn offer_snapshot(&mut self, local: &Local, to: NodeId, bytes: u64) -> Option<Offer> {

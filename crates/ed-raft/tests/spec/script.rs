@@ -100,6 +100,10 @@ impl Group {
                 let is_congested = |member| ids(members).any(|congested| congested == member);
                 self.host(id(host)).call(|replica, _| replica.note_congestion(is_congested));
             }
+            ["needed", "at", host] => {
+                let needed = self.host(id(host)).call(|replica, now| replica.needed(now)).expect("the host is running");
+                self.story.extend(needed.into_iter().map(|member| format!("{} is needed", show::name(member))));
+            }
             ["abandon", "snapshot", "from", host, "to", to] => {
                 self.host(id(host)).call(|replica, _| replica.abandon_snapshot(id(to)));
             }

@@ -6,7 +6,8 @@
 //! which is otherwise silent.
 //!
 //! A peer that comes back may be one of a whole zone. If all were caught up at once, their backlogs would fill the
-//! network that everybody's heartbeats need. So each *waits its turn*, for a random time that grows with the cluster.
+//! network that everybody's heartbeats need. So each *waits its turn*. Turns lie evenly over a span that grows with the
+//! cluster.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -120,11 +121,12 @@ impl Links {
 impl Link {
     async fn run(self: Rc<Self>, node: Arc<Node>, peer: NodeId, lane: usize) {
         let carrying = async {
-            let mut longest_wait = Duration::ZERO;
+            let mut is_back = false;
             loop {
                 let (stream, _) = dial(&node, peer, lane, || drop(self.queued.take())).await;
-                self.turn_at.set(clock::now().time + longest_wait.mul_f64(fastrand::f64()));
-                longest_wait = LATEST_TURN.min(TURN_PER_NODE * node.placement().nodes.len() as u32);
+                if std::mem::replace(&mut is_back, true) {
+                    self.turn_at.set(clock::now().time + wait_for_turn(peer, node.placement().nodes.len()));
+                }
                 let Err(error) = self.pump(&node, stream).await;
                 tracing::debug!("lost a connection to node {peer}: {error}");
             }
@@ -150,4 +152,11 @@ impl Link {
             }
         }
     }
+}
+
+/// Random turns would clump. Steps of the golden ratio lie evenly for any run of numbers, such as a zone's nodes, and
+/// also for every so many of them, such as a machine's.
+fn wait_for_turn(peer: NodeId, nodes: usize) -> Duration {
+    let place_in_line = (f64::from(peer.0) * std::f64::consts::GOLDEN_RATIO).fract();
+    LATEST_TURN.min(TURN_PER_NODE * nodes as u32).mul_f64(place_in_line)
 }
