@@ -125,11 +125,12 @@ impl<'a> Session<'a> {
 
         let (mut parser, mut consumed, mut seen) = (self.parser.take().unwrap_or_default(), 0, 0);
         while self.wants_input() {
-            if consumed >= seen {
-                seen = consumed + self.look_ahead(&input[consumed..]);
-            }
             match parser.parse(&input[consumed..]) {
                 Ok(Some(request)) => {
+                    // A lone request has nothing to overlap with.
+                    if consumed >= seen && consumed + request.wire.len() < input.len() {
+                        seen = consumed + self.look_ahead(&input[consumed..]);
+                    }
                     self.dispatch(&request.args.iter().collect::<SmallVec<[_; 8]>>());
                     consumed += if self.is_held { 0 } else { request.wire.len() };
                 }
