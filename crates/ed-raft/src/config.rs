@@ -44,6 +44,11 @@ impl Config {
         self.lease - self.lease / 10
     }
 
+    /// For how long pulses may stand in for heartbeats. A host that has stopped working must lose the lead in the end.
+    pub(crate) fn longest_lapse(&self) -> Duration {
+        self.lease * 10
+    }
+
     /// How long a leader goes on without a quorum's answer, or waits for its successor, before it steps down.
     pub(crate) fn patience(&self) -> Duration {
         self.lease + self.lease / 2

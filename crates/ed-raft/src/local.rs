@@ -260,9 +260,9 @@ impl Local {
         }
     }
 
-    /// Moves the queued messages that no longer wait for the disk to `out`.
-    pub(crate) fn drain_outbox(&mut self, out: &mut Vec<Message>) {
-        let ready = self.outbox.extract_if(.., |(needs, _)| self.disk.has_completed(*needs));
+    /// Moves those queued messages to `out` that are `wanted` and no longer wait for the disk.
+    pub(crate) fn drain_outbox(&mut self, wanted: impl Fn(&Body) -> bool, out: &mut Vec<Message>) {
+        let ready = self.outbox.extract_if(.., |(needs, it)| self.disk.has_completed(*needs) && wanted(&it.body));
         out.extend(ready.map(|(_, message)| message));
     }
 }

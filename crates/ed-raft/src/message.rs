@@ -55,8 +55,8 @@ pub enum Body {
     },
     /// Tells the sender of an outdated message what the term is now.
     Outdated,
-    /// From a leader whose last heartbeat has gone unanswered, perhaps only because it waits behind entries. A pulse
-    /// says nothing of the log, so it may pass them. It renews the promise and the lease as a heartbeat does.
+    /// From a leader whose last heartbeat is overdue or unanswered, perhaps only because it waits behind entries. A
+    /// pulse says nothing of the log, so it may pass them. It renews the promise and the lease as a heartbeat does.
     Pulse(Stamp),
     /// From a leader to a follower that is retiring: a majority will be left without it.
     Farewell,

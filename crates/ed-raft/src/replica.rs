@@ -5,7 +5,7 @@ use crate::leader::Leader;
 use crate::local::Local;
 use crate::role::Role;
 use crate::{
-    Barrier, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, Message, NodeId, Offer, Passage,
+    Barrier, Body, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, Message, NodeId, Offer, Passage,
     Position, Receipt, Refusal, Release, Roster, Standing, Stored, Tail, Term, Time, Write, WriteId,
 };
 
@@ -87,11 +87,25 @@ impl Replica {
 
     /// Adds to `out` what should be sent now. None of it needs to wait for the disk.
     pub fn poll_messages(&mut self, now: Time, out: &mut Vec<Message>) {
-        self.local.drain_outbox(out);
+        self.local.drain_outbox(|_| true, out);
         match &mut self.role {
             Role::Follower(follower) => out.extend(follower.poll_answer(&self.local, now)),
             Role::Candidate(_) => {}
             Role::Leader(leader) => leader.poll_messages(&mut self.local, now, out),
+        }
+    }
+
+    /// The same for the [express](Body::is_express) messages alone, which takes almost no time. A host that can fall
+    /// behind calls this, and [`pulse`](Self::pulse), from some part of itself that cannot.
+    pub fn poll_express(&mut self, out: &mut Vec<Message>) {
+        self.local.drain_outbox(Body::is_express, out);
+    }
+
+    /// Has a leader send pulses, if its host is late in polling it for heartbeats. This keeps it in place through a lapse
+    /// of up to ten leases. Call it a few times in each.
+    pub fn pulse(&mut self, now: Time) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.pulse(&mut self.local, now);
         }
     }
 

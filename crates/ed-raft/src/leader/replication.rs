@@ -43,6 +43,16 @@ impl Leader {
         }
     }
 
+    /// Sends a round of pulses, if the host has let a whole heartbeat go by.
+    pub(crate) fn pulse(&mut self, local: &mut Local, now: Time) {
+        if (local.config.heartbeat..local.config.longest_lapse()).contains(&(now - self.heartbeat_at)) {
+            self.round += 1;
+            let stamp = Stamp { round: self.round, sent: now };
+            self.followers.keys().for_each(|&id| local.send(id, Body::Pulse(stamp)));
+            self.confirm(local, stamp);
+        }
+    }
+
     pub(crate) fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
         self.followers.iter_mut().for_each(|(&id, progress)| progress.congested = is_congested(id));
     }

@@ -22,6 +22,8 @@ pub(crate) struct Group {
     pub(crate) network: Network,
     /// Hosts that do nothing, each with the packets that wait for it.
     pub(crate) paused: BTreeMap<NodeId, Vec<Packet>>,
+    /// Hosts that take in packets, but do only their express work.
+    pub(crate) behind: BTreeSet<NodeId>,
     pub(crate) stopped_clocks: BTreeSet<NodeId>,
     /// Copies of whole machines.
     pub(crate) saved: BTreeMap<NodeId, Host>,
@@ -88,7 +90,9 @@ impl Group {
             for (id, host) in self.hosts.iter_mut().filter(|(id, _)| !self.stopped_clocks.contains(id)) {
                 host.clock = host.clock + STEP;
                 let is_ticked = |replica: &Replica| replica.leading().is_some() || may_campaign(*id);
-                if !self.paused.contains_key(id) && host.replica().is_some_and(is_ticked) {
+                if self.behind.contains(id) {
+                    host.call(Replica::pulse);
+                } else if !self.paused.contains_key(id) && host.replica().is_some_and(is_ticked) {
                     host.call(Replica::tick);
                 }
             }
@@ -99,8 +103,9 @@ impl Group {
     /// Does everything that can be done without time passing.
     pub(crate) fn come_to_rest(&mut self) {
         for _ in 0..MAX_PACKETS {
-            for (_, host) in self.hosts.iter_mut().filter(|(id, _)| !self.paused.contains_key(id)) {
-                host.collect().into_iter().for_each(|packet| self.network.send(packet));
+            for (id, host) in self.hosts.iter_mut().filter(|(id, _)| !self.paused.contains_key(id)) {
+                let packets = if self.behind.contains(id) { host.collect_express() } else { host.collect() };
+                packets.into_iter().for_each(|packet| self.network.send(packet));
             }
             self.narrate_leaders();
             if !self.ignores_syncs {

@@ -181,6 +181,12 @@ impl Host {
         }
         packets
     }
+
+    pub(crate) fn collect_express(&mut self) -> Vec<Packet> {
+        let mut messages = Vec::new();
+        self.call(|replica, _| replica.poll_express(&mut messages));
+        messages.into_iter().map(Packet::Message).collect()
+    }
 }
 
 impl Process {

@@ -154,6 +154,8 @@ impl Group {
             "free_disk" => |group, id| group.host(id).stalled = false,
             "pause" => |group, id| _ = group.paused.insert(id, Vec::new()),
             "resume" => Self::resume,
+            "fall_behind" => |group, id| _ = group.behind.insert(id),
+            "keep_up" => |group, id| _ = group.behind.remove(&id),
             "stop_clock" => |group, id| _ = group.stopped_clocks.insert(id),
             "start_clock" => |group, id| _ = group.stopped_clocks.remove(&id),
             "save" => |group, id| _ = group.saved.insert(id, group.hosts[&id].clone()),
