@@ -150,7 +150,10 @@ impl Lane {
         }
         round.transfers += usize::from(tended.transferring);
 
-        let token = self.output.deliver(number, &mut self.batch, |to, letter| self.links.send(to, number, letter));
+        let token = self.output.deliver(number, &mut self.batch, |to, letter| match letter.is_express() {
+            true => self.node.express.send(to, number, letter),
+            false => self.links.send(to, number, letter),
+        });
         self.tokens.extend(token.map(|token| (number, token)));
         self.node.log.discard(self.output.take_garbage());
 

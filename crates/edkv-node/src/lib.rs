@@ -26,6 +26,7 @@ mod clients;
 mod clock;
 mod crew;
 mod door;
+mod express;
 mod framing;
 mod http;
 mod inbox;

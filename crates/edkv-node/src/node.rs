@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::clock;
+use crate::express::Express;
 use crate::inbox::Inbox;
 use crate::lane::Leadership;
 use crate::metrics::Metrics;
@@ -33,6 +34,7 @@ pub(crate) struct Node {
     /// One for every shard of the cluster, and one for the registry.
     slots: Vec<Slot>,
     pub(crate) lanes: Vec<Inbox>,
+    pub(crate) express: Express,
     pub(crate) log: LogQueue,
     pub(crate) leaders: Leaders,
     pub(crate) metrics: Metrics,
@@ -65,6 +67,7 @@ impl Node {
         security: Security,
         placement: Placement,
         lanes: Vec<Inbox>,
+        express: Express,
     ) -> Self {
         // The replicas that it holds now are dealt round the lanes. Any that it gets later fall as they may.
         let mut dealt = 0..;
@@ -82,6 +85,7 @@ impl Node {
         Self {
             slots: placement.groups().map(slot).collect(),
             lanes,
+            express,
             log: LogQueue::default(),
             leaders: Leaders::new(placement.groups().count()),
             metrics: Metrics::default(),

@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::charter::{Charter, Origin, call_the_roll};
 use crate::crew::Crew;
-use crate::door::{LaneDoor, admit_clients, admit_peers};
+use crate::door::{PeerDoor, PeerDoors, admit_clients, admit_peers};
+use crate::express::{self, Express};
 use crate::inbox::Inbox;
 use crate::lane::Lane;
 use crate::node::Node;
@@ -33,7 +34,7 @@ use crate::{clock, http, peers, placing, storage};
 const SENDS_PER_ANSWER: usize = 4;
 /// Each lane has its own packets to each peer, so more than it takes to fill a disk would be waste.
 const MAX_LANES: usize = 6;
-/// How many peers' connections may wait for the lane that will read them.
+/// How many peers' connections may wait for the thread that will read them.
 const MAX_UNATTENDED: usize = 256;
 /// How many connections may wait to be accepted.
 const BACKLOG: i32 = 4096;
@@ -124,10 +125,11 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
 
         let lanes = (options.threads.get() * (settings.replicas - 1)).div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_LANES);
         let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
-        let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes));
+        let (express, express_queue) = Express::new();
+        let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes, express));
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
-        tokio::spawn(admit_peers(node.clone(), peer_listener, start_lanes(&node)?));
+        tokio::spawn(admit_peers(node.clone(), peer_listener, start_peer_threads(&node, express_queue)?));
         tokio::spawn(admit_clients(node.clone(), client_listener, Crew::start(options.threads, options.linger)?));
         if let Some(listener) = http_listener {
             tokio::spawn(http::serve(node.clone(), listener));
@@ -209,16 +211,29 @@ fn start_storage(node: &Arc<Node>, log: Log) -> io::Result<mpsc::Receiver<edkv_l
     Ok(failures)
 }
 
-fn start_lanes(node: &Arc<Node>) -> io::Result<Vec<LaneDoor>> {
-    let start = |number| {
-        let (node, (door, connections)) = (node.clone(), mpsc::channel(MAX_UNATTENDED));
-        threads::spawn_event_loop(format!("lane-{number}"), Slice::BACKGROUND, connections, move || {
-            tokio::task::spawn_local(Lane::run(node.clone(), number));
-            move |(stream, caller)| peers::listen_to(node.clone(), caller, stream)
-        })?;
-        Ok(door)
+fn start_peer_threads(node: &Arc<Node>, queue: express::Queue) -> io::Result<PeerDoors> {
+    let start_lane = |number| {
+        start_peer_thread(node, format!("lane-{number}"), Slice::BACKGROUND, move |node| Lane::run(node, number))
     };
-    (0..node.lanes.len()).map(start).collect()
+    Ok(PeerDoors {
+        lanes: (0..node.lanes.len()).map(start_lane).collect::<io::Result<_>>()?,
+        express: start_peer_thread(node, "express".into(), Slice::URGENT, |node| express::run(node, queue))?,
+    })
+}
+
+/// Starts a thread that does its own `work`, and listens to the peers that come through its door.
+fn start_peer_thread<Work: Future<Output = ()> + 'static>(
+    node: &Arc<Node>,
+    name: String,
+    slice: Slice,
+    work: impl FnOnce(Arc<Node>) -> Work + Send + 'static,
+) -> io::Result<PeerDoor> {
+    let (node, (door, connections)) = (node.clone(), mpsc::channel(MAX_UNATTENDED));
+    threads::spawn_event_loop(name, slice, connections, move || {
+        tokio::task::spawn_local(work(node.clone()));
+        move |(stream, caller)| peers::listen_to(node.clone(), caller, stream)
+    })?;
+    Ok(door)
 }
 
 /// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost.

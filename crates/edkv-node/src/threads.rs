@@ -13,8 +13,8 @@ use tokio::task::LocalSet;
 pub(crate) struct Slice(Duration);
 
 impl Slice {
-    /// A thread with a shorter slice takes the core from one with a longer, so clients get the shortest there is.
-    pub(crate) const CLIENTS: Self = Self(Duration::from_micros(100));
+    /// A thread with a shorter slice takes the core from one with a longer, so what is urgent gets the shortest there is.
+    pub(crate) const URGENT: Self = Self(Duration::from_micros(100));
     pub(crate) const BACKGROUND: Self = Self(Duration::from_micros(300));
 
     /// Asks for this slice for the calling thread. It changes nobody's share of the processor, and needs no privilege.

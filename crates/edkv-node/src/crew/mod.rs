@@ -45,7 +45,7 @@ impl Crew {
         let crew = Arc::new(Self { threads, rota: Mutex::new(Rota::new(count.get(), Instant::now())) });
         for (number, connections) in receivers.into_iter().enumerate() {
             let crew = crew.clone();
-            threads::spawn_event_loop(format!("client-{number}"), Slice::CLIENTS, connections, move || {
+            threads::spawn_event_loop(format!("client-{number}"), Slice::URGENT, connections, move || {
                 let thread = Rc::new(Thread::new(crew, number));
                 tokio::task::spawn_local(thread.clone().linger(linger));
                 move |connection| thread.clone().attend(connection)

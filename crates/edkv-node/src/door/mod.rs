@@ -19,18 +19,31 @@ use tokio::sync::mpsc;
 use self::challenge::challenge;
 pub(crate) use self::lobby::Lobby;
 use crate::buffer::ReadBuffer;
-use crate::clients;
 use crate::crew::Crew;
 use crate::node::Node;
 use crate::peers::{self, Caller};
+use crate::{clients, express};
 
 /// The pause after `accept` fails, which it does when there are no file descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// How many different refusals are logged, and in what time. Strangers must not be able to fill the disk.
 const MAX_COMPLAINTS: (usize, Duration) = (32, Duration::from_secs(60));
 
-/// A way to give a lane a peer's connection.
-pub(crate) type LaneDoor = mpsc::Sender<(Stream, Caller)>;
+/// A way to give a thread a peer's connection.
+pub(crate) type PeerDoor = mpsc::Sender<(Stream, Caller)>;
+
+/// The threads that listen to peers.
+pub(crate) struct PeerDoors {
+    pub(crate) lanes: Vec<PeerDoor>,
+    pub(crate) express: PeerDoor,
+}
+
+impl PeerDoors {
+    /// The one that pairs with the thread that is calling.
+    fn for_caller(&self, caller: Caller) -> &PeerDoor {
+        if caller.lane == express::AS_LANE { &self.express } else { &self.lanes[caller.lane % self.lanes.len()] }
+    }
+}
 
 /// Starts a task for each connection that comes to `listener`. The tasks must bound their own number, with a [`Lobby`].
 pub(crate) async fn accept_each<Visit>(listener: TcpListener, mut visit: impl FnMut(TcpStream) -> Visit)
@@ -68,16 +81,16 @@ pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, crew: 
     accept_each(listener, visit).await;
 }
 
-/// Lets peers in, and gives each to the lane that pairs with the one that is calling.
-pub(crate) async fn admit_peers(node: Arc<Node>, listener: TcpListener, lanes: Vec<LaneDoor>) {
-    let shared = Arc::new((node, lanes, Lobby::default(), Mutex::new(Complaints::default())));
+/// Lets peers in, and gives each to the thread that will listen to it.
+pub(crate) async fn admit_peers(node: Arc<Node>, listener: TcpListener, doors: PeerDoors) {
+    let shared = Arc::new((node, doors, Lobby::default(), Mutex::new(Complaints::default())));
     let visit = |tcp| {
         let shared = shared.clone();
         async move {
-            let (node, lanes, lobby, complaints) = &*shared;
+            let (node, doors, lobby, complaints) = &*shared;
             match lobby.host(peers::answer(node, tcp)).await {
-                // A lane outlives its senders, so this cannot fail.
-                Ok(Some((stream, caller))) => drop(lanes[caller.lane % lanes.len()].send((stream, caller)).await),
+                // A thread outlives its senders, so this cannot fail.
+                Ok(Some((stream, caller))) => drop(doors.for_caller(caller).send((stream, caller)).await),
                 Err(why) if why.kind() == io::ErrorKind::PermissionDenied => complaints.lock().log(why.to_string()),
                 Ok(None) | Err(_) => {}
             }

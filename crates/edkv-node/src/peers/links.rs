@@ -1,9 +1,5 @@
-//! A lane's connections to its peers. Sending never waits: what a peer cannot take is dropped, as a network would
+//! One thread's connections to its peers. Sending never waits: what a peer cannot take is dropped, as a network would
 //! drop it, and the protocol sends it again.
-//!
-//! There are two to each peer. When the peer or the network falls behind, seconds of entries can pile up on the first,
-//! mostly in the kernel, where nothing can pass them. The few letters that must then still arrive take the second,
-//! which is otherwise silent.
 //!
 //! A peer that comes back may be one of a whole zone. If all were caught up at once, their backlogs would fill the
 //! network that everybody's heartbeats need. So each *waits its turn*. Turns lie evenly over a span that grows with the
@@ -44,14 +40,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Links {
     node: Arc<Node>,
     lane: usize,
-    links: BTreeMap<(NodeId, Track), Rc<Link>>,
+    links: BTreeMap<NodeId, Rc<Link>>,
     next_review: Time,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Track {
-    Ordinary,
-    Express,
 }
 
 #[derive(Default)]
@@ -72,19 +62,18 @@ impl Links {
 
     /// Queues a letter until the next [`Self::flush`].
     pub(crate) fn send(&mut self, to: NodeId, shard: u32, letter: Letter) {
-        let track = if letter.is_express() { Track::Express } else { Track::Ordinary };
-        let mut queued = self.to(to, track).queued.borrow_mut();
+        let mut queued = self.to(to).queued.borrow_mut();
         if queued.len() < MAX_QUEUED_BYTES {
             Frame::Letter { shard, letter }.encode(&mut queued);
         }
     }
 
     pub(crate) fn is_congested(&self, peer: NodeId) -> bool {
-        self.links.get(&(peer, Track::Ordinary)).is_some_and(|link| link.queued.borrow().len() >= CONGESTED_BYTES)
+        self.links.get(&peer).is_some_and(|link| link.queued.borrow().len() >= CONGESTED_BYTES)
     }
 
     pub(crate) fn waits_its_turn(&self, peer: NodeId, now: Time) -> bool {
-        self.links.get(&(peer, Track::Ordinary)).is_some_and(|link| now < link.turn_at.get())
+        self.links.get(&peer).is_some_and(|link| now < link.turn_at.get())
     }
 
     pub(crate) fn flush(&self) {
@@ -99,16 +88,15 @@ impl Links {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
             for peer in self.node.placement().peers_of(self.node.me.number) {
-                self.to(NodeId(peer), Track::Ordinary);
-                self.to(NodeId(peer), Track::Express);
+                self.to(NodeId(peer));
             }
             self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
         }
         self.next_review
     }
 
-    fn to(&mut self, peer: NodeId, track: Track) -> &Link {
-        let link = self.links.entry((peer, track)).or_insert_with(|| {
+    fn to(&mut self, peer: NodeId) -> &Link {
+        let link = self.links.entry(peer).or_insert_with(|| {
             let link = Rc::new(Link::default());
             tokio::task::spawn_local(link.clone().run(self.node.clone(), peer, self.lane));
             link

@@ -13,7 +13,7 @@ use crate::node::Node;
 
 const READ_BYTES: usize = 256 << 10;
 /// How long one peer's letters may keep the lane from its rounds and its other peers. It is a time and not a size,
-/// because a pulse must wait out several such turns at each end, and a lane that is short of processor reads slowly.
+/// because a heartbeat must wait out several such turns at each end, and a lane that is short of processor reads slowly.
 const TURN: Duration = Duration::from_millis(1);
 /// But the clock runs on while the lane waits for a core, so a turn reads at least this much. It is the answers to a few
 /// rounds: with less, a busy machine's leader would send faster than it listened, and commit later and later.
@@ -29,6 +29,13 @@ pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: Strea
             input.consume(size);
             read += size;
             match frame {
+                Frame::Letter { shard, letter } if letter.is_express() => {
+                    let answers = node.with_shard(shard, |shard| {
+                        shard.receive(now, caller.node, letter);
+                        shard.take_express()
+                    });
+                    node.express.send_all(shard, answers.unwrap_or_default());
+                }
                 Frame::Letter { shard, letter } => {
                     node.with_shard(shard, |shard| shard.receive(now, caller.node, letter));
                 }

@@ -173,6 +173,23 @@ impl Shard {
         self.digest(now, is_routine);
     }
 
+    /// The [express](Letter::is_express) letters, for a host that will send them before the next collection would.
+    pub fn take_express(&mut self) -> Vec<(NodeId, Letter)> {
+        let mut messages = Vec::new();
+        if !self.is_halted() {
+            self.replica.poll_express(&mut messages);
+        }
+        messages.into_iter().map(|message| (message.to, Letter::Raft(message))).collect()
+    }
+
+    /// The same, with pulses if it leads and a collection is overdue.
+    pub fn pulse(&mut self, now: Now) -> Vec<(NodeId, Letter)> {
+        if !self.is_halted() {
+            self.replica.pulse(now.time);
+        }
+        self.take_express()
+    }
+
     /// Learns that everything up to `token` is on disk.
     pub fn flushed(&mut self, now: Now, token: FlushToken) {
         if token.instance == self.instance && !self.is_halted() {

@@ -1,0 +1,65 @@
+//! The thread that keeps leaders in place, however far behind the lanes are.
+//!
+//! When a lane, a peer or the network is overloaded, seconds of entries can pile up, mostly in the kernel, where nothing
+//! can pass them. An election would then erase acknowledged puts, and add to the load. So the few letters that keep or
+//! find a leader have a connection to each peer that is otherwise silent, and a thread that is otherwise idle.
+
+use std::sync::Arc;
+
+use ed_raft::NodeId;
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::clock;
+use crate::node::Node;
+use crate::peers::Links;
+use crate::shard::Letter;
+
+/// What the thread calls itself in a handshake, where a lane gives its number.
+pub(crate) const AS_LANE: usize = 255;
+/// How many letters may wait for the thread. More are dropped, and the protocol sends them again.
+const MAX_WAITING: usize = 16_384;
+/// How many times in a lease it looks for leaders whose lane is late.
+const ROUNDS_IN_A_LEASE: u32 = 4;
+
+/// A letter, with the node and the shard that it is for.
+type Addressed = (NodeId, u32, Letter);
+
+/// How other threads reach that one.
+pub(crate) struct Express(mpsc::Sender<Addressed>);
+pub(crate) struct Queue(mpsc::Receiver<Addressed>);
+
+impl Express {
+    pub(crate) fn new() -> (Self, Queue) {
+        let (sender, receiver) = mpsc::channel(MAX_WAITING);
+        (Self(sender), Queue(receiver))
+    }
+
+    pub(crate) fn send(&self, to: NodeId, shard: u32, letter: Letter) {
+        drop(self.0.try_send((to, shard, letter)));
+    }
+
+    pub(crate) fn send_all(&self, shard: u32, letters: impl IntoIterator<Item = (NodeId, Letter)>) {
+        letters.into_iter().for_each(|(to, letter)| self.send(to, shard, letter));
+    }
+}
+
+pub(crate) async fn run(node: Arc<Node>, Queue(mut queue): Queue) {
+    let mut links = Links::new(node.clone(), AS_LANE);
+    let mut rounds = interval(node.cluster.timing.lease / ROUNDS_IN_A_LEASE);
+    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some((to, shard, letter)) = queue.recv() => {
+                links.send(to, shard, letter);
+                links.flush();
+            }
+            _ = rounds.tick() => {
+                let now = clock::now();
+                links.review(now.time);
+                node.each_group(|shard| (shard.number(), shard.pulse(now)))
+                    .for_each(|(shard, letters)| node.express.send_all(shard, letters));
+            }
+        }
+    }
+}
