@@ -115,6 +115,12 @@ impl Host for Bare {
         self.replica.change(io.now, change).is_ok()
     }
 
+    fn work_express(&mut self, io: &mut Io<Packet>) {
+        self.replica.pulse(io.now);
+        self.replica.poll_express(&mut self.messages);
+        io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));
+    }
+
     fn work(&mut self, io: &mut Io<Packet>) {
         self.replica.tick(io.now);
         self.replica.poll_messages(io.now, &mut self.messages);

@@ -181,6 +181,12 @@ impl Host for Node {
         self.shards[shard].0.is_gone()
     }
 
+    fn work_express(&mut self, io: &mut Io<Packet>) {
+        for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
+            io.packets.extend(shard.pulse(now(io)).into_iter().map(|(to, letter)| (to, Packet(number, letter))));
+        }
+    }
+
     fn work(&mut self, io: &mut Io<Packet>) {
         self.deadline = Time::NEVER;
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {

@@ -25,6 +25,8 @@ pub(crate) enum Fault {
     /// Holds up some of what the victim sends or is sent, and then delivers it.
     Stall,
     Pause,
+    /// The victim takes input, but does only its express work.
+    Backlog,
     SlowDisk,
     /// Changes the rate of the victim's clock. A wild clock may jump too.
     Drift,
@@ -48,10 +50,10 @@ pub(crate) enum Fault {
 
 impl Fault {
     #[rustfmt::skip]
-    pub(crate) const ALL: [Self; 19] = [
+    pub(crate) const ALL: [Self; 20] = [
         Self::Isolate, Self::Split, Self::Fray, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
         Self::Crash, Self::Reboot, Self::PowerCut, Self::OldDisk, Self::EmptyDisk, Self::DamagedDisk, Self::Replace,
-        Self::HandOver, Self::ChangeMembers, Self::Disaster, Self::Kill,
+        Self::HandOver, Self::ChangeMembers, Self::Disaster, Self::Kill, Self::Backlog,
     ];
 }
 
@@ -69,6 +71,7 @@ impl<H: Host> World<H> {
             Fault::Isolate | Fault::Split | Fault::Fray | Fault::Stall => self.partition(fault, id, until),
             Fault::Pause if self.io.rng.bool() => self.pause(id, until),
             Fault::Pause => self.pause_before_sending = Some((id, span)),
+            Fault::Backlog => self.machine(id).behind_until = until,
             Fault::SlowDisk => self.machine(id).slow_until = until,
             Fault::Drift => self.drift(id),
             Fault::Stop => {

@@ -23,6 +23,8 @@ pub(super) struct Machine<H: Host> {
     pub(super) last_heard: Option<NodeId>,
     /// Until then, its flushes are slow.
     pub(super) slow_until: Time,
+    /// Until then, it does only its express work.
+    pub(super) behind_until: Time,
     /// How it has lost data, if it has not been proved since.
     pub(super) loss: Option<DataLoss>,
 }
@@ -54,8 +56,18 @@ pub(super) enum Input<P> {
 
 impl<H: Host> Machine<H> {
     pub(super) fn new(clock: Clock) -> Self {
-        let (disk, slow_until) = (H::Disk::default(), Time::ZERO);
-        Self { process: None, life: 0, disk, backup: None, last_heard: None, clock, slow_until, loss: None }
+        let (disk, slow_until, behind_until) = Default::default();
+        Self {
+            process: None,
+            life: 0,
+            disk,
+            backup: None,
+            last_heard: None,
+            clock,
+            slow_until,
+            behind_until,
+            loss: None,
+        }
     }
 }
 
@@ -197,7 +209,13 @@ impl<H: Host> World<H> {
     }
 
     fn work(&mut self, id: NodeId) {
-        let Machine { process: Some(process), clock, .. } = &mut self.machines[id.0 as usize] else { return };
+        let Machine { process: Some(process), clock, behind_until, .. } = &mut self.machines[id.0 as usize] else {
+            return;
+        };
+        if self.agenda.now < *behind_until {
+            process.host.work_express(&mut self.io);
+            return self.wake_by(id, self.agenda.now + self.scenario.config.lease / 4);
+        }
         process.host.work(&mut self.io);
         let deadline = clock.reaches(process.host.deadline());
         if process.host.has_writes() && !std::mem::replace(&mut process.is_flushing, true) {
