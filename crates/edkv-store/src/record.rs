@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use crate::effect::{Change, Kind, encode};
+use crate::effect::{Change, Kind, decode, encode};
 use crate::fields::Fields;
 use crate::prefetch::{fetch_counts, fetch_shared};
 use crate::table::Table;
@@ -21,8 +21,8 @@ const WELL_FORMED: &str = "a packed record was validated, or encoded here";
 
 #[derive(Clone)]
 pub(crate) enum Record {
-    /// A string or a small hash, as the one [`Change`] that would create it. After a plain `SET` this is the
-    /// very allocation that is in the log.
+    /// A string or a small hash, as the one [`Change`] that would create it. After a plain `SET` on a leader,
+    /// this is the very allocation that is in the log. One made from a [spare](crate::spares) has padding at its end.
     Packed(Arc<[u8]>),
     /// A hash that is too large to be rewritten whenever one field changes.
     Large(Arc<LargeHash>),
@@ -60,9 +60,9 @@ impl Record {
         }
     }
 
-    pub(crate) fn prefetch(&self, len: usize) {
+    pub(crate) fn prefetch(&self) {
         if let Self::Packed(bytes) = self {
-            fetch_shared(bytes, len);
+            fetch_shared(bytes);
         }
     }
 
@@ -132,4 +132,8 @@ impl Record {
 #[inline]
 pub(crate) fn unpack(bytes: &[u8]) -> Change<'_> {
     postcard::from_bytes(bytes).expect(WELL_FORMED)
+}
+
+pub(crate) fn unpadded(bytes: &[u8]) -> &[u8] {
+    decode::<Change>(bytes).next().expect(WELL_FORMED).1
 }

@@ -5,10 +5,12 @@ use edkv_wire::resp::Writer;
 use crate::commands::Spec;
 use crate::effect::{Change, Effect, Malformed, decode, validate};
 use crate::garbage::Garbage;
-use crate::keyspace::{Keyspace, apply};
-use crate::prefetch::{PREFETCH_KEYS, Prefetch, WHOLE, prefetch_changes};
+use crate::keyspace::{Keyspace, Undo, apply};
+use crate::prefetch::{PREFETCH_KEYS, Prefetch, prefetch_changes};
+use crate::record::Record;
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
+use crate::spares::Spares;
 use crate::table::Hasher;
 use crate::transaction::{Context, NeedsWindow, Outcome, Transaction, Workspace};
 use crate::watch::{Watch, Watches};
@@ -18,6 +20,7 @@ pub struct Store {
     keyspace: Keyspace,
     watches: Watches,
     workspace: Workspace,
+    spares: Spares,
 }
 
 /// Why a committed entry could not be applied. It changed nothing.
@@ -43,7 +46,7 @@ impl Store {
         let hasher = Hasher { seed };
         // Clients see the random choices, so those must not lead back to the seed.
         let workspace = Workspace::new(hasher.hash(b"random choices"));
-        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), workspace }
+        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), workspace, spares: Spares::default() }
     }
 
     /// Runs one command, speculatively, and writes its reply to `out`. `args[0]` is the command's name, and is not
@@ -124,8 +127,11 @@ impl Store {
     fn apply(&mut self, effect: &Effect, garbage: &mut Garbage) -> Result<(), Malformed> {
         validate(effect)?;
         for (change, encoded) in decode::<Change>(effect) {
-            let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
-            garbage.keep_if_large(apply(&mut self.keyspace.table, &change, record));
+            let large = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
+            match apply(&mut self.keyspace.table, &change, || self.spares.copy(encoded).unwrap_or_else(large)) {
+                Undo::Displaced { record: Record::Packed(record), .. } => self.spares.keep(record),
+                undo => garbage.keep(undo),
+            }
         }
         self.watches.notice(effect);
         Ok(())
@@ -133,7 +139,7 @@ impl Store {
 
     /// Says that `key` will soon be used. Do so for several keys, and then take turns to [`Self::prefetch`] them.
     pub fn expect(&self, key: &[u8]) -> Prefetch {
-        let mut prefetch = Prefetch::new(self.keyspace.table.key(key), WHOLE);
+        let mut prefetch = Prefetch::new(self.keyspace.table.key(key));
         self.prefetch(&mut prefetch);
         prefetch
     }
@@ -206,6 +212,6 @@ impl Store {
     /// The bytes of heap that the keys and the speculation take, with an allowance for the allocator's rounding.
     /// What only an unfinished [`Snapshot`] keeps alive is not counted.
     pub fn memory(&self) -> usize {
-        self.keyspace.memory()
+        self.keyspace.memory() + self.spares.memory()
     }
 }
