@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::Waker;
+use std::time::{Duration, Instant};
 
 use ed_raft::{NodeId, Term};
 use edkv_cluster::{ClusterFile, Duty, Placement};
 use edkv_wire::status::NodeStatus;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
 use crate::clock;
@@ -17,6 +18,7 @@ use crate::lane::Leadership;
 use crate::metrics::Metrics;
 use crate::placing::{Host, Leaders};
 use crate::security::Security;
+use crate::serve::Options;
 use crate::shard::{Now, Shard, Urgency};
 use crate::storage::LogQueue;
 
@@ -29,6 +31,8 @@ pub(crate) struct Node {
     pub(crate) me: edkv_cluster::Node,
     pub(crate) cluster: ClusterFile,
     pub(crate) security: Security,
+    /// How long a thread waits, for a lock or for the next request, before it sleeps.
+    pub(crate) linger: Duration,
     /// The latest that this node has heard of.
     placement: watch::Sender<Arc<Placement>>,
     /// One for every shard of the cluster, and one for the registry.
@@ -59,12 +63,29 @@ struct Slot {
     counted: AtomicU64,
 }
 
+impl Slot {
+    /// Spins for up to `linger` before it sleeps. A sleeper may take a millisecond to wake, and the lock is now and then
+    /// handed straight to it, so that every other thread soon waits as well.
+    fn lock(&self, linger: Duration) -> MutexGuard<'_, Option<Box<Shard>>> {
+        let mut since = None;
+        loop {
+            if let Some(held) = self.shard.try_lock() {
+                return held;
+            }
+            if since.get_or_insert_with(Instant::now).elapsed() >= linger {
+                return self.shard.lock();
+            }
+            std::hint::spin_loop();
+        }
+    }
+}
+
 impl Node {
     /// A node that holds no replica yet.
     pub(crate) fn new(
         me: edkv_cluster::Node,
         cluster: ClusterFile,
-        security: Security,
+        options: &Options,
         placement: Placement,
         lanes: Vec<Inbox>,
         express: Express,
@@ -94,7 +115,8 @@ impl Node {
             removed: Notify::new(),
             placement: watch::Sender::new(Arc::new(placement)),
             cluster,
-            security,
+            security: options.security.clone(),
+            linger: options.linger,
             me,
         }
     }
@@ -142,7 +164,7 @@ impl Node {
 
     fn visit<T>(&self, shard: u32, uncounted: u64, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
         let slot = self.slots.get(shard as usize)?;
-        let mut held = slot.shard.lock();
+        let mut held = slot.lock(self.linger);
         let shard = held.as_deref_mut()?;
         let result = visit(shard);
         self.count_memory(slot, shard.store().memory() as u64, uncounted);

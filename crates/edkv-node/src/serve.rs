@@ -58,7 +58,7 @@ pub struct Options {
     pub listen_http: Option<String>,
     /// The most threads that serve clients.
     pub threads: NonZeroUsize,
-    /// How long one of them, under heavy traffic, polls for the next request before it sleeps.
+    /// How long a thread polls before it sleeps: for a shard's lock, or under heavy traffic for the next request.
     pub linger: Duration,
     /// Who may connect.
     pub security: Security,
@@ -126,11 +126,11 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         let lanes = (options.threads.get() * (settings.replicas - 1)).div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_LANES);
         let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
         let (express, express_queue) = Express::new();
-        let node = Arc::new(Node::new(me, settings, options.security.clone(), placement, lanes, express));
+        let node = Arc::new(Node::new(me, settings, &options, placement, lanes, express));
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
         tokio::spawn(admit_peers(node.clone(), peer_listener, start_peer_threads(&node, express_queue)?));
-        tokio::spawn(admit_clients(node.clone(), client_listener, Crew::start(options.threads, options.linger)?));
+        tokio::spawn(admit_clients(node.clone(), client_listener, Crew::start(options.threads, node.linger)?));
         if let Some(listener) = http_listener {
             tokio::spawn(http::serve(node.clone(), listener));
         }

@@ -42,8 +42,8 @@ pub(crate) struct Args {
     /// The most threads that serve clients. Only as many work as the load needs [default: three for every four cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// How long such a thread, under heavy traffic, polls for the next request before it sleeps. It buys latency with
-    /// CPU [default: 200us, or 0s with fewer than four cores]
+    /// How long a thread polls before it sleeps: for a lock, or under heavy traffic for the next request. It buys latency
+    /// with CPU [default: 200us, or 0s with fewer than four cores]
     #[arg(long, value_name = "TIME", env = "EDKV_LINGER", value_parser = humantime::parse_duration)]
     linger: Option<Duration>,
     /// Start no executor, the small second process that tells the other nodes at once if this one dies
