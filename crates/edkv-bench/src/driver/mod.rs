@@ -46,9 +46,18 @@ impl DriverKind {
         let taking = |each: f64| (rate / each).ceil() as usize;
         let needed = match self {
             DriverKind::Client => taking(400_000.0).max(taking(80_000.0).min(SEVERAL_CLIENTS)),
-            DriverKind::Plain => taking(32_000.0),
+            DriverKind::Plain => taking(38_000.0),
         };
         needed.clamp(1, MAX_DEFAULT_GENERATORS)
+    }
+
+    /// A thread that sends this many a second is seldom idle. If it slept, it would spend its few rests on being woken,
+    /// and have nothing left for catching up.
+    pub(crate) fn restless_rate(self) -> f64 {
+        match self {
+            DriverKind::Client => 150_000.0,
+            DriverKind::Plain => 20_000.0,
+        }
     }
 }
 

@@ -47,7 +47,7 @@ struct Ended {
 /// Sends this thread's share of the traffic, whose warm-up begins at `start`, and waits for the last answer.
 pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Result<()> {
     let load = &*generator.load;
-    let pacer = Pacer::new(load.rate / load.generators() as f64)?;
+    let pacer = Pacer::new(load.rate / (load.generators() as f64) < load.driver.restless_rate())?;
     let mut schedule = Schedule::new(load, generator.index);
     let mut queues = Queues::new(load.layout.shards.len());
     // Each task holds one reference to the generator.

@@ -6,9 +6,6 @@ use std::time::Instant;
 use edkv_timer::{Alarm, Timer};
 use tokio::task::yield_now;
 
-/// A thread that sends this many requests a second is seldom idle, and would spend its few rests on being woken.
-const RESTLESS_RATE: f64 = 150_000.0;
-
 pub(crate) struct Pacer {
     timer: Timer,
     alarm: Alarm,
@@ -16,10 +13,10 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    /// For a thread that sends `rate` requests a second.
-    pub(crate) fn new(rate: f64) -> io::Result<Self> {
+    /// One that never `sleeps` polls the clock instead.
+    pub(crate) fn new(sleeps: bool) -> io::Result<Self> {
         let timer = Timer::new()?;
-        Ok(Self { alarm: timer.alarm()?, timer, sleeps: rate < RESTLESS_RATE })
+        Ok(Self { alarm: timer.alarm()?, timer, sleeps })
     }
 
     /// Returns at `due`. The thread's other tasks and its sockets get a turn even if `due` has passed.
