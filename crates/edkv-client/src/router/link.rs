@@ -4,7 +4,8 @@
 //! link serves one shard at a time: a shard that cannot commit then holds up no other shard's syncs.
 //!
 //! A prompt link sends each call at once, unless it is slow. Then the network may be short of room for packets, and
-//! one for each call would make it slower still. So it *gathers* calls, for a small part of the time that they take.
+//! one for each call would make it slower still. So it *gathers* calls: for as long as they are kept waiting in queues
+//! anyway, or if it is merely far, for a small part of its round trip.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::once;
@@ -26,7 +27,7 @@ const MAX_WAITING_LINKS: usize = 64;
 /// A link is slow while it has waited this long for a reply, and awaits at least so many. With fewer, there would be
 /// little to gather.
 const SLOW: (Duration, usize) = (Duration::from_millis(1), 4);
-/// A slow link writes about this many times in a round trip.
+/// A slow link writes at most about this many times in a round trip.
 const WRITES_PER_ROUND_TRIP: u32 = 4;
 
 /// Never used twice. Sorts by node, so that one node's links lie together.
@@ -73,6 +74,8 @@ pub(super) struct Link {
     pub(super) awaited: VecDeque<(Awaited, Instant)>,
     /// Whether its task has been told to leave the lines that are due for now.
     gathering: bool,
+    /// The least time that a reply has taken. Any more than that went in queues.
+    distance: Duration,
     /// The router's own questions, not yet sent.
     questions: Vec<Awaited>,
     /// When the node was last heard, or began to owe a reply if that is later.
@@ -95,12 +98,20 @@ impl Link {
         self.quiet_since = now;
     }
 
+    /// What the reply that has just come is the answer to.
+    pub(super) fn take_answered(&mut self, now: Instant) -> Awaited {
+        let (awaited, sent) = self.awaited.pop_front().expect("a reply is decoded as the answer to something");
+        self.distance = self.distance.min(now - sent);
+        awaited
+    }
+
     /// Whether to leave the lines that are due. It needs no timer: the next reply, call or tick asks again.
     pub(super) fn gathers(&mut self, now: Instant) -> bool {
         let since = |sent: Option<&(Awaited, Instant)>| sent.map_or(Duration::ZERO, |&(_, at)| now - at);
         let (oldest, latest) = (since(self.awaited.front()), since(self.awaited.back()));
         let is_slow = self.kind == CallKind::Prompt && oldest >= SLOW.0 && self.awaited.len() >= SLOW.1;
-        self.gathering = is_slow && latest * WRITES_PER_ROUND_TRIP < oldest;
+        let queueing = oldest.saturating_sub(self.distance);
+        self.gathering = is_slow && latest < queueing.max(oldest / WRITES_PER_ROUND_TRIP);
         self.gathering
     }
 
@@ -245,7 +256,17 @@ impl Links {
         let (due, awaited, questions) = Default::default();
         self.links.insert(
             id,
-            Link { kind, greeted: false, gathering: false, due, awaited, questions, quiet_since: now, bell },
+            Link {
+                kind,
+                greeted: false,
+                gathering: false,
+                distance: Duration::MAX,
+                due,
+                awaited,
+                questions,
+                quiet_since: now,
+                bell,
+            },
         );
         id
     }
@@ -255,14 +276,19 @@ impl Links {
 mod tests {
     use super::*;
 
-    /// When a link writes, in microseconds, if it has a question for every ten and each is answered after `round_trip`.
-    fn writes(round_trip: Duration) -> Vec<u64> {
+    /// When a link writes, in microseconds, if it has a question for every ten and each is answered after `round_trip`,
+    /// but for the first, which takes `distance`.
+    fn writes(distance: Duration, round_trip: Duration) -> Vec<u64> {
         let (mut links, start) = (Links::new(Options::default(), Arc::default()), Instant::now());
         let id = links.open(NodeId(0), "a0", CallKind::Prompt, start);
         let link = links.get_mut(id).unwrap();
+        link.await_reply(Awaited::Nodes, start);
+        link.take_answered(start + distance);
         let writes = (0..20_000).step_by(10).filter(|&micros| {
             let now = start + Duration::from_micros(micros);
-            link.awaited.retain(|&(_, sent)| now - sent < round_trip);
+            while link.awaited.front().is_some_and(|&(_, sent)| now - sent >= round_trip) {
+                link.take_answered(now);
+            }
             link.questions.push(Awaited::Nodes);
             (!link.gathers(now)).then(|| link.send_questions(&mut Vec::new(), now)).is_some()
         });
@@ -270,9 +296,19 @@ mod tests {
     }
 
     #[test]
-    fn only_a_slow_link_gathers_and_for_a_quarter_of_its_round_trip_at_most() {
-        assert_eq!(writes(Duration::from_micros(500)).len(), 2_000);
-        let slow = writes(Duration::from_millis(4));
+    fn a_quick_link_never_gathers() {
+        assert_eq!(writes(Duration::from_micros(100), Duration::from_micros(500)).len(), 2_000);
+    }
+
+    #[test]
+    fn a_crowded_link_writes_at_most_twice_in_a_round_trip() {
+        let crowded = writes(Duration::from_micros(500), Duration::from_millis(4));
+        assert!(crowded.iter().filter(|&&micros| micros >= 12_000).count() <= 4, "{crowded:?}");
+    }
+
+    #[test]
+    fn a_far_link_gathers_for_a_quarter_of_its_round_trip_at_most() {
+        let slow = writes(Duration::from_millis(4), Duration::from_millis(4));
         assert!(slow.iter().filter(|&&micros| micros >= 12_000).count() <= 10, "{slow:?}");
         assert!(slow.windows(2).all(|pair| pair[1] - pair[0] <= 1_010), "{slow:?}");
     }

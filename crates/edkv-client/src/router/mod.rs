@@ -198,9 +198,9 @@ impl Router {
     }
 
     fn receive_one(&mut self, id: LinkId, tokens: &mut Tokens, now: Instant) -> Result<(), Stop> {
-        let awaited = &mut self.links.get_mut(id).ok_or(Stop::Incomplete)?.awaited;
-        let reply = awaited.front().ok_or(ProtocolError::MalformedReply)?.0.shape().decode(tokens)?;
-        match (awaited.pop_front().expect("it has a front").0, reply) {
+        let link = self.links.get_mut(id).ok_or(Stop::Incomplete)?;
+        let reply = link.awaited.front().ok_or(ProtocolError::MalformedReply)?.0.shape().decode(tokens)?;
+        match (link.take_answered(now), reply) {
             (Awaited::Call(call), reply) => {
                 let line = LineId::of(&call);
                 self.conclude(call, id.node, reply);
