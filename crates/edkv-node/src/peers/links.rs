@@ -30,8 +30,8 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// short: one that encoded every shard's backlog would outlast the leases.
 const CONGESTED_BYTES: usize = 512 << 10;
 /// The longest that a peer waits its turn: so much for each node of the cluster, up to a limit.
-const TURN_PER_NODE: Duration = Duration::from_millis(4);
-const LATEST_TURN: Duration = Duration::from_secs(4);
+const TURN_PER_NODE: Duration = Duration::from_millis(10);
+const LATEST_TURN: Duration = Duration::from_secs(10);
 /// A buffer that has grown beyond this is not kept for use again.
 const KEPT_BYTES: usize = 2 << 20;
 /// How often the links are compared with the placement.

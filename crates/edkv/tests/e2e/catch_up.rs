@@ -78,8 +78,8 @@ fn a_replica_with_a_damaged_checkpoint() -> Result<()> {
 /// Only the least wait is asserted, since a busy machine can add any amount.
 #[test]
 fn a_node_of_a_large_cluster_waits_its_turn() -> Result<()> {
-    /// With so many nodes, the turn of `b0` comes 0.75 s after it is back.
-    const NODES: u32 = 300;
+    /// With so many nodes, the turn of `b0` comes 0.74 s after it is back.
+    const NODES: u32 = 120;
     const LEAST_WAIT: Duration = Duration::from_millis(700);
 
     let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
