@@ -69,6 +69,7 @@
 
 mod candidate;
 mod config;
+mod data;
 mod disk;
 mod entry;
 mod follower;
@@ -85,7 +86,8 @@ mod storage;
 mod vetting;
 
 pub use config::{Config, Window};
-pub use entry::{Data, Ending, Entry, Payload};
+pub use data::Data;
+pub use entry::{Ending, Entry, Payload};
 pub use ids::{History, Incarnation, Index, NodeId, Position, Term, Time};
 pub use leader::{Barrier, Change, ChangeError, Passage, Refusal, Tail};
 pub use ledger::{Cut, Epoch, Fate, Ledger, Receipt, SyncError};

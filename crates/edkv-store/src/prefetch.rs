@@ -7,12 +7,12 @@
 //! None of this changes anything, or need be right.
 
 use std::num::NonZeroU64;
-use std::sync::Arc;
 
 use smallvec::SmallVec;
+use triomphe::Arc;
 
-use crate::effect::{Effect, keys};
-use crate::record::COUNTS_BYTES;
+use crate::effect::keys;
+use crate::record::COUNT_BYTES;
 use crate::table::{Key, Table};
 
 /// How many keys are worth asking for together. A core can wait for only some tens of lines at once.
@@ -36,23 +36,22 @@ impl Prefetch {
 }
 
 /// Takes every step for the first [`PREFETCH_KEYS`] that `effects` change.
-pub(crate) fn prefetch_changes<'a>(table: &Table, effects: impl Iterator<Item = &'a Effect> + Clone) {
-    effects.clone().take(PREFETCH_KEYS).for_each(fetch_shared);
-    let keys = effects.flat_map(|effect| keys(effect)).take(PREFETCH_KEYS);
+pub(crate) fn prefetch_changes<'a>(table: &Table, effects: impl Iterator<Item = &'a [u8]>) {
+    let keys = effects.flat_map(keys).take(PREFETCH_KEYS);
     let mut underway: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| Prefetch::new(table.key(key))).collect();
     while !underway.is_empty() {
         underway.retain(|prefetch| table.prefetch(prefetch));
     }
 }
 
-/// Asks for the start of `bytes`, and for their counts.
+/// Asks for the start of `bytes`, and for their count.
 pub(crate) fn fetch_shared(bytes: &Arc<[u8]>) {
-    fetch(bytes.as_ptr().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + bytes.len().min(USUAL_BYTES));
+    fetch(bytes.heap_ptr(), COUNT_BYTES + bytes.len().min(USUAL_BYTES));
 }
 
 /// Asks only for what a clone or a drop of `bytes` changes.
-pub(crate) fn fetch_counts(bytes: &Arc<[u8]>) {
-    branches::prefetch_write_data::<u8, 0>(bytes.as_ptr().wrapping_sub(COUNTS_BYTES));
+pub(crate) fn fetch_count(bytes: &Arc<[u8]>) {
+    branches::prefetch_write_data::<_, 0>(bytes.heap_ptr());
 }
 
 /// Asks for the `len` bytes from `start`.

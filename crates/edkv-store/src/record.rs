@@ -1,20 +1,20 @@
 //! A key with its value and its expiry. Records never change: a write makes a new one, so that the table, the
 //! undo log, snapshots and even the Raft log can share them.
 
-use std::sync::Arc;
+use triomphe::Arc;
 
 use crate::effect::{Change, Kind, decode, encode};
 use crate::fields::Fields;
-use crate::prefetch::{fetch_counts, fetch_shared};
+use crate::prefetch::{fetch_count, fetch_shared};
 use crate::table::Table;
 
-/// An `Arc` keeps its two counts just before its contents.
-pub(crate) const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+/// An `Arc` keeps its count just before its contents.
+pub(crate) const COUNT_BYTES: usize = size_of::<usize>();
 
-/// What `bytes` take behind an `Arc`: two counts more, and about an eighth for the allocator's size classes and the
+/// What `bytes` take behind an `Arc`: a count more, and about an eighth for the allocator's size classes and the
 /// gaps in its pages.
 pub(crate) const fn allocation(bytes: usize) -> usize {
-    (COUNTS_BYTES + bytes) * 9 / 8
+    (COUNT_BYTES + bytes) * 9 / 8
 }
 
 const WELL_FORMED: &str = "a packed record was validated, or encoded here";
@@ -45,7 +45,7 @@ impl Record {
         const LONGEST_HEADER: usize = 24;
         let mut bytes = Vec::with_capacity(LONGEST_HEADER + change.key.len() + change.body.len());
         encode(change, &mut bytes);
-        Self::Packed(bytes.into())
+        Self::Packed(bytes.as_slice().into())
     }
 
     pub(crate) fn large(key: &[u8], expires_at: Option<u64>, fields: Table) -> Self {
@@ -68,7 +68,7 @@ impl Record {
 
     pub(crate) fn prefetch_count(&self) {
         if let Self::Packed(bytes) = self {
-            fetch_counts(bytes);
+            fetch_count(bytes);
         }
     }
 

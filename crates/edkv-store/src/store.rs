@@ -99,14 +99,14 @@ impl Store {
 
     /// Takes the next committed effect. One that this store holds speculatively becomes permanent, and any other
     /// is applied. Indexes may have gaps, for the log's other kinds of entry.
-    pub fn commit(&mut self, index: u64, effect: &Effect) -> Result<Garbage, CommitError> {
+    pub fn commit(&mut self, index: u64, effect: &[u8]) -> Result<Garbage, CommitError> {
         self.commit_all([(index, effect)].into_iter())
     }
 
     /// The same for several, which is much faster than one at a time.
     pub fn commit_all<'a>(
         &mut self,
-        mut effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
+        mut effects: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<Garbage, CommitError> {
         let mut garbage = Garbage::default();
         while effects.clone().next().is_some() {
@@ -124,11 +124,10 @@ impl Store {
         Ok(garbage)
     }
 
-    fn apply(&mut self, effect: &Effect, garbage: &mut Garbage) -> Result<(), Malformed> {
+    fn apply(&mut self, effect: &[u8], garbage: &mut Garbage) -> Result<(), Malformed> {
         validate(effect)?;
         for (change, encoded) in decode::<Change>(effect) {
-            let large = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
-            match apply(&mut self.keyspace.table, &change, || self.spares.copy(encoded).unwrap_or_else(large)) {
+            match apply(&mut self.keyspace.table, &change, || self.spares.copy(encoded)) {
                 Undo::Displaced { record: Record::Packed(record), .. } => self.spares.keep(record),
                 undo => garbage.keep(undo),
             }
@@ -165,7 +164,7 @@ impl Store {
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         validate(chunk)?;
         for (change, encoded) in decode::<Change>(chunk) {
-            apply(&mut self.keyspace.table, &change, || encoded.into());
+            apply(&mut self.keyspace.table, &change, || self.spares.copy(encoded));
         }
         Ok(())
     }
@@ -212,6 +211,6 @@ impl Store {
     /// The bytes of heap that the keys and the speculation take, with an allowance for the allocator's rounding.
     /// What only an unfinished [`Snapshot`] keeps alive is not counted.
     pub fn memory(&self) -> usize {
-        self.keyspace.memory() + self.spares.memory()
+        self.keyspace.memory()
     }
 }
