@@ -13,6 +13,7 @@ use rustix::net::sockopt;
 use tokio::io::AsyncWrite;
 
 use crate::buffer::ReadBuffer;
+use crate::crew;
 use crate::node::Node;
 use crate::session::Session;
 
@@ -62,7 +63,7 @@ impl Connection<'_> {
 
         let mut has_had_enough = false;
         loop {
-            let consumed = self.session.run(self.input.unread());
+            let consumed = crew::running(|| self.session.run(self.input.unread()));
             self.input.consume(consumed);
 
             let was_backed_up = self.session.is_backed_up();

@@ -1,5 +1,6 @@
 //! Measuring how hard a client thread works, and how much of that is for each of its connections.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 /// A thread takes stock this often, while it has work.
@@ -8,11 +9,43 @@ pub(super) const PERIOD: Duration = Duration::from_millis(10);
 const LONGEST_TURN: Duration = Duration::from_millis(1);
 /// A thread that can give all its connections a turn in less than this has room, however busy it looks.
 const LONGEST_PASS: Duration = Duration::from_micros(250);
+/// Unless it spends more than this share of its time on the commands themselves, which no batching makes cheaper.
+const MOST_RUNNING: f32 = 0.5;
+
+thread_local! {
+    /// The time that the turn under way has spent on commands.
+    static RUNNING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Calls `run`, and counts that as time spent on commands.
+pub(crate) fn running<T>(run: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = run();
+    RUNNING.set(RUNNING.get() + began.elapsed());
+    result
+}
+
+/// One turn of one connection.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub(super) ended: Instant,
+    worked: Duration,
+    running: Duration,
+}
+
+impl Turn {
+    /// The one that has just ended on this thread.
+    pub(super) fn since(began: Instant) -> Self {
+        let ended = Instant::now();
+        Self { ended, worked: (ended - began).min(LONGEST_TURN), running: RUNNING.take().min(LONGEST_TURN) }
+    }
+}
 
 /// Adds up the turns of one thread, or of one connection.
 pub(super) struct Meter {
     since: Instant,
     worked: Duration,
+    running: Duration,
     turns: u32,
 }
 
@@ -22,21 +55,26 @@ pub(super) struct Reading {
     /// The share of the time that went on turns. The event loop's own work is left out, so a thread that has no time to
     /// spare shows about 0.9.
     pub(super) share: f32,
+    /// The part of that which went on commands, and not on reading and writing.
+    running: f32,
     pub(super) mean_turn: Duration,
 }
 
 impl Meter {
     pub(super) fn new(since: Instant) -> Self {
-        Self { since, worked: Duration::ZERO, turns: 0 }
+        Self { since, worked: Duration::ZERO, running: Duration::ZERO, turns: 0 }
     }
 
     /// Once a [`PERIOD`] or more has passed, gives a reading and starts again.
-    pub(super) fn count_turn(&mut self, began: Instant, ended: Instant) -> Option<Reading> {
-        self.worked += (ended - began).min(LONGEST_TURN);
+    pub(super) fn count(&mut self, turn: Turn) -> Option<Reading> {
+        self.worked += turn.worked;
+        self.running += turn.running;
         self.turns += 1;
-        let span = ended - self.since;
-        let Self { worked, turns, .. } = (span >= PERIOD).then(|| std::mem::replace(self, Self::new(ended)))?;
-        Some(Reading { share: worked.div_duration_f32(span), mean_turn: worked / turns })
+        let span = turn.ended - self.since;
+        let Self { worked, running, turns, .. } =
+            (span >= PERIOD).then(|| std::mem::replace(self, Self::new(turn.ended)))?;
+        let [share, running] = [worked, running].map(|time| time.div_duration_f32(span));
+        Some(Reading { share, running, mean_turn: worked / turns })
     }
 }
 
@@ -44,7 +82,7 @@ impl Reading {
     /// How much of a thread this work needs, if one turn for each of its connections takes `pass`. A few connections
     /// that pipeline can keep a thread busy with small batches, and would only send larger ones if it had less time.
     pub(super) fn need(self, pass: Duration) -> f32 {
-        self.share.min(pass.div_duration_f32(LONGEST_PASS))
+        self.share.min(pass.div_duration_f32(LONGEST_PASS).max(self.running / MOST_RUNNING))
     }
 }
 

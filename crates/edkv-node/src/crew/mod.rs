@@ -21,7 +21,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
-use self::load::{Load, Meter};
+pub(crate) use self::load::running;
+use self::load::{Load, Meter, Turn};
 use self::rota::{Plan, Rota};
 use crate::threads::{self, Slice};
 
@@ -102,9 +103,9 @@ impl Thread {
             if let Poll::Ready(ended) = connection.as_mut().poll(cx) {
                 return Poll::Ready(ended.map(|()| None));
             }
-            let ended = Instant::now();
-            self.count_turn(began, ended);
-            let to = meter.count_turn(began, ended).and_then(|reading| {
+            let turn = Turn::since(began);
+            self.count(turn);
+            let to = meter.count(turn).and_then(|reading| {
                 self.pass.update(|pass| pass + reading.mean_turn);
                 self.plan.borrow_mut().place(reading.need(reading.mean_turn))
             });
@@ -116,9 +117,9 @@ impl Thread {
         Ok(())
     }
 
-    fn count_turn(&self, began: Instant, ended: Instant) {
+    fn count(&self, turn @ Turn { ended, .. }: Turn) {
         self.last_turn_ended.set(ended);
-        if let Some(reading) = self.meter.borrow_mut().count_turn(began, ended) {
+        if let Some(reading) = self.meter.borrow_mut().count(turn) {
             self.busy.update(|busy| busy.followed_by(reading.share, ended));
             self.plan.replace(self.crew.rota.lock().report(self.number, reading.need(self.pass.take()), ended));
         }
