@@ -1,5 +1,7 @@
 //! The node's only sources of time and chance.
 
+use std::time::Duration;
+
 use ed_raft::Time;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -8,6 +10,11 @@ use crate::shard::Now;
 /// Reads both clocks. The boot clock runs on through a suspend, as a lease requires, and nobody can set it.
 pub(crate) fn now() -> Now {
     Now { time: Time(nanos(ClockId::Boottime)), unix_ms: nanos(ClockId::Realtime) / 1_000_000 }
+}
+
+/// The processor time that the calling thread has used.
+pub(crate) fn worked() -> Duration {
+    Duration::from_nanos(nanos(ClockId::ThreadCPUTime))
 }
 
 fn nanos(clock: ClockId) -> u64 {

@@ -78,12 +78,10 @@ impl Inbox {
     }
 
     /// Passes on tokens that are now on disk.
-    pub(crate) fn flushed(&self, tokens: impl Iterator<Item = (u32, FlushToken)>) {
+    pub(crate) fn flushed(&self, tokens: &mut Vec<(u32, FlushToken)>) {
         let mut news = self.news.lock();
-        news.flushed.extend(tokens);
-        if !news.flushed.is_empty() {
-            self.wake_by(news, Time::ZERO);
-        }
+        news.flushed.append(tokens);
+        self.wake_by(news, Time::ZERO);
     }
 
     pub(crate) fn take_flushed(&self) -> Vec<(u32, FlushToken)> {

@@ -4,8 +4,8 @@
 //! packet, and all that they have for the disk in one batch. It has its own links to each peer, and reads the
 //! links of the peers' lanes.
 //!
-//! Heartbeats wake a lane a hundred times a second, however few shards they are for. So a shard that has stored nothing
-//! for a while *rests* on the first lane, and the others can sleep. It goes back to its own when it has work.
+//! The shards that lead here are dealt round as many lanes as their [`Spread`] calls for. One that follows goes to the
+//! lane that reads its leader's letters, so that they need no second thread.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,12 +19,10 @@ use crate::node::Node;
 use crate::peers::Links;
 use crate::placing::Reign;
 use crate::shard::{FlushToken, Now, Output, Shard};
+use crate::spread::Spread;
 
 /// The most snapshots that a lane sends at once. They share its connections with everything else.
 const MAX_TRANSFERS: usize = 2;
-/// The lane that idle shards rest on, and how long they are idle first.
-const RESTING_LANE: usize = 0;
-const REST_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Lane {
     node: Arc<Node>,
@@ -36,6 +34,8 @@ pub(crate) struct Lane {
     tokens: Vec<(u32, FlushToken)>,
     /// The shards to pass on when the round is over, each with its next lane.
     leaving: Vec<(u32, usize)>,
+    /// When it last reported to the [`Spread`], and its processor time then.
+    reported: (Time, Duration),
 }
 
 /// What a lane remembers of a shard between rounds.
@@ -43,13 +43,13 @@ pub(crate) struct Lane {
 struct Tended {
     due: Time,
     transferring: bool,
-    /// When it came to this lane, or last had more to do than heartbeats.
-    worked_at: Time,
 }
 
 /// What a lane keeps count of during a round.
 struct Round {
     now: Now,
+    /// How many lanes are in use.
+    lanes: usize,
     /// How many snapshots it is sending.
     transfers: usize,
     /// The age of the oldest speculative write that it has met.
@@ -74,11 +74,13 @@ impl Lane {
             batch: Batch::new(),
             tokens: Vec::new(),
             leaving: Vec::new(),
+            reported: Default::default(),
         };
         let inbox = &node.lanes[number];
         let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
         loop {
             let began = clock::now().time;
+            lane.report_work(began);
             lane.read_news();
             let due = lane.round();
             inbox.sleep_until(&alarm, due).await;
@@ -86,7 +88,14 @@ impl Lane {
         }
     }
 
-    /// An election that follows a stall is no fault of the network's, and the operator needs to know which it was.
+    fn report_work(&mut self, now: Time) {
+        if now - self.reported.0 >= Spread::REPORT_EVERY {
+            let (_, before) = std::mem::replace(&mut self.reported, (now, clock::worked()));
+            self.node.spread.lock().report(self.reported.1 - before, now);
+        }
+    }
+
+    /// Slow syncs after a stall are no fault of the network's, and the operator needs to know which it was.
     fn report_stall(&self, due: Time) {
         let late = clock::now().time - due;
         if late > self.node.cluster.timing.lease / 2 {
@@ -102,8 +111,7 @@ impl Lane {
         for (shard, due) in inbox.take_stirred() {
             // One that has gone to another lane since was stirred again there, and collected from in full.
             if self.node.lane_of(shard) == self.number {
-                let tended =
-                    self.shards.entry(shard).or_insert(Tended { due, transferring: false, worked_at: now.time });
+                let tended = self.shards.entry(shard).or_insert(Tended { due, transferring: false });
                 tended.due = tended.due.min(due);
             }
         }
@@ -114,7 +122,7 @@ impl Lane {
         let now = clock::now();
         let mut shards = std::mem::take(&mut self.shards);
         let transfers = shards.values().filter(|tended| tended.transferring).count();
-        let mut round = Round { now, transfers, longest_wait: Duration::ZERO };
+        let mut round = Round { now, lanes: self.node.spread.lock().lanes(), transfers, longest_wait: Duration::ZERO };
         shards.retain(|&number, tended| tended.due > now.time || self.tend(number, tended, &mut round));
         self.shards = shards;
         self.links.flush();
@@ -127,9 +135,9 @@ impl Lane {
 
     /// Collects from one shard, and returns whether that is still this lane's.
     fn tend(&mut self, number: u32, tended: &mut Tended, round: &mut Round) -> bool {
-        let (now, own_lane) = (round.now, self.node.own_lane_of(number));
-        // A snapshot's parts must all take one connection.
-        let may_transfer = round.transfers < MAX_TRANSFERS && own_lane == self.number;
+        // Snapshots are spread over all the lanes, and the parts of each must take one connection.
+        let (now, transfer_lane) = (round.now, self.node.dealt_to(number, self.node.lanes.len()));
+        let may_transfer = round.transfers < MAX_TRANSFERS && transfer_lane == self.number;
         round.transfers -= usize::from(tended.transferring);
         let collect = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
@@ -144,7 +152,7 @@ impl Lane {
         };
         let collected = self.node.with_shard_quietly(number, collect);
         let (leadership, wants_transfer) = collected.unwrap_or_default();
-        leadership.report(self.node.replace_leadership(number, leadership), &self.node);
+        leadership.report(number, self.node.replace_leadership(number, leadership), &self.node);
         if collected.is_none() {
             return false;
         }
@@ -157,13 +165,11 @@ impl Lane {
         self.tokens.extend(token.map(|token| (number, token)));
         self.node.log.discard(self.output.take_garbage());
 
-        let next_lane = if token.is_some() || tended.transferring || wants_transfer {
-            tended.worked_at = now.time;
-            own_lane
-        } else if now.time - tended.worked_at > REST_AFTER {
-            RESTING_LANE
-        } else {
-            self.number
+        let next_lane = match leadership.leading {
+            None => self.node.heard_on(number),
+            Some(_) if tended.transferring => self.number,
+            Some(_) if wants_transfer => transfer_lane,
+            Some(_) => self.node.dealt_to(number, round.lanes),
         };
         self.leaving.extend((next_lane != self.number).then_some((number, next_lane)));
         next_lane == self.number
@@ -176,9 +182,10 @@ impl Leadership {
     }
 
     /// Tells the rest of the node what has changed.
-    fn report(&self, before: Self, node: &Node) {
+    fn report(&self, shard: u32, before: Self, node: &Node) {
         if self.leading.is_some() && self.leading != before.leading {
             node.metrics.elections.inc();
+            node.deal(shard);
         }
         if let Some(reign) = before.reign.filter(|_| before.leading.is_some() && self.leading.is_none()) {
             tracing::info!(shard = reign.shard, epoch = reign.epoch.0, "no longer leading");

@@ -40,6 +40,7 @@ mod security;
 mod serve;
 mod session;
 pub mod shard;
+mod spread;
 mod steward;
 mod storage;
 mod threads;

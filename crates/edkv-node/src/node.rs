@@ -20,6 +20,7 @@ use crate::placing::{Host, Leaders};
 use crate::security::Security;
 use crate::serve::Options;
 use crate::shard::{Now, Shard, Urgency};
+use crate::spread::Spread;
 use crate::storage::LogQueue;
 
 /// How far a shard's memory may drift before a client's thread, and not only its lane, updates the node's total. All
@@ -38,6 +39,8 @@ pub(crate) struct Node {
     /// One for every shard of the cluster, and one for the registry.
     slots: Vec<Slot>,
     pub(crate) lanes: Vec<Inbox>,
+    pub(crate) spread: Mutex<Spread>,
+    dealt: AtomicUsize,
     pub(crate) express: Express,
     pub(crate) log: LogQueue,
     pub(crate) leaders: Leaders,
@@ -50,14 +53,17 @@ pub(crate) struct Node {
 }
 
 /// Aligned so that two shards' locks never share a cache line.
+#[derive(Default)]
 #[repr(align(64))]
 struct Slot {
     /// Nobody holds this for more than some tens of microseconds, and nobody holds two.
     shard: Mutex<Option<Box<Shard>>>,
     /// The one lane that collects from the shard, which keeps its records and letters in order.
     lane: AtomicUsize,
-    /// That lane, unless the shard is resting. News from the log always comes this way.
-    own_lane: usize,
+    /// The lane that last read a letter for it.
+    heard_on: AtomicUsize,
+    /// The value of `dealt` when it last began to lead.
+    turn: AtomicUsize,
     leadership: Mutex<Leadership>,
     /// The shard's part of the node's `memory`. It changes only under the lock.
     counted: AtomicU64,
@@ -90,22 +96,11 @@ impl Node {
         lanes: Vec<Inbox>,
         express: Express,
     ) -> Self {
-        // The replicas that it holds now are dealt round the lanes. Any that it gets later fall as they may.
-        let mut dealt = 0..;
-        let slot = |(group, placed): (u32, &edkv_cluster::ShardPlacement)| {
-            let turn = if placed.is_held_by(me.number) { dealt.next() } else { None };
-            let own_lane = turn.unwrap_or(group as usize) % lanes.len();
-            Slot {
-                shard: Mutex::new(None),
-                counted: AtomicU64::new(0),
-                lane: AtomicUsize::new(own_lane),
-                own_lane,
-                leadership: Mutex::default(),
-            }
-        };
         Self {
-            slots: placement.groups().map(slot).collect(),
+            slots: placement.groups().map(|_| Slot::default()).collect(),
+            spread: Mutex::new(Spread::new(lanes.len(), clock::now().time)),
             lanes,
+            dealt: AtomicUsize::new(0),
             express,
             log: LogQueue::default(),
             leaders: Leaders::new(placement.groups().count()),
@@ -194,8 +189,22 @@ impl Node {
         self.slots[shard as usize].lane.load(Ordering::SeqCst)
     }
 
-    pub(crate) fn own_lane_of(&self, shard: u32) -> usize {
-        self.slots[shard as usize].own_lane
+    pub(crate) fn heard_on(&self, shard: u32) -> usize {
+        self.slots[shard as usize].heard_on.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_heard_on(&self, shard: u32, lane: usize) {
+        self.slots.get(shard as usize).inspect(|slot| slot.heard_on.store(lane, Ordering::Relaxed));
+    }
+
+    /// Gives `shard`, which has just begun to lead here, the next turn.
+    pub(crate) fn deal(&self, shard: u32) {
+        self.slots[shard as usize].turn.store(self.dealt.fetch_add(1, Ordering::Relaxed), Ordering::Relaxed);
+    }
+
+    /// The lane that `shard` falls to, when those that lead here are dealt round so many `lanes`.
+    pub(crate) fn dealt_to(&self, shard: u32, lanes: usize) -> usize {
+        self.slots[shard as usize].turn.load(Ordering::Relaxed) % lanes
     }
 
     /// Only the lane that has `shard` may call this, once it has delivered all that it collected.

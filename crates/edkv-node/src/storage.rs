@@ -94,6 +94,7 @@ impl LogQueue {
 /// The log thread. It returns only if the disk fails, and no token of that write or a later one ever comes back.
 pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> {
     let (mut batch, mut tokens) = (Batch::new(), Vec::new());
+    let mut by_lane = vec![Vec::new(); node.lanes.len()];
     let mut surveyed = Instant::now();
     loop {
         node.log.take(&mut batch, &mut tokens);
@@ -107,10 +108,10 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
                 "a flush took {took:.0?}: syncs, votes and handovers wait for the disk"
             );
         }
-        for (number, lane) in node.lanes.iter().enumerate() {
-            lane.flushed(tokens.iter().filter(|(shard, _)| node.own_lane_of(*shard) == number).copied());
+        tokens.drain(..).for_each(|(shard, token)| by_lane[node.lane_of(shard)].push((shard, token)));
+        for (lane, tokens) in node.lanes.iter().zip(&mut by_lane).filter(|(_, tokens)| !tokens.is_empty()) {
+            lane.flushed(tokens);
         }
-        tokens.clear();
 
         if batch.len() > KEPT_BATCH_BYTES {
             batch = Batch::new();

@@ -37,6 +37,7 @@ pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: Strea
                     node.express.send_all(shard, answers.unwrap_or_default());
                 }
                 Frame::Letter { shard, letter } => {
+                    node.note_heard_on(shard, caller.lane % node.lanes.len());
                     node.with_shard(shard, |shard| shard.receive(now, caller.node, letter));
                 }
                 Frame::News(news) => news.tell(&*node),

@@ -190,7 +190,7 @@ impl Shard {
         self.take_express()
     }
 
-    /// Learns that everything up to `token` is on disk.
+    /// Learns that everything up to `token` is on disk. Tokens may come back in any order.
     pub fn flushed(&mut self, now: Now, token: FlushToken) {
         if token.instance == self.instance && !self.is_halted() {
             let is_routine = self.is_steady(now);
