@@ -1,23 +1,28 @@
 //! What a log is made of.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use std::sync::Arc;
 
-use crate::{Data, History, Roster, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{History, Roster, Term};
+
+/// The host's part of an entry. The protocol never looks inside.
+pub type Data = Arc<[u8]>;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Entry<D = Data> {
+pub struct Entry {
     /// The term of the leader that appended it.
     pub term: Term,
     /// What it says.
-    pub payload: Payload<D>,
+    pub payload: Payload,
 }
 
 /// What an entry says.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Payload<D = Data> {
+pub enum Payload {
     /// A write of the host's.
-    Data(D),
+    Data(#[serde(with = "as_bytes")] Data),
     /// The first entry of every term. Once committed, it begins an epoch.
     Settle {
         /// Drawn by the group's first leader, and repeated by the others.
@@ -47,34 +52,34 @@ impl Entry {
 
     /// What the entry counts for against every bound in bytes: its data and its overhead.
     pub fn size(&self) -> u64 {
-        Self::OVERHEAD + self.payload.data().map_or(0, |data| data.len() as u64)
+        match &self.payload {
+            Payload::Data(data) => Self::OVERHEAD + data.len() as u64,
+            Payload::Settle { .. } | Payload::Roster(_) | Payload::Founded => Self::OVERHEAD,
+        }
     }
 
-    /// See [`Data::prefetch`].
+    /// Asks for the count that a clone or a drop of the entry will change, which lies just before the data. It is
+    /// seldom in this core's cache, and the waits for a run of entries overlap only if they are asked for first.
     pub(crate) fn prefetch(&self) {
-        self.payload.data().inspect(|data| data.prefetch());
+        if let Payload::Data(data) = &self.payload {
+            branches::prefetch_write_data::<u8, 0>(data.as_ptr().wrapping_sub(2 * size_of::<usize>()));
+        }
     }
 }
 
-impl<D> Payload<D> {
-    fn data(&self) -> Option<&D> {
-        if let Self::Data(data) = self { Some(data) } else { None }
-    }
-}
+/// Serde would otherwise treat data as a sequence, a byte at a time.
+mod as_bytes {
+    use std::borrow::Cow;
 
-/// Reads a run of entries, so that their data shares one block.
-pub(crate) fn deserialize_run<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Entry>, D::Error> {
-    let borrowed = Vec::<Entry<&[u8]>>::deserialize(deserializer)?;
-    if borrowed.is_empty() {
-        return Ok(Vec::new());
+    use serde::{Deserializer, Serializer};
+
+    use super::Data;
+
+    pub(super) fn serialize<S: Serializer>(data: &Data, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(data)
     }
-    let pieces: Vec<&[u8]> = borrowed.iter().filter_map(|entry| entry.payload.data().copied()).collect();
-    let mut data = Data::together(&pieces);
-    let mut own = |payload| match payload {
-        Payload::Data(_) => Payload::Data(data.next().expect("each had a piece")),
-        Payload::Settle { history, previous } => Payload::Settle { history, previous },
-        Payload::Roster(roster) => Payload::Roster(roster),
-        Payload::Founded => Payload::Founded,
-    };
-    Ok(borrowed.into_iter().map(|Entry { term, payload }| Entry { term, payload: own(payload) }).collect())
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Data, D::Error> {
+        serde_bytes::deserialize::<Cow<[u8]>, D>(deserializer).map(Data::from)
+    }
 }

@@ -69,7 +69,6 @@
 
 mod candidate;
 mod config;
-mod data;
 mod disk;
 mod entry;
 mod follower;
@@ -86,8 +85,7 @@ mod storage;
 mod vetting;
 
 pub use config::{Config, Window};
-pub use data::Data;
-pub use entry::{Ending, Entry, Payload};
+pub use entry::{Data, Ending, Entry, Payload};
 pub use ids::{History, Incarnation, Index, NodeId, Position, Term, Time};
 pub use leader::{Barrier, Change, ChangeError, Passage, Refusal, Tail};
 pub use ledger::{Cut, Epoch, Fate, Ledger, Receipt, SyncError};

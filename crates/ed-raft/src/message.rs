@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::entry::deserialize_run;
 use crate::{Entry, History, Incarnation, Index, Ledger, NodeId, Position, Standing, Term, Time};
 
 /// One message from a replica to another of its group.
@@ -106,7 +105,6 @@ pub struct Append {
     /// The entry that comes before `entries`. The follower must hold it.
     pub previous: Position,
     /// The entries. An append without any is a heartbeat, and is answered without waiting for the disk.
-    #[serde(deserialize_with = "deserialize_run")]
     pub entries: Vec<Entry>,
     /// The leader's commit index.
     pub commit: Index,

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::entry::deserialize_run;
 use crate::{Entry, Incarnation, Index, Ledger, NodeId, Release, Roster, Standing, Status, Term};
 
 /// What the host knows about its disk at a start. A disk cannot vouch for itself, so the host needs evidence that is
@@ -65,7 +64,6 @@ pub struct Write {
     /// The entries that stay. Any stored beyond this index are dropped.
     pub after: Index,
     /// The entries that follow them.
-    #[serde(deserialize_with = "deserialize_run")]
     pub entries: Vec<Entry>,
     /// An index that is known to be committed.
     pub commit: Index,
@@ -79,7 +77,6 @@ pub struct Stored {
     /// The committed state that the host's snapshot holds, if it has one.
     pub ledger: Ledger,
     /// The log after the ledger's last entry.
-    #[serde(deserialize_with = "deserialize_run")]
     pub entries: Vec<Entry>,
     /// An index that is known to be committed.
     pub commit: Index,

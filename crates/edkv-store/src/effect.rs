@@ -1,8 +1,9 @@
 //! What goes in the log. An effect is a run of changes, each of which says what a key *became*: no replica
 //! needs a clock or a command's logic to apply one. Snapshot chunks and records in memory use the same encoding.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use triomphe::Arc;
 
 /// The bytes of one log entry: all that one command, or one `MULTI`, changed.
 pub type Effect = Arc<[u8]>;

@@ -25,8 +25,14 @@ impl Garbage {
     pub(crate) fn keep(&mut self, undo: Undo) {
         match undo {
             Undo::Displaced { record: record @ Record::Packed(_), .. } => self.small.push(record),
-            Undo::Displaced { record: Record::Large(_), .. } | Undo::Flushed(_) => self.large.push(undo),
-            Undo::Created { .. } | Undo::Nothing => {}
+            undo => self.keep_if_large(undo),
+        }
+    }
+
+    /// For a record that has just been looked at, and so is cheapest to free now.
+    pub(crate) fn keep_if_large(&mut self, undo: Undo) {
+        if matches!(undo, Undo::Flushed(_) | Undo::Displaced { record: Record::Large(_), .. }) {
+            self.large.push(undo);
         }
     }
 }

@@ -5,9 +5,9 @@
 //! puts it back, newest first. The committed state is the table with the whole undo log played back.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use hashbrown::HashTable;
-use triomphe::Arc;
 
 use crate::effect::{Change, Kind};
 use crate::fields::Fields;

@@ -63,9 +63,9 @@ impl Leaf {
         }
     }
 
-    pub(crate) fn prefetch_record(&self, hash: NonZeroU64) {
+    pub(crate) fn prefetch_record(&self, hash: NonZeroU64, len: usize) {
         let slot = self.places.as_deref().and_then(|places| places[probe(places, hash, |it| it.hash == hash)].as_ref());
-        slot.inspect(|slot| slot.record.prefetch());
+        slot.inspect(|slot| slot.record.prefetch(len));
     }
 
     /// Takes every slot out, for the caller to build other leaves from.

@@ -21,7 +21,7 @@
 //!
 //! From the top down: `store` is the front door; `commands` give Redis's replies and ask a `transaction` for
 //! changes; `effect` encodes those; `keyspace` applies them and remembers how to take them back; `table` holds
-//! the `record`s in a form that can be copied for free. Beside them, `prefetch` and `spares` only make things faster.
+//! the `record`s in a form that can be copied for free. Beside them, `prefetch` only makes things faster.
 
 mod commands;
 mod effect;
@@ -35,7 +35,6 @@ mod queue;
 mod record;
 mod scan;
 mod snapshot;
-mod spares;
 mod store;
 mod table;
 mod transaction;

@@ -7,19 +7,21 @@
 //! None of this changes anything, or need be right.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
-use triomphe::Arc;
 
-use crate::effect::keys;
-use crate::record::COUNT_BYTES;
+use crate::effect::{Effect, keys};
+use crate::record::COUNTS_BYTES;
 use crate::table::{Key, Table};
 
 /// How many keys are worth asking for together. A core can wait for only some tens of lines at once.
 pub const PREFETCH_KEYS: usize = 32;
 const LINE_BYTES: usize = 64;
-/// How much of a record to ask for. The processor follows a longer one by itself.
-const USUAL_BYTES: usize = 256;
+/// How much of a record to ask for, in order to replace it: enough for a usual key.
+const HEAD: usize = 32;
+/// The same, to read it. The processor follows a longer one by itself.
+pub(crate) const WHOLE: usize = 256;
 
 /// A key on its way into the cache.
 #[derive(Clone, Copy, Debug)]
@@ -27,31 +29,34 @@ pub struct Prefetch {
     pub(crate) hash: NonZeroU64,
     /// How many steps from the root have been asked for.
     pub(crate) steps: u32,
+    /// How much of its record is wanted.
+    pub(crate) bytes: usize,
 }
 
 impl Prefetch {
-    pub(crate) fn new(key: Key) -> Self {
-        Self { hash: key.hash, steps: 0 }
+    pub(crate) fn new(key: Key, bytes: usize) -> Self {
+        Self { hash: key.hash, steps: 0, bytes }
     }
 }
 
 /// Takes every step for the first [`PREFETCH_KEYS`] that `effects` change.
-pub(crate) fn prefetch_changes<'a>(table: &Table, effects: impl Iterator<Item = &'a [u8]>) {
-    let keys = effects.flat_map(keys).take(PREFETCH_KEYS);
-    let mut underway: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| Prefetch::new(table.key(key))).collect();
+pub(crate) fn prefetch_changes<'a>(table: &Table, effects: impl Iterator<Item = &'a Effect> + Clone) {
+    effects.clone().take(PREFETCH_KEYS).for_each(|effect| fetch_shared(effect, HEAD));
+    let keys = effects.flat_map(|effect| keys(effect)).take(PREFETCH_KEYS);
+    let mut underway: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| Prefetch::new(table.key(key), HEAD)).collect();
     while !underway.is_empty() {
         underway.retain(|prefetch| table.prefetch(prefetch));
     }
 }
 
-/// Asks for the start of `bytes`, and for their count.
-pub(crate) fn fetch_shared(bytes: &Arc<[u8]>) {
-    fetch(bytes.heap_ptr(), COUNT_BYTES + bytes.len().min(USUAL_BYTES));
+/// Asks for up to `len` of `bytes`, and for their counts.
+pub(crate) fn fetch_shared(bytes: &Arc<[u8]>, len: usize) {
+    fetch(bytes.as_ptr().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + len.min(bytes.len()));
 }
 
 /// Asks only for what a clone or a drop of `bytes` changes.
-pub(crate) fn fetch_count(bytes: &Arc<[u8]>) {
-    branches::prefetch_write_data::<_, 0>(bytes.heap_ptr());
+pub(crate) fn fetch_counts(bytes: &Arc<[u8]>) {
+    branches::prefetch_write_data::<u8, 0>(bytes.as_ptr().wrapping_sub(COUNTS_BYTES));
 }
 
 /// Asks for the `len` bytes from `start`.

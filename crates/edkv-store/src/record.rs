@@ -1,28 +1,28 @@
 //! A key with its value and its expiry. Records never change: a write makes a new one, so that the table, the
 //! undo log, snapshots and even the Raft log can share them.
 
-use triomphe::Arc;
+use std::sync::Arc;
 
-use crate::effect::{Change, Kind, decode, encode};
+use crate::effect::{Change, Kind, encode};
 use crate::fields::Fields;
-use crate::prefetch::{fetch_count, fetch_shared};
+use crate::prefetch::{fetch_counts, fetch_shared};
 use crate::table::Table;
 
-/// An `Arc` keeps its count just before its contents.
-pub(crate) const COUNT_BYTES: usize = size_of::<usize>();
+/// An `Arc` keeps its two counts just before its contents.
+pub(crate) const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 
-/// What `bytes` take behind an `Arc`: a count more, and about an eighth for the allocator's size classes and the
+/// What `bytes` take behind an `Arc`: two counts more, and about an eighth for the allocator's size classes and the
 /// gaps in its pages.
 pub(crate) const fn allocation(bytes: usize) -> usize {
-    (COUNT_BYTES + bytes) * 9 / 8
+    (COUNTS_BYTES + bytes) * 9 / 8
 }
 
 const WELL_FORMED: &str = "a packed record was validated, or encoded here";
 
 #[derive(Clone)]
 pub(crate) enum Record {
-    /// A string or a small hash, as the one [`Change`] that would create it. After a plain `SET` on a leader,
-    /// this is the very allocation that is in the log. One made from a [spare](crate::spares) has padding at its end.
+    /// A string or a small hash, as the one [`Change`] that would create it. After a plain `SET` this is the
+    /// very allocation that is in the log.
     Packed(Arc<[u8]>),
     /// A hash that is too large to be rewritten whenever one field changes.
     Large(Arc<LargeHash>),
@@ -45,7 +45,7 @@ impl Record {
         const LONGEST_HEADER: usize = 24;
         let mut bytes = Vec::with_capacity(LONGEST_HEADER + change.key.len() + change.body.len());
         encode(change, &mut bytes);
-        Self::Packed(bytes.as_slice().into())
+        Self::Packed(bytes.into())
     }
 
     pub(crate) fn large(key: &[u8], expires_at: Option<u64>, fields: Table) -> Self {
@@ -60,15 +60,15 @@ impl Record {
         }
     }
 
-    pub(crate) fn prefetch(&self) {
+    pub(crate) fn prefetch(&self, len: usize) {
         if let Self::Packed(bytes) = self {
-            fetch_shared(bytes);
+            fetch_shared(bytes, len);
         }
     }
 
     pub(crate) fn prefetch_count(&self) {
         if let Self::Packed(bytes) = self {
-            fetch_count(bytes);
+            fetch_counts(bytes);
         }
     }
 
@@ -132,8 +132,4 @@ impl Record {
 #[inline]
 pub(crate) fn unpack(bytes: &[u8]) -> Change<'_> {
     postcard::from_bytes(bytes).expect(WELL_FORMED)
-}
-
-pub(crate) fn unpadded(bytes: &[u8]) -> &[u8] {
-    decode::<Change>(bytes).next().expect(WELL_FORMED).1
 }

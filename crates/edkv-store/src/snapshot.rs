@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use crate::effect::{Change, Field, encode};
 use crate::fields::as_pair;
-use crate::record::{Record, unpadded};
+use crate::record::Record;
 use crate::table::{Reader, Table};
 
 /// A chunk ends with the first string or field that takes it to this size.
@@ -35,7 +35,7 @@ impl Snapshot {
                 continue;
             }
             match self.records.next() {
-                Some(Record::Packed(bytes)) => chunk.extend_from_slice(unpadded(bytes)),
+                Some(Record::Packed(bytes)) => chunk.extend_from_slice(bytes),
                 Some(record @ Record::Large(hash)) => {
                     self.unfinished = Some((record.clone(), hash.fields.clone().into_reader()));
                 }

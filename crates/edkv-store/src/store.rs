@@ -5,12 +5,10 @@ use edkv_wire::resp::Writer;
 use crate::commands::Spec;
 use crate::effect::{Change, Effect, Malformed, decode, validate};
 use crate::garbage::Garbage;
-use crate::keyspace::{Keyspace, Undo, apply};
-use crate::prefetch::{PREFETCH_KEYS, Prefetch, prefetch_changes};
-use crate::record::Record;
+use crate::keyspace::{Keyspace, apply};
+use crate::prefetch::{PREFETCH_KEYS, Prefetch, WHOLE, prefetch_changes};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
-use crate::spares::Spares;
 use crate::table::Hasher;
 use crate::transaction::{Context, NeedsWindow, Outcome, Transaction, Workspace};
 use crate::watch::{Watch, Watches};
@@ -20,7 +18,6 @@ pub struct Store {
     keyspace: Keyspace,
     watches: Watches,
     workspace: Workspace,
-    spares: Spares,
 }
 
 /// Why a committed entry could not be applied. It changed nothing.
@@ -46,7 +43,7 @@ impl Store {
         let hasher = Hasher { seed };
         // Clients see the random choices, so those must not lead back to the seed.
         let workspace = Workspace::new(hasher.hash(b"random choices"));
-        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), workspace, spares: Spares::default() }
+        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), workspace }
     }
 
     /// Runs one command, speculatively, and writes its reply to `out`. `args[0]` is the command's name, and is not
@@ -99,14 +96,14 @@ impl Store {
 
     /// Takes the next committed effect. One that this store holds speculatively becomes permanent, and any other
     /// is applied. Indexes may have gaps, for the log's other kinds of entry.
-    pub fn commit(&mut self, index: u64, effect: &[u8]) -> Result<Garbage, CommitError> {
+    pub fn commit(&mut self, index: u64, effect: &Effect) -> Result<Garbage, CommitError> {
         self.commit_all([(index, effect)].into_iter())
     }
 
     /// The same for several, which is much faster than one at a time.
     pub fn commit_all<'a>(
         &mut self,
-        mut effects: impl Iterator<Item = (u64, &'a [u8])> + Clone,
+        mut effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
     ) -> Result<Garbage, CommitError> {
         let mut garbage = Garbage::default();
         while effects.clone().next().is_some() {
@@ -124,13 +121,11 @@ impl Store {
         Ok(garbage)
     }
 
-    fn apply(&mut self, effect: &[u8], garbage: &mut Garbage) -> Result<(), Malformed> {
+    fn apply(&mut self, effect: &Effect, garbage: &mut Garbage) -> Result<(), Malformed> {
         validate(effect)?;
         for (change, encoded) in decode::<Change>(effect) {
-            match apply(&mut self.keyspace.table, &change, || self.spares.copy(encoded)) {
-                Undo::Displaced { record: Record::Packed(record), .. } => self.spares.keep(record),
-                undo => garbage.keep(undo),
-            }
+            let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
+            garbage.keep_if_large(apply(&mut self.keyspace.table, &change, record));
         }
         self.watches.notice(effect);
         Ok(())
@@ -138,7 +133,7 @@ impl Store {
 
     /// Says that `key` will soon be used. Do so for several keys, and then take turns to [`Self::prefetch`] them.
     pub fn expect(&self, key: &[u8]) -> Prefetch {
-        let mut prefetch = Prefetch::new(self.keyspace.table.key(key));
+        let mut prefetch = Prefetch::new(self.keyspace.table.key(key), WHOLE);
         self.prefetch(&mut prefetch);
         prefetch
     }
@@ -164,7 +159,7 @@ impl Store {
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         validate(chunk)?;
         for (change, encoded) in decode::<Change>(chunk) {
-            apply(&mut self.keyspace.table, &change, || self.spares.copy(encoded));
+            apply(&mut self.keyspace.table, &change, || encoded.into());
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use siphasher::sip::SipHasher13;
 use triomphe::Arc;
 
 use crate::leaf::{Leaf, Slot};
-use crate::prefetch::{Prefetch, fetch};
+use crate::prefetch::{Prefetch, WHOLE, fetch};
 use crate::record::{Record, allocation};
 
 const BITS_PER_LEVEL: u32 = 4;
@@ -139,7 +139,7 @@ impl Table {
 
     /// Follows the steps that `prefetch` has asked for, and asks for the next. Returns whether there are more.
     pub(crate) fn prefetch(&self, prefetch: &mut Prefetch) -> bool {
-        let Prefetch { hash, steps } = *prefetch;
+        let Prefetch { hash, steps, bytes } = *prefetch;
         prefetch.steps += 1;
         let (mut node, mut depth) = (&self.root, 0);
         loop {
@@ -154,7 +154,7 @@ impl Table {
                     if depth == steps {
                         leaf.prefetch_place(hash)
                     } else {
-                        leaf.prefetch_record(hash)
+                        leaf.prefetch_record(hash, bytes)
                     }
                     return depth == steps;
                 }
@@ -211,7 +211,7 @@ impl Reader {
             match self.ahead.pop()?.below {
                 Below::Branch(children) => self.ahead.extend(Arc::unwrap_or_clone(children).into_iter().rev()),
                 Below::Leaf(leaf) => {
-                    leaf.slots().for_each(|slot| slot.record.prefetch());
+                    leaf.slots().for_each(|slot| slot.record.prefetch(WHOLE));
                     (self.leaf, self.at) = (leaf, 0);
                 }
             }

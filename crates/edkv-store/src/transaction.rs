@@ -1,9 +1,10 @@
 //! The making of one log entry. Commands read and write through a transaction, which applies their changes as they
 //! come and gathers them into one effect. If any limit is met, it takes all of them back.
 
+use std::sync::Arc;
+
 use edkv_wire::resp::Writer;
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use triomphe::Arc;
 
 use crate::commands::{Error, Spec};
 use crate::effect::{Change, Effect, Kind, MAX_EFFECT_BYTES, encode};

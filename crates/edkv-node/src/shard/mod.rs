@@ -259,7 +259,7 @@ impl Shard {
         if std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading) {
             self.store.drop_speculation();
         }
-        match self.store.commit_all(self.replica.unapplied().map(|(index, effect)| (index.0, &**effect))) {
+        match self.store.commit_all(self.replica.unapplied().map(|(index, effect)| (index.0, effect))) {
             Ok(garbage) if garbage.is_empty() => {}
             Ok(garbage) if garbage.is_large() => self.output.garbage.push(Box::new(garbage)),
             Ok(garbage) => self.output.displaced.push(garbage),

@@ -120,8 +120,7 @@ impl Shard {
     }
 
     fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {
-        let receipt =
-            self.replica.propose(now.time, effect.into()).expect("the lease and the window were checked at `now`");
+        let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
         self.stir(Urgency::Writes);
         self.stamp(receipt)
     }

@@ -176,7 +176,7 @@ impl Bare {
         let receipt = if outcome.wrote {
             // Watches are the leader's own affair.
             let steps: Vec<_> = steps.iter().filter(|step| !matches!(step, Step::IfUnchanged(_))).collect();
-            self.replica.propose(io.now, postcard::to_stdvec(&(steps, io.now_ms)).expect("steps encode")[..].into())?
+            self.replica.propose(io.now, postcard::to_stdvec(&(steps, io.now_ms)).expect("steps encode").into())?
         } else {
             Receipt { index: committed.index.max(outcome.rests_on), ..committed }
         };

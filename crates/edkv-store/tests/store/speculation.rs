@@ -120,7 +120,7 @@ fn a_truncated_effect_is_refused_whole() {
 #[test]
 fn a_kind_spelt_in_two_bytes_is_read_like_any_other() {
     let mut leader = Leader::new();
-    leader.store.commit(1, b"\x80\0\x01a\0\x01v").unwrap();
+    leader.store.commit(1, &Effect::from(*b"\x80\0\x01a\0\x01v")).unwrap();
     assert_eq!(leader.run("GET a"), "v");
 }
 
@@ -158,7 +158,7 @@ fn a_long_batch_commits_as_its_entries_would_one_by_one() {
         leader.run(&format!("MSET a{} {step} b{} {step}", step % 700, step % 11));
     }
     let effects = std::mem::take(&mut leader.uncommitted);
-    let batch = || effects.iter().map(|(index, effect)| (*index, &**effect));
+    let batch = || effects.iter().map(|(index, effect)| (*index, effect));
     let (mut at_once, mut one_by_one) = (Store::new(2), Store::new(3));
     at_once.commit_all(batch()).unwrap();
     batch().for_each(|(index, effect)| drop(one_by_one.commit(index, effect).unwrap()));
