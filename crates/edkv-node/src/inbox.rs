@@ -16,7 +16,8 @@ use crate::beat::SlowBeat;
 use crate::clock;
 use crate::shard::{FlushToken, Urgency};
 
-/// The least time between two quick beats. A lone sync waits for none, and a burst, however large, shares them.
+/// The least time between two quick beats. A lone sync waits for none, and a burst, however large, shares them. It is
+/// this long for every two lanes in use, or each lane that was added for want of processor would add as many packets.
 const QUICK_BEAT: Duration = Duration::from_micros(500);
 
 pub(crate) struct Inbox {
@@ -40,12 +41,13 @@ struct News {
     slow_beat: SlowBeat,
     /// The latest quick beat, which may be yet to come.
     quick_beat: Time,
+    lanes_in_use: u32,
 }
 
 impl News {
     fn next_quick_beat(&mut self, now: Time) -> Time {
         if self.quick_beat < now {
-            self.quick_beat = now.max(self.quick_beat + QUICK_BEAT);
+            self.quick_beat = now.max(self.quick_beat + QUICK_BEAT * self.lanes_in_use.div_ceil(2));
         }
         self.quick_beat
     }
@@ -54,8 +56,16 @@ impl News {
 impl Inbox {
     pub(crate) fn new() -> io::Result<Self> {
         let (stirred, flushed, slow_beat, quick_beat) = Default::default();
-        let news =
-            News { stirred, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false, slow_beat, quick_beat };
+        let news = News {
+            stirred,
+            flushed,
+            due: Time::NEVER,
+            timer_at: Time::NEVER,
+            is_asleep: false,
+            slow_beat,
+            quick_beat,
+            lanes_in_use: 1,
+        };
         Ok(Self { news: Mutex::new(news), bell: Notify::new(), timer: Timer::new()? })
     }
 
@@ -72,9 +82,11 @@ impl Inbox {
         self.wake_by(news, due);
     }
 
-    /// See [`SlowBeat::observe`].
-    pub(crate) fn note_wait(&self, waited: Duration, now: Time) {
-        self.news.lock().slow_beat.observe(waited, now);
+    /// Sets both beats by what a round has found. For `waited`, see [`SlowBeat::observe`].
+    pub(crate) fn set_beats(&self, waited: Duration, lanes_in_use: usize, now: Time) {
+        let mut news = self.news.lock();
+        news.slow_beat.observe(waited, now);
+        news.lanes_in_use = lanes_in_use as u32;
     }
 
     /// Passes on tokens that are now on disk.

@@ -126,7 +126,7 @@ impl Lane {
         shards.retain(|&number, tended| tended.due > now.time || self.tend(number, tended, &mut round));
         self.shards = shards;
         self.links.flush();
-        self.node.lanes[self.number].note_wait(round.longest_wait, now.time);
+        self.node.lanes[self.number].set_beats(round.longest_wait, round.lanes, now.time);
         self.node.log.submit(&mut self.batch, &mut self.tokens);
         // Only now, so that a shard's records reach the log in order.
         self.leaving.drain(..).for_each(|(shard, lane)| self.node.pass_to_lane(shard, lane));

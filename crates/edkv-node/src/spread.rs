@@ -10,7 +10,7 @@ use ed_raft::Time;
 /// The lanes' work is added up over this long. A lane that a rush has filled has help well within a window's age.
 const PERIOD: Duration = Duration::from_millis(50);
 /// How much of a core each lane in use may take, on average.
-const COMFORTABLE: f64 = 0.6;
+const COMFORTABLE: f64 = 0.7;
 /// One lane goes out of use after so long without being needed. A shard that changes lanes may lose a round trip.
 const CALM: Duration = Duration::from_secs(2);
 
@@ -66,6 +66,6 @@ mod tests {
     fn it_widens_at_once_as_far_as_it_may_and_narrows_slowly() {
         let mut spread = Spread::new(6, Time::ZERO);
         let steps = [(CALM, 0.5), (PERIOD * 2, 2.0), (PERIOD * 2, 9.0), (CALM / 2, 0.0), (CALM, 0.0), (CALM * 4, 0.0)];
-        assert_eq!(steps.map(|(span, cores)| after(&mut spread, span, cores)), [1, 4, 6, 6, 5, 1]);
+        assert_eq!(steps.map(|(span, cores)| after(&mut spread, span, cores)), [1, 3, 6, 6, 5, 1]);
     }
 }
