@@ -82,7 +82,7 @@ impl Reading {
     /// How much of a thread this work needs, if one turn for each of its connections takes `pass`. A few connections
     /// that pipeline can keep a thread busy with small batches, and would only send larger ones if it had less time.
     pub(super) fn need(self, pass: Duration) -> f32 {
-        self.share.min(pass.div_duration_f32(LONGEST_PASS)).max(self.running / MOST_RUNNING)
+        self.share.min(pass.div_duration_f32(LONGEST_PASS).max(self.running / MOST_RUNNING))
     }
 }
 
