@@ -15,6 +15,16 @@ use crate::{Data, Entry, History, Index, Ledger, Payload, Position, Roster, Stor
 /// One call forgets at most twice the entries that it applies, and this many more. So a backlog shrinks, but no call
 /// takes long.
 const FORGET_AT_ONCE: u64 = 1024;
+/// A queue of entries may always keep room for this many.
+const KEPT_ENTRIES: usize = 512;
+
+/// Gives back the room that a backlog took, once that has gone.
+pub(crate) fn trim<T>(queue: &mut VecDeque<T>) {
+    let ample = KEPT_ENTRIES.max(4 * queue.len());
+    if queue.capacity() > 4 * ample {
+        queue.shrink_to(ample);
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Log {
@@ -178,6 +188,7 @@ impl Log {
             self.base = Position { term: slot.entry.term, index: self.base.index + 1 };
             self.base_bytes = slot.bytes;
         }
+        trim(&mut self.slots);
     }
 
     /// How many entries in memory lie at or before `index`.

@@ -12,6 +12,9 @@ const FINISH_CHECKPOINT: u8 = 3;
 const FORGET: u8 = 4;
 const CATALOG: u8 = 5;
 
+/// A batch may always keep this much memory for use again.
+const KEPT_BYTES: usize = 1 << 20;
+
 /// Entries on their way to [`Log::write`](crate::Log::write). Clear it and use it again.
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
@@ -51,7 +54,8 @@ impl Batch {
 
     /// Moves all of `other`'s entries to the end of this batch.
     pub fn append(&mut self, other: &mut Batch) {
-        self.bytes.append(&mut other.bytes);
+        self.bytes.extend_from_slice(&other.bytes);
+        other.clear();
     }
 
     /// How many bytes the entries will take in the log.
@@ -64,8 +68,11 @@ impl Batch {
         self.bytes.is_empty()
     }
 
-    /// Drops the entries and keeps the memory.
+    /// Drops the entries. It keeps the memory, unless that is much, and much more than they took.
     pub fn clear(&mut self) {
+        if self.bytes.capacity() > KEPT_BYTES.max(8 * self.bytes.len()) {
+            self.bytes = Vec::new();
+        }
         self.bytes.clear();
     }
 

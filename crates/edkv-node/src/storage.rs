@@ -15,8 +15,6 @@ use crate::shard::{FlushToken, Shard};
 
 /// How often the log is asked which shards should be checkpointed, while it is being written to.
 const SURVEY_EVERY: Duration = Duration::from_millis(20);
-/// A batch that has grown beyond this is not kept for use again.
-const KEPT_BATCH_BYTES: usize = 8 << 20;
 
 /// How other threads reach those two.
 pub(crate) struct LogQueue {
@@ -113,9 +111,6 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
             lane.flushed(tokens);
         }
 
-        if batch.len() > KEPT_BATCH_BYTES {
-            batch = Batch::new();
-        }
         batch.clear();
         if let Some(chores) = log.chores() {
             node.log.assign(Job::Chores(chores));

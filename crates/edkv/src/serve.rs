@@ -72,7 +72,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         std::process::abort();
     }));
 
-    crate::allocator::release_in_background()?;
+    crate::allocator::tune()?;
     let executor = (!args.no_executor).then(|| executor_for(&args));
     let origin = match args.cluster {
         Some(path) => Origin::File(Box::new(ClusterFile::load(path)?)),

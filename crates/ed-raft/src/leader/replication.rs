@@ -3,6 +3,7 @@
 use super::Leader;
 use super::progress::{Progress, Transfer};
 use crate::local::Local;
+use crate::log::trim;
 use crate::{Answer, Append, Body, Entry, Header, Index, Message, NodeId, Offer, Outcome, Stamp, Time};
 
 impl Leader {
@@ -115,6 +116,7 @@ impl Leader {
             self.round_wanted |= local.log.ledger().last().term != local.term();
             local.log.commit_to(entry.index);
             while self.speculation.pop_front_if(|(index, _)| *index <= entry.index).is_some() {}
+            trim(&mut self.speculation);
         }
         self.finish_founding(local);
         local.try_prove();

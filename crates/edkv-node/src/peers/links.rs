@@ -33,7 +33,7 @@ const CONGESTED_BYTES: usize = 512 << 10;
 const TURN_PER_NODE: Duration = Duration::from_millis(10);
 const LATEST_TURN: Duration = Duration::from_secs(10);
 /// A buffer that has grown beyond this is not kept for use again.
-const KEPT_BYTES: usize = 2 << 20;
+const KEPT_BYTES: usize = 512 << 10;
 /// How often the links are compared with the placement.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
