@@ -17,7 +17,7 @@ use crate::clock;
 use crate::shard::{FlushToken, Urgency};
 
 /// The least time between two quick beats. A lone sync waits for none, and a burst, however large, shares them. It is
-/// this long for every two lanes in use, or each lane that was added for want of processor would add as many packets.
+/// this long for every lane in use, or each lane that was added for want of processor would add as many packets.
 const QUICK_BEAT: Duration = Duration::from_micros(500);
 
 pub(crate) struct Inbox {
@@ -47,7 +47,7 @@ struct News {
 impl News {
     fn next_quick_beat(&mut self, now: Time) -> Time {
         if self.quick_beat < now {
-            self.quick_beat = now.max(self.quick_beat + QUICK_BEAT * self.lanes_in_use.div_ceil(2));
+            self.quick_beat = now.max(self.quick_beat + QUICK_BEAT * self.lanes_in_use);
         }
         self.quick_beat
     }
