@@ -46,7 +46,9 @@ impl Leader {
 
     /// Sends a round of pulses, if the host has let a whole heartbeat go by.
     pub(crate) fn pulse(&mut self, local: &mut Local, now: Time) {
-        if (local.config.heartbeat..local.config.longest_lapse()).contains(&(now - self.heartbeat_at)) {
+        let is_lapse = (local.config.heartbeat..local.config.longest_lapse()).contains(&(now - self.heartbeat_at));
+        if is_lapse && now >= self.pulse_at {
+            self.pulse_at = now + local.config.heartbeat;
             self.round += 1;
             let stamp = Stamp { round: self.round, sent: now };
             self.followers.keys().for_each(|&id| local.send(id, Body::Pulse(stamp)));
