@@ -16,8 +16,6 @@ use rustix::process::Signal;
 use crate::rig::Rig;
 use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
-/// A node has this many connections to each peer for each of its lanes. It has no more lanes than threads.
-const LINKS_PER_LANE: usize = 2;
 /// Besides its peers' lanes, about this many nodes call a node with news of leaders.
 const GOSSIP_CONNECTIONS: usize = 4;
 
@@ -78,7 +76,8 @@ impl Cluster {
     }
 
     pub(crate) fn open_peer_address(&self, node: &Node, peers: usize) -> Result<()> {
-        let callers = peers * self.options().threads_per_node() * LINKS_PER_LANE + GOSSIP_CONNECTIONS;
+        // A peer calls once from each lane, of which it has no more than threads, and once from its express thread.
+        let callers = peers * (self.options().threads_per_node() + 1) + GOSSIP_CONNECTIONS;
         let route = Route { from: None, to: node.id().to_owned(), target: node.addresses().listen_peer };
         self.rig.relay.listen(node.addresses().peer, route, callers).map(drop)
     }
