@@ -1,6 +1,6 @@
 //! The floor: a server that only answers.
 //!
-//! It has edkv's layout, threads and wire format, but stores nothing and tells nobody. What it measures is the price
+//! It has edkv's layout and wire format, but stores nothing and tells nobody. What it measures is the price
 //! of the machine, the network and the load generator, which no server can beat.
 
 use std::io;
@@ -41,7 +41,7 @@ pub struct Floor {
     /// Listen here, not on the node's client address
     #[arg(long, value_name = "ADDR")]
     pub listen_client: Option<String>,
-    /// Threads that answer: as many as the edkv nodes have
+    /// Threads that answer
     #[arg(long)]
     pub threads: NonZeroUsize,
 }

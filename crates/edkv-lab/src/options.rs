@@ -40,6 +40,8 @@ pub struct Options {
     pub max_memory: Option<u64>,
     /// Each node's `--threads`. By default the nodes share half of the cores, and leave the rest to the load.
     pub threads: Option<usize>,
+    /// Whether to pass no `--threads` at all, as if each node had the machine to itself.
+    pub default_threads: bool,
     /// The client port of `a0` on 127.0.0.1. By default the cluster finds addresses that nobody else uses.
     pub port: Option<u16>,
     /// Where the nodes keep their data and logs, which then outlive the cluster. By default, a temporary directory.
@@ -66,6 +68,7 @@ impl Options {
             timing: Timing::default(),
             max_memory: None,
             threads: None,
+            default_threads: false,
             port: None,
             dir: None,
             secure: false,

@@ -45,7 +45,8 @@ pub struct Setup {
     /// edkv's lease, with eight heartbeats to it [default: that of a cluster file]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub lease: Option<Duration>,
-    /// Threads in each node of edkv and of the floor [default: the nodes share half of the cores]
+    /// Threads in each node of edkv and of the floor [default: edkv's own if a zone has one node; otherwise, and for
+    /// the floor, the nodes share half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
     /// Give edkv's nodes passwords, TLS for clients, and mutual TLS among themselves
@@ -109,6 +110,7 @@ impl Setup {
             leader_zones: self.leader_zones.clone(),
             timing: self.lease.map(|lease| Timing { lease, heartbeat: lease / 8 }).unwrap_or_default(),
             threads: self.threads,
+            default_threads: self.threads.is_none() && self.nodes_per_zone == 1,
             secure: self.secure && target == Target::Edkv,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
         };

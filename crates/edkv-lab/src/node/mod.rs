@@ -267,7 +267,9 @@ impl Node {
             command.args(others.map(|other| format!("--join={}", other.peer)));
         }
         command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);
-        command.args(["--threads", &options.threads_per_node().to_string()]);
+        if !options.default_threads {
+            command.args(["--threads", &options.threads_per_node().to_string()]);
+        }
         // Any secrets in our own environment are for some other cluster.
         for variable in SECRET_VARIABLES {
             command.env_remove(variable);
