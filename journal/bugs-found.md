@@ -266,3 +266,15 @@ killed, and started with a shorter one, they elected a leader while the third st
 do not talk, which we had taken for enough, and the runbook says to stop every node first. Now a node that finds a longer lease in its charter waits for that too.
 
 Found by reading. Held by `nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under_the_longer`.
+
+## ed-raft: a late lane could take back a promise, and leave two leaders serving
+
+A lane reads the clock once for many letters. If it then waited for a core, it gave a follower an old heartbeat with that old time, after the express
+thread had answered pulses with later ones. The promise was set by the last call, so it went *back*, while the leader served on the answers. A wait of
+more than a tenth of a lease could do. If the leader was then cut off, a successor could serve beside it, and its gets were stale. A promise now never shortens.
+
+A leader's late lane did the like: it stamped a new round with the old time, and the answer shortened the lease, or made it step down. That cost
+only time. A round is now stamped no earlier than the last pulse.
+
+Found by reading. The simulator could not have found either, since each of its machines has one thread, whose time never goes back. Held by
+`a_followers_late_lane_does_not_take_back_the_promise_that_a_pulse_has_had` and `a_leaders_late_lane_does_not_give_up_the_lease_that_its_pulses_have_won`.

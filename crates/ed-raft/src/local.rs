@@ -111,9 +111,10 @@ impl Local {
 
     // Promises and timers.
 
-    /// Promises the leader of the current term not to vote or campaign for a lease.
+    /// Promises the leader of the current term not to vote or campaign for a lease. An earlier `now` than the last
+    /// takes nothing back, since the leader is serving on what it has been told.
     pub(crate) fn promise(&mut self, now: Time) {
-        self.promise = (self.term(), now + self.config.lease);
+        self.promise = (self.term(), self.promise.1.max(now + self.config.lease));
         self.interregnum = Interregnum::default();
         self.campaign_after(self.promise.1);
         // A leader's will can overtake the last things that it said.

@@ -96,7 +96,8 @@ impl Replica {
     }
 
     /// The same for the [express](Body::is_express) messages alone, which takes almost no time. A host that can fall
-    /// behind calls this, and [`pulse`](Self::pulse), from some part of itself that cannot.
+    /// behind calls this, and [`pulse`](Self::pulse), from some part of itself that cannot. The other parts may
+    /// then call with times that are earlier than this one's.
     pub fn poll_express(&mut self, out: &mut Vec<Message>) {
         self.local.drain_outbox(Body::is_express, out);
     }

@@ -84,8 +84,8 @@ pub(crate) struct Leader {
     heartbeat_at: Time,
     /// The round of the last heartbeat.
     heartbeat_round: u64,
-    /// The soonest that it will pulse again in a lapse. If each answer could set off a round, the rounds would multiply.
-    pulse_at: Time,
+    /// When it last pulsed in a lapse. If each answer could set off a round, the rounds would multiply.
+    pulsed_at: Time,
     /// When each uncommitted write was acknowledged, oldest first.
     speculation: VecDeque<(Index, Time)>,
     /// Once set, the leader appends nothing and serves nobody.
@@ -102,7 +102,7 @@ impl Leader {
             round_wanted: true,
             heartbeat_at: now.next_multiple_of(local.config.heartbeat),
             heartbeat_round: 0,
-            pulse_at: Time::ZERO,
+            pulsed_at: Time::ZERO,
             speculation: VecDeque::new(),
             handover: None,
         };

@@ -9,6 +9,8 @@ use crate::{Answer, Append, Body, Entry, Header, Index, Message, NodeId, Offer, 
 impl Leader {
     /// Sends a round: new entries to each follower that can take them, and heartbeats if they are due or wanted.
     pub(crate) fn poll_messages(&mut self, local: &mut Local, now: Time, out: &mut Vec<Message>) {
+        // A host that is behind may have read its clock before the pulses. A later round must not win a shorter lease.
+        let now = now.max(self.pulsed_at);
         let beat = now >= self.heartbeat_at;
         if beat {
             self.heartbeat_at = now.next_multiple_of(local.config.heartbeat);
@@ -47,8 +49,8 @@ impl Leader {
     /// Sends a round of pulses, if the host has let a whole heartbeat go by.
     pub(crate) fn pulse(&mut self, local: &mut Local, now: Time) {
         let is_lapse = (local.config.heartbeat..local.config.longest_lapse()).contains(&(now - self.heartbeat_at));
-        if is_lapse && now >= self.pulse_at {
-            self.pulse_at = now + local.config.heartbeat;
+        if is_lapse && now >= self.pulsed_at + local.config.heartbeat {
+            self.pulsed_at = now;
             self.round += 1;
             let stamp = Stamp { round: self.round, sent: now };
             self.followers.keys().for_each(|&id| local.send(id, Body::Pulse(stamp)));

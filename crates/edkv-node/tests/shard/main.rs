@@ -2,6 +2,7 @@
 
 mod group;
 mod impossible;
+mod late;
 mod moving;
 mod refounding;
 mod steering;
