@@ -20,6 +20,7 @@ mod redis_tools;
 mod restarts;
 mod routing;
 mod salvage;
+mod stalls;
 mod strangers;
 mod support;
 mod transactions;

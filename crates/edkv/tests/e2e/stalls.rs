@@ -1,0 +1,126 @@
+//! A node whose lanes get no processor keeps its leaders for a while, by its express thread, but not for ever.
+//!
+//! A signal would stop the whole process, so the lanes alone are held as a debugger holds threads. Only on x86-64 does the
+//! kernel then tell which system call a thread was in.
+#![cfg(target_arch = "x86_64")]
+
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Cluster, Node, Options, wait_for};
+use edkv_wire::Receipt;
+use nix::libc::{SYS_epoll_pwait, SYS_epoll_wait};
+use nix::sys::ptrace;
+use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::unistd::Pid;
+
+use crate::support::{Router, bulk, is_lost, receipt, small, start, wait_until};
+
+const KEY: &str = "trip";
+
+/// A thread that is held until this is dropped.
+struct Held(Pid);
+
+impl Held {
+    /// Fails unless it was waiting for events. Anywhere else it might hold a lock that the express thread needs.
+    fn while_idle(thread: Pid) -> Result<Self> {
+        ptrace::seize(thread, ptrace::Options::empty()).context("this test must be allowed to trace its children")?;
+        let held = Self(thread);
+        ptrace::interrupt(thread)?;
+        waitpid(thread, Some(WaitPidFlag::__WALL))?;
+        let call = fs::read_to_string(format!("/proc/{thread}/syscall"))?;
+        let is_idle = [SYS_epoll_wait, SYS_epoll_pwait].iter().any(|wait| call.starts_with(&format!("{wait} ")));
+        ensure!(is_idle, "it is at work: {call}");
+        Ok(held)
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        // It fails only if the thread has died.
+        let _ = ptrace::detach(self.0, None);
+    }
+}
+
+fn stall_lanes(node: &Node) -> Result<Vec<Held>> {
+    let mut lanes = Vec::new();
+    for task in fs::read_dir(format!("/proc/{}/task", node.pid().context("it is not running")?))? {
+        let task = task?;
+        if fs::read_to_string(task.path().join("comm")).is_ok_and(|name| name.starts_with("lane-")) {
+            let thread = Pid::from_raw(task.file_name().to_string_lossy().parse()?);
+            lanes.push(wait_for("a lane to be idle", || Held::while_idle(thread))?);
+        }
+    }
+    ensure!(!lanes.is_empty(), "{} has no lanes", node.id());
+    Ok(lanes)
+}
+
+/// A cluster in which `a0` leads every shard, with two lanes, and in which [`KEY`] is durably "old".
+fn led_by_a0() -> Result<Cluster> {
+    let cluster = start(Options { leader_zones: vec!["a".to_owned()], threads: Some(4), ..small() })?;
+    receipt(&Router::new(&cluster).call(&["ED.SET", KEY, "old", "DURABLE"])?)?;
+    Ok(cluster)
+}
+
+fn put_new(cluster: &Cluster) -> Result<String> {
+    receipt(&cluster.node("a0").connect()?.call(&["ED.SET", KEY, "new"])?)
+}
+
+fn leases(count: u32) -> Duration {
+    small().timing.lease * count
+}
+
+fn rides_out_a_stall_of(nodes: &[&str]) -> Result<()> {
+    let cluster = led_by_a0()?;
+    let mut router = Router::new(&cluster);
+    let epochs = |marks: Vec<(String, String)>| -> Result<Vec<_>> {
+        marks.iter().map(|(_, mark)| Ok(mark.parse::<Receipt>()?.epoch)).collect()
+    };
+    let before = epochs(router.mark_all()?)?;
+
+    let held = nodes.iter().map(|node| stall_lanes(cluster.node(node))).collect::<Result<Vec<_>>>()?;
+    let put = put_new(&cluster)?;
+    thread::sleep(leases(5));
+    let leader = cluster.node("a0").status()?;
+    assert!(leader.replicas.iter().all(|replica| replica.serving), "a0 has stopped serving");
+    assert!(leader.replicas.iter().any(|replica| replica.window_entries > 0), "the stall did not hold up the put");
+    drop(held);
+
+    receipt(&router.call(&["ED.SYNC", KEY, &put])?)?;
+    assert_eq!(router.call(&["GET", KEY])?, bulk("new"));
+    assert_eq!(epochs(router.mark_all()?)?, before);
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_lanes_stall_for_five_leases_loses_nothing() -> Result<()> {
+    rides_out_a_stall_of(&["a0"])
+}
+
+#[test]
+fn followers_whose_lanes_stall_for_five_leases_keep_their_leader() -> Result<()> {
+    rides_out_a_stall_of(&["b0", "c0"])
+}
+
+#[test]
+fn a_leader_whose_lanes_stay_stalled_is_replaced_after_ten_leases() -> Result<()> {
+    let cluster = led_by_a0()?;
+    let began = Instant::now();
+    let held = stall_lanes(cluster.node("a0"))?;
+    let put = put_new(&cluster)?;
+    let taken_over =
+        || Ok::<_, anyhow::Error>(cluster.node("b0").serving()?.len() + cluster.node("c0").serving()?.len());
+
+    wait_until("another node to lead", || Ok(taken_over()? > 0))?;
+    assert!(began.elapsed() >= leases(10), "it was replaced after {:?}", began.elapsed());
+    wait_until("others to lead every shard", || Ok(taken_over()? == cluster.file().shards as usize))?;
+    assert_eq!(cluster.node("a0").serving()?, [0; 0]);
+    drop(held);
+
+    cluster.wait_ready()?;
+    let mut router = Router::new(&cluster);
+    assert!(is_lost(&router.call(&["ED.SYNC", KEY, &put])?));
+    assert_eq!(router.call(&["GET", KEY])?, bulk("old"));
+    Ok(())
+}
