@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 pub(super) const PERIOD: Duration = Duration::from_millis(10);
 /// A turn counts as work for this long at most. One that took longer was probably kept off its core.
 const LONGEST_TURN: Duration = Duration::from_millis(1);
-/// A thread that can give all its connections a turn in less than this has room, however busy it looks.
-const LONGEST_PASS: Duration = Duration::from_micros(250);
-/// Unless it spends more than this share of its time on the commands themselves, which no batching makes cheaper.
+/// A connection whose turns come more often than this could as well have fewer, with larger batches in them.
+const AMPLE_GAP: Duration = Duration::from_micros(250);
+/// But no batching makes the commands themselves cheaper, and a thread should spend at most this share on them.
 const MOST_RUNNING: f32 = 0.5;
 
 thread_local! {
@@ -30,14 +30,17 @@ pub(crate) fn running<T>(run: impl FnOnce() -> T) -> T {
 pub(super) struct Turn {
     pub(super) ended: Instant,
     worked: Duration,
-    running: Duration,
+    /// How much of a thread's time it is worth. A few connections that pipeline can keep one busy without needing to.
+    needed: Duration,
 }
 
 impl Turn {
-    /// The one that has just ended on this thread.
-    pub(super) fn since(began: Instant) -> Self {
+    /// The one that has just ended on this thread, of a connection whose last turn ended at `previous`.
+    pub(super) fn new(previous: Instant, began: Instant) -> Self {
         let ended = Instant::now();
-        Self { ended, worked: (ended - began).min(LONGEST_TURN), running: RUNNING.take().min(LONGEST_TURN) }
+        let [worked, running] = [ended - began, RUNNING.take()].map(|time| time.min(LONGEST_TURN));
+        let if_batched = worked.mul_f32((ended - previous).div_duration_f32(AMPLE_GAP).min(1.0));
+        Self { ended, worked, needed: if_batched.max(running.div_f32(MOST_RUNNING)) }
     }
 }
 
@@ -45,8 +48,7 @@ impl Turn {
 pub(super) struct Meter {
     since: Instant,
     worked: Duration,
-    running: Duration,
-    turns: u32,
+    needed: Duration,
 }
 
 /// What a [`Meter`] shows after a period.
@@ -55,34 +57,23 @@ pub(super) struct Reading {
     /// The share of the time that went on turns. The event loop's own work is left out, so a thread that has no time to
     /// spare shows about 0.9.
     pub(super) share: f32,
-    /// The part of that which went on commands, and not on reading and writing.
-    running: f32,
-    pub(super) mean_turn: Duration,
+    /// As much of that as was needed.
+    pub(super) need: f32,
 }
 
 impl Meter {
     pub(super) fn new(since: Instant) -> Self {
-        Self { since, worked: Duration::ZERO, running: Duration::ZERO, turns: 0 }
+        Self { since, worked: Duration::ZERO, needed: Duration::ZERO }
     }
 
     /// Once a [`PERIOD`] or more has passed, gives a reading and starts again.
     pub(super) fn count(&mut self, turn: Turn) -> Option<Reading> {
         self.worked += turn.worked;
-        self.running += turn.running;
-        self.turns += 1;
+        self.needed += turn.needed;
         let span = turn.ended - self.since;
-        let Self { worked, running, turns, .. } =
-            (span >= PERIOD).then(|| std::mem::replace(self, Self::new(turn.ended)))?;
-        let [share, running] = [worked, running].map(|time| time.div_duration_f32(span));
-        Some(Reading { share, running, mean_turn: worked / turns })
-    }
-}
-
-impl Reading {
-    /// How much of a thread this work needs, if one turn for each of its connections takes `pass`. A few connections
-    /// that pipeline can keep a thread busy with small batches, and would only send larger ones if it had less time.
-    pub(super) fn need(self, pass: Duration) -> f32 {
-        self.share.min(pass.div_duration_f32(LONGEST_PASS).max(self.running / MOST_RUNNING))
+        let Self { worked, needed, .. } = (span >= PERIOD).then(|| std::mem::replace(self, Self::new(turn.ended)))?;
+        let [share, need] = [worked, needed.min(worked)].map(|time| time.div_duration_f32(span));
+        Some(Reading { share, need })
     }
 }
 

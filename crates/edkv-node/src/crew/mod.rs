@@ -69,8 +69,6 @@ struct Thread {
     crew: Arc<Crew>,
     number: usize,
     meter: RefCell<Meter>,
-    /// One turn of each connection that has had any in this period.
-    pass: Cell<Duration>,
     /// The share of its time that goes on turns, needed or not.
     busy: Cell<Load>,
     plan: RefCell<Plan>,
@@ -86,7 +84,6 @@ impl Thread {
             crew,
             number,
             meter: RefCell::new(Meter::new(now)),
-            pass: Cell::default(),
             busy: Cell::new(Load::none(now)),
             plan: RefCell::new(Plan::Keep),
             last_turn_ended: Cell::new(now),
@@ -97,18 +94,17 @@ impl Thread {
 
     /// Gives a connection its turns, until it ends or goes to another thread.
     async fn attend(self: Rc<Self>, mut connection: Connection) -> io::Result<()> {
-        let mut meter = Meter::new(Instant::now());
+        let mut previous = Instant::now();
+        let mut meter = Meter::new(previous);
         let moved_to = poll_fn(|cx| {
             let began = Instant::now();
             if let Poll::Ready(ended) = connection.as_mut().poll(cx) {
                 return Poll::Ready(ended.map(|()| None));
             }
-            let turn = Turn::since(began);
+            let turn = Turn::new(previous, began);
+            previous = turn.ended;
             self.count(turn);
-            let to = meter.count(turn).and_then(|reading| {
-                self.pass.update(|pass| pass + reading.mean_turn);
-                self.plan.borrow_mut().place(reading.need(reading.mean_turn))
-            });
+            let to = meter.count(turn).and_then(|reading| self.plan.borrow_mut().place(reading.need));
             to.map_or(Poll::Pending, |to| Poll::Ready(Ok(Some(to))))
         });
         if let Some(to) = moved_to.await? {
@@ -121,7 +117,7 @@ impl Thread {
         self.last_turn_ended.set(ended);
         if let Some(reading) = self.meter.borrow_mut().count(turn) {
             self.busy.update(|busy| busy.followed_by(reading.share, ended));
-            self.plan.replace(self.crew.rota.lock().report(self.number, reading.need(self.pass.take()), ended));
+            self.plan.replace(self.crew.rota.lock().report(self.number, reading.need, ended));
         }
         if self.is_dense() && !self.is_lingering.replace(true) {
             self.start_lingering.notify_one();
