@@ -16,9 +16,10 @@ use crate::beat::SlowBeat;
 use crate::clock;
 use crate::shard::{FlushToken, Urgency};
 
-/// The least time between two quick beats. A lone sync waits for none, and a burst, however large, shares them. It is
-/// this long for every lane in use, or each lane that was added for want of processor would add as many packets.
-const QUICK_BEAT: Duration = Duration::from_micros(500);
+/// The least time between two quick beats. A lone sync waits for none, and a burst, however large, shares them.
+const QUICK_BEAT: Duration = Duration::from_micros(250);
+/// So much more for each further lane in use. Those were added for want of processor, and must not spend it on packets.
+const PER_FURTHER_LANE: Duration = Duration::from_micros(500);
 
 pub(crate) struct Inbox {
     news: Mutex<News>,
@@ -41,13 +42,13 @@ struct News {
     slow_beat: SlowBeat,
     /// The latest quick beat, which may be yet to come.
     quick_beat: Time,
-    lanes_in_use: u32,
+    quick_period: Duration,
 }
 
 impl News {
     fn next_quick_beat(&mut self, now: Time) -> Time {
         if self.quick_beat < now {
-            self.quick_beat = now.max(self.quick_beat + QUICK_BEAT * self.lanes_in_use);
+            self.quick_beat = now.max(self.quick_beat + self.quick_period);
         }
         self.quick_beat
     }
@@ -64,7 +65,7 @@ impl Inbox {
             is_asleep: false,
             slow_beat,
             quick_beat,
-            lanes_in_use: 1,
+            quick_period: QUICK_BEAT,
         };
         Ok(Self { news: Mutex::new(news), bell: Notify::new(), timer: Timer::new()? })
     }
@@ -86,7 +87,7 @@ impl Inbox {
     pub(crate) fn set_beats(&self, waited: Duration, lanes_in_use: usize, now: Time) {
         let mut news = self.news.lock();
         news.slow_beat.observe(waited, now);
-        news.lanes_in_use = lanes_in_use as u32;
+        news.quick_period = QUICK_BEAT + PER_FURTHER_LANE * (lanes_in_use as u32 - 1);
     }
 
     /// Passes on tokens that are now on disk.
