@@ -281,3 +281,47 @@ things that the documents say, and that only our own tests hold: that one slow f
 majority logs what is unreplicated, and that a refounded shard confirms no old receipt.
 
 After `eef09fe`, which changed one threshold of the client threads, two more runs had 115 faults and 356,758 acknowledged writes. Every promise held.
+
+## Review of `4a5bfa5` to `2572cd3`
+
+This review had no part in the changes that it judges. It found [one bug that broke promise 4](bugs-found.md#ed-raft-a-late-lane-could-take-back-a-promise-and-leave-two-leaders-serving),
+and mended it in `e53be94`. That fix, and the tests that the review added, are not checked by it. It did not run the second checker.
+
+### Changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| `ab4df92`: `replace` waits for the failover first | The same expectations, times and load, and the replacement's crash is early in its moves again. **Narrower in one respect:** the order to replace no longer races the failover. `home` and `interrupted-moves` still have leaders die while an order is carried out. |
+| `b6a6b9a`: `will` demands that a will was used | Stricter. It repeats only if none was, which looks at no verdict, and every attempt stays in the record. With no executor it counted none, and failed. One will of any of the three kinds satisfies it. |
+| `bebc14e`: the load takes a password and TLS | As strict. Without them it sends the same bytes, and calls still do not wait for the greeting. The new test demands a success of three kinds of caller. |
+| `a652e24`: the simulator's operator names the term | As strict: the term is what it was, or one more, and no rule changed. That operator still remembers every term, so only the shard's own test holds the fix. |
+| `f1a6a69`: the load takes a range of shards | The same for every scenario, since each founds a zone with one node. With more, **the load is lighter**: a pinned client no longer asks a node for a shard that it was not founded with, and slows beyond four nodes a zone. |
+| `91775c2`: the simulator's `Backlog` | It adds a twentieth fault, so the others are drawn about 5% less, and every seed draws anew. With it taken out, the fixed seeds passed too. It can fail: pulses stamped a lease ahead were caught at seed 137. One backlog lasts six leases at most, so it does not test the limit of ten. |
+| `cad5cef`, `de67cb9`: `a_node_of_a_large_cluster_waits_its_turn` | New. Its cluster shrank as turns lengthened, and its limit stayed. With no turns it failed, at 70 ms of 700. |
+| `a692ef1` | It only adds a test. |
+| `9014232`, `c06a864`: the lab | A count of the relay's connections, and an option that no fault test sets. No delay, limit or workload changes. |
+| `0e3852e`: the shortcut `witness-ignores-votes` | It applied but did not compile, and the test of the shortcuts asks only that they apply. `2572cd3` mended it. With `e53be94` and `Backlog`, `shortcuts/run` caught all 24. |
+
+### Stalled lanes
+
+Nothing had shown on real processes that the express thread does its job. `e2e/stalls.rs` now holds a node's lanes with `ptrace`, while they wait for
+events. Its three tests passed four times of four on two cores, beside four busy loops.
+
+| Server | Leader, five leases | Followers, five leases | Leader, for good |
+|---|---|---|---|
+| `e53be94` | Passed | Passed | Passed |
+| `4a5bfa5` | Failed | Failed | Failed: replaced after 1.1 leases |
+| No pulses from the express thread | Failed | Passed, as it should | Failed: the same |
+| No end to those pulses | Passed | Passed | Failed: not replaced in 90 s |
+
+### Attacks
+
+| On | How | Result |
+|---|---|---|
+| Two threads that tell one replica the time | By reading, and then by hand on real shards | The bug |
+| A rolling upgrade | Seven short scenarios (`sigterm`, `kill`, `divergent-tail`, `pause`, `partitions`, `empty-disk`, `drain`), with 3 and 5 replicas. Nodes began as a mix of `4a5bfa5` and `e53be94`, and changed build at every restart | All 14 passed, over 96 starts |
+| Shards that change lanes, their flush tokens and snapshots; the log's used files; the client's gathering | By reading only | No broken promise |
+
+Three things were seen by reading, and left. A lane that stalls while it holds a shard's lock stalls the express thread, for every shard. A leader that wants
+to send a snapshot can pass to and fro between two lanes while only the sending lane's link is congested, which wastes processor. And an `edkv recover` from before
+`a652e24` names no time to a node from after it, so an abandoned recovery could outrank it; the runbook now asks for a command as new as the nodes.
