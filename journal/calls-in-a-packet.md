@@ -34,3 +34,23 @@ advises it, `edkv bench --by-node` measures it, and [the results](on-separate-ma
   second set, eight load machines saw put p99s of 2.2 to 3.4 ms, and the ninth, whose host was taking one of its four cores, saw 20 ms,
   from the floor as from edkv. One machine in nine is more than one request in a hundred, so it sets the whole cluster's p99, and a
   larger cluster is likelier to have one. That is much of why the p99 rose with size.
+
+## Later: for as long as calls queue
+
+With 21 to 31 nodes on a machine, its network is full however clients behave, and the round trip grows until they send few enough packets. So the wait in queues is only
+the signal to gather, and a client that gathers more needs less of it. Nine servers lost a zone one second into each run. A cell is **put p99 / sync p99** in ms, for every run made.
+
+| A slow link gathers for | 189 nodes, 280,000 puts a second | The same, later | 279 nodes, 400,000 | The same, on other machines |
+|---|---|---|---|---|
+| A quarter of its round trip | 22 / 59 | 38 / 99; 184 / 541 | 42 / 123 | 72 / 205; 66 / 174 |
+| Half | 18 / 52 | | | |
+| Half, from two calls on, not four | 21 / 60 | | | |
+| All of it | 18 / 45 | | | |
+| All of it, from one call on | 18 / 46 | | 39 / 116 | |
+| **The part beyond the least that it has seen, and at least a quarter** | | 22 / 63; 24 / 63 | | 50 / 130; 64 / 142 |
+
+A whole round trip would also delay a client that is merely in another zone, so we took the last (`ce6533c`). It was better in all four pairs of runs, in one
+hardly so. It also left a third to a sixth as many requests missed at the failover, since less is sent to a node that has gone quiet.
+
+Two things were tried behind environment variables, and not kept. Delayed acknowledgements between peers saved 2 to 4% of the packets. Letting a sync wait for the slow beat once commits take 50 ms
+saved about as much, and no time.
