@@ -45,6 +45,7 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
 - [Refounding a shard](refounding-a-shard.md): one mechanism for a restore and a forced recovery.
 - [Making room on a crowded network](making-room-on-a-crowded-network.md): losing a zone of a thousand nodes, and getting it back.
+- [Taking turns after an outage](taking-turns-after-an-outage.md): why the slowest machine was the one to hurry.
 
 ## Clients
 
@@ -67,4 +68,5 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [Torture at full load](torture-at-full-load.md): every scenario, and those that failed.
 - [Why `slow` failed, and why faults did not bite](why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - [On separate machines](on-separate-machines.md): loss of power, clocks that jump, and a thousand nodes.
+- [A thousand nodes at peak](a-thousand-nodes-at-peak.md): a zone's loss that still fails, a sync traced, and thirty machines against ten times three.
 - [Independent checks](independent-checks.md): a second checker's verdict on each promise.

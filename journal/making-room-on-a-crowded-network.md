@@ -79,7 +79,7 @@ have helped, since each sends only two or three shards' worth, and the network i
 
 The first rule gave way on just the slow machines that needed it, since a follower that answers in 100 ms is not fit. The second is the one
 that stands, and it too can give way: in its second run, a machine that was two cores short still sent 24 MB in one second, and there were 16 elections
-too many. The price of turns is that a node of a very large cluster is ready up to 4 s later. No test holds them.
+too many. The price of turns is that a node of a very large cluster is ready up to 4 s later. [A later page](taking-turns-after-an-outage.md) finds the cause, and changes the rule.
 
 ## Wrong guesses, and what is not shown
 
