@@ -43,6 +43,8 @@ pub(crate) struct Lane {
 struct Tended {
     due: Time,
     transferring: bool,
+    /// It stays for a heartbeat at least. Two lanes that each saw reason to pass it on would otherwise do nothing else.
+    arrived_at: Time,
 }
 
 /// What a lane keeps count of during a round.
@@ -111,7 +113,8 @@ impl Lane {
         for (shard, due) in inbox.take_stirred() {
             // One that has gone to another lane since was stirred again there, and collected from in full.
             if self.node.lane_of(shard) == self.number {
-                let tended = self.shards.entry(shard).or_insert(Tended { due, transferring: false });
+                let tended =
+                    self.shards.entry(shard).or_insert(Tended { due, transferring: false, arrived_at: now.time });
                 tended.due = tended.due.min(due);
             }
         }
@@ -166,6 +169,7 @@ impl Lane {
         self.node.log.discard(self.output.take_garbage());
 
         let next_lane = match leadership.leading {
+            _ if now.time - tended.arrived_at < self.node.cluster.timing.heartbeat => self.number,
             None => self.node.heard_on(number),
             Some(_) if tended.transferring => self.number,
             Some(_) if wants_transfer => transfer_lane,
