@@ -3,7 +3,7 @@
 `edkv torture` and the simulator share their authors' picture of the system. So the promises were also judged by a second
 checker, written apart from the code, from the five promises and the documents. It has its own RESP client, relay and faults,
 and is kept out of this repository so that it stays apart. The first check went up to `ce4b094`. It has been
-repeated after each round of fixes, [most lately on `d81eede`](#on-separate-machines-at-d81eede).
+repeated after each round of fixes, [most lately on `8895eb5`](#under-overload-at-bef428c-and-8895eb5).
 
 ## What it found
 
@@ -325,3 +325,47 @@ events. Its three tests passed four times of four on two cores, beside four busy
 Three things were seen by reading, and left. A lane that stalls while it holds a shard's lock stalls the express thread, for every shard. A leader that wants
 to send a snapshot can pass to and fro between two lanes while only the sending lane's link is congested, which wastes processor. And an `edkv recover` from before
 `a652e24` names no time to a node from after it, so an abandoned recovery could outrank it; the runbook now asks for a command as new as the nodes.
+
+## Under overload, at `bef428c` and `8895eb5`
+
+The promises were listed afresh, and release builds were judged by the second checker, with the default number of threads and with one or two.
+**The five promises held in all 34 records, but one run failed on time, and failed again when it was repeated.** Every row has runs with 3 and with 5 replicas.
+The further puts came from `edkv bench`, over 64 shards of which the record covers four, and it got no wrong answer. On separate machines the zones were 4 to 8 ms apart.
+
+| Commit | Faults | Further puts offered, a second | Records | Calls | Writes acknowledged | Lost |
+|---|---|---|---:|---:|---:|---:|
+| `bef428c` | 335, of all 51 kinds | None | 4 | 3,159,359 | 1,067,033 | 7,013 |
+| | 110 | 150,000, steady or in floods | 4 | 1,077,467 | 360,440 | 3,126 |
+| | 32 | 600,000 to 1,000,000 on three or four cores, or 2,000,000 | 4 | 332,723 | 83,502 | 108 |
+| | None | 1,000,000 on two or three cores, or 3,000,000 | 4 | 316,016 | 98,410 | 0 |
+| On separate machines | Power loss, partitions, pauses, empty disks, SIGTERM | 150,000 | 2 | 1,909,658 | 696,858 | 571 |
+| | Power loss, partitions, pauses, clocks that jump by up to four hours | 150,000, with surges | 2 | 2,056,897 | 753,415 | 1,118 |
+| | None | 1,000,000, on two cores a node | 2 | 500,460 | 159,881 | 0 |
+| | Power loss, partitions, pauses, slow disks | The same | 2 | 573,817 | 168,523 | 171 |
+| `8895eb5` | 185, of all 51 kinds, and during moves | None | 3 | 1,581,633 | 533,870 | 4,008 |
+| | 60 | 150,000 or 2,000,000, in floods | 3 | 498,569 | 160,978 | 1,188 |
+| | None | 1,000,000 on three cores, or 3,000,000 | 2 | 90,990 | 29,684 | 0 |
+| On separate machines | Power loss, partitions, pauses, empty disks, SIGTERM, clocks that jump | 150,000 | 2 | 1,429,454 | 516,319 | 445 |
+
+| | Promise | Evidence | Verdict |
+|---|---|---|---|
+| 1 | What a sync covers survives. | 131,550 syncs | Kept |
+| 2 | Losses are a suffix, within the window, and SIGTERM loses nothing. | 17,748 writes; at most 248 ms of 250, and 36 entries of 40 | Kept |
+| 3 | A lost put never returns. | 9,473 reads of puts that were then lost | Kept |
+| 4 | One history, and a sync over a loss fails. | 33,596 failed syncs | Kept |
+| 5 | No sync succeeds without a majority. | 1,739 with none anywhere, 1,629 to a lone node | Kept |
+| | An overloaded shard keeps its leader. | In the eight runs without a fault, none of 64 shards changed it | Kept |
+| | A start waits out an older, longer lease. | The old leader served until 3.6 s, the new from 4.3 s. With `26dfbbf` they overlapped by 3.3 s | Kept |
+| | Keys expire by the leader's clock, and stay gone. | 27,788 reads of keys put under a clock that had jumped | Kept |
+| | Every node is ready within 30 s of a fault. The limit is the checker's own. | See below | **Failed under lasting overload** |
+
+**A follower may not catch up while an overload lasts.** Three nodes of `bef428c` shared three cores, behind the checker's relay, and were offered 600,000 puts a second. Thirty seconds
+after a cut had healed every shard served, but 20 followers were still catching up, by as much as 234,000 entries, and no node was ready. That run left no record. The checker was
+made to count the failure and go on, and the same seed failed in the same way. All were ready 0.7 s after the load was stopped, and no answer was wrong. This is open, and was not tried on `8895eb5`.
+It may also be why, on separate machines under overload, 7 of 64 shards were still not serving 10 s after a power loss of all. Slow disks and a second power loss followed, and the longest gap was 26 s.
+
+**The checker was wrong about expiry.** It used its own clock, where the documents say the leader's. It now reads each node's `TIME` every 10 ms, and allows the same 3 ms. On one machine the rule is
+as before, and there is a new one, that an expired key does not come back. The old rule flags 606 reads in the first two records with jumps, and the new one none. Of 1,005 answers falsified in those
+records, it rejected 1,000. Nobody else has yet reviewed this change. The relay also now tells the connection for pulses by its greeting, and not by its traffic. The checker's test of itself rejected all 17 falsified records, after a first try on a larger record had run out of time.
+
+**Not covered:** the window's bound on bytes, one slow follower, clocks that drift, full disks, backups and recovery, TLS, and the rest of `client.md`.
