@@ -24,6 +24,7 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [Where strangers wait](where-strangers-wait.md): passwords and TLS, off the path of a put.
 - [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
 - [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): heartbeats that waited behind entries.
+- [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): so that overload erases no put.
 
 ## Making it fast
 
@@ -38,6 +39,9 @@ A page tells how things stood when it was written. For how they stand now, see [
 - [A will and its executor](a-will-and-its-executor.md): a proof of death, so that nobody waits for the lease.
 - [Where a handover's pause goes, and a sync's](where-a-pause-goes.md): the client, the allocator and the beat.
 - [Resting on one lane](resting-on-one-lane.md): what an idle node spends its time on.
+- [Lanes that size themselves](lanes-that-size-themselves.md): one at Kestrel's load, and four at seven times that.
+- [Where the tail came from](where-the-tail-came-from.md): the load's own threads, locks, and the rota.
+- [Recycling a follower's records](recycling-a-followers-records.md): a redesign that only moved the cache misses.
 
 ## Changing a cluster
 
