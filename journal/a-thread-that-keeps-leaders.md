@@ -17,9 +17,9 @@ but the same lanes had to send and answer them. So the losses were permitted, an
 - **A thread for the express letters alone.** It answers pulses, and sends them for a leader whose heartbeat is overdue.
   Built, in `6a681d3` and `7fc540e`.
 
-| Offered, for 10 to 15 s | Elections before | After |
+| Offered, for 7 to 15 s | Elections before | After |
 |---|---|---|
-| 1,500,000 puts a second | 15, 53, 92, 155 | none in seven runs |
+| 1,500,000 puts a second | 15, 53, 92, 155 | none in eight runs |
 | 3,000,000 | | none in one, though it missed half of its requests |
 
 A node also needs fewer connections: one express connection to each peer, where each lane had its own. A lane that is stuck

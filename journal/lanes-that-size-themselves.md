@@ -1,7 +1,7 @@
 # Lanes that size themselves
 
 A node had a fixed number of lanes, which followed `--threads`. The benchmark passed a small `--threads`, so we had never
-measured the default of six. No fixed number was right. These are single runs of 6 s at Kestrel's load, through our client:
+measured the default of six. No fixed number was right. These are single runs of 6 s at Kestrel's load, through our client, on two machines:
 
 | | Lanes | Put p99, ms | p99.9 | Cores |
 |---|---|---|---|---|

@@ -12,7 +12,7 @@ turns, which left it 80% busy. It then needed only a slower core, or a light thr
 
 | Plain connections | Put p99, ms | Sent late, p99 |
 |---|---|---|
-| Ten generators that sleep | 2.0 to 2.8 in four runs, and 14 and 127 in two | 1.1 to 2.4 |
+| Ten generators that sleep | 0.7 to 3.7 in six runs, and 14, 124 and 127 | 0.3 to 14 |
 | Sixteen that sleep | 3.1 | 2.2 |
 | Ten that never sleep | 0.25 to 0.66 in five, and 83 in one | 0.12 to 0.15, and 2.2 |
 | **Eight that never sleep** | 0.31 to 0.80 | 0.14 to 0.20 |
