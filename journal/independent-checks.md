@@ -366,6 +366,10 @@ It may also be why, on separate machines under overload, 7 of 64 shards were sti
 
 **The checker was wrong about expiry.** It used its own clock, where the documents say the leader's. It now reads each node's `TIME` every 10 ms, and allows the same 3 ms. On one machine the rule is
 as before, and there is a new one, that an expired key does not come back. The old rule flags 606 reads in the first two records with jumps, and the new one none. Of 1,005 answers falsified in those
-records, it rejected 1,000. Nobody else has yet reviewed this change. The relay also now tells the connection for pulses by its greeting, and not by its traffic. The checker's test of itself rejected all 17 falsified records, after a first try on a larger record had run out of time.
+records, it rejected 1,000. The relay also now tells the connection for pulses by its greeting, and not by its traffic. The checker's test of itself rejected all 17 falsified records, after a first try on a larger record had run out of time.
+
+A second reader agreed that the old rule was wrong, and that the new one is as strict on one machine. On separate machines it is a little looser even
+where no clock jumped, by the error in reading a node's `TIME`: the next check should use its own clock there. The checker also now watches the first four shards, and not
+any four neighbours, and gave no reason. The same reader found no flaw in `e53be94` or `8895eb5`.
 
 **Not covered:** the window's bound on bytes, one slow follower, clocks that drift, full disks, backups and recovery, TLS, and the rest of `client.md`.

@@ -123,6 +123,9 @@ reached 924,908 lost puts, 3,466,731 cuts, 9,128,498 admissions proved and 4,955
 At 2dc0455, from seed 0, 1,000,000 seeds of `raft` passed in 117 s on 32 threads. They reached 843,905 lost puts, 3,617,872 cuts,
 402,435 wills and 4,538,050 snapshots. So did 30,000 of `node`, and 10,000 each of `salvage` and `cluster`.
 
+At 8895eb5, with machines that fall behind as one more fault, 1,000,000 seeds of `raft` passed in 83 s and reached 1,023,875 lost puts. So did 60,000 each
+of `node` and `salvage`, and 5,000 of `cluster`.
+
 ## A second world, for the placement
 
 The first world gives every machine every shard, and hands out placements from nowhere. To run the real registry, planner and gossip there would

@@ -245,6 +245,11 @@ busy machine can make every will late. The faults and their times are as they we
 faults, and failed as it should. At full load with 5 replicas (a development build on 32 cores, one run) it counted 86, and passed in 75 s. That does
 not clear [the run with no verdict](independent-checks.md#will-under-load), which had half the cores.
 
+## Again, with the express thread and lanes that size themselves
+
+At 8895eb5, a release build, all 22 scenarios passed at the first try with 3 replicas and with 5. But for `slow`, they ran two at a time. In ten of the
+44 the clients reached only 139,000 to 147,000 puts a second.
+
 ## What the checking costs
 
 `kill` with 3 replicas recorded 8 million operations in 21 s. The whole command took 28 s, with the start, the reading back and the
