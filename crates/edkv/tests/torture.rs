@@ -102,22 +102,28 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
     Ok(())
 }
 
+/// Runs a light `edkv torture load`, with some more `flags`, until it has written keys.
+fn record_a_load(cluster: &Cluster, flags: impl FnOnce(&mut Command) -> &mut Command) -> anyhow::Result<Record> {
+    let record = cluster.dir().join("run.record");
+    let mut load = Command::new(EDKV);
+    load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
+    let load = flags(&mut load).arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
+    let written = wait_for_keys(cluster);
+    terminate(&load)?;
+    written?;
+    assert!(load.wait_with_output()?.status.success());
+    Record::open(&record)
+}
+
 #[test]
 fn every_kind_of_client_gets_into_a_cluster_that_is_closed_to_strangers() -> anyhow::Result<()> {
     let cluster = Cluster::start(edkv_lab::Options { secure: true, ..Setup::short(EDKV, 3).cluster })?;
     cluster.wait_ready()?;
-    let (record, secrets) = (cluster.dir().join("run.record"), cluster.secrets().expect("it was asked for"));
+    let secrets = cluster.secrets().expect("it was asked for");
+    let record = record_a_load(&cluster, |load| {
+        load.arg("--password-file").arg(&secrets.password_file).arg("--tls-ca").arg(secrets.authority.certificate())
+    })?;
 
-    let mut load = Command::new(EDKV);
-    load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
-    load.arg("--password-file").arg(&secrets.password_file).arg("--tls-ca").arg(secrets.authority.certificate());
-    let load = load.arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
-    let written = wait_for_keys(&cluster);
-    terminate(&load)?;
-    written?;
-    assert!(load.wait_with_output()?.status.success());
-
-    let record = Record::open(&record)?;
     let got_in = |is_of_kind: fn(&Op) -> bool| record.ops().any(|op| is_of_kind(op) && op.succeeded());
     assert!(got_in(|op| matches!(op.caller, Caller::Tracker(_))));
     assert!(got_in(|op| matches!(op.caller, Caller::Pinned(_))));
@@ -130,17 +136,8 @@ fn every_kind_of_client_gets_into_a_cluster_that_is_closed_to_strangers() -> any
 fn a_load_keeps_to_its_range_of_shards() -> anyhow::Result<()> {
     let cluster = Cluster::start(edkv_lab::Options { nodes_per_zone: 2, ..Setup::short(EDKV, 3).cluster })?;
     cluster.wait_ready()?;
-    let record = cluster.dir().join("run.record");
+    let record = record_a_load(&cluster, |load| load.arg("--shards=2-5"))?;
 
-    let mut load = Command::new(EDKV);
-    load.args(["torture", "load", "--shards=2-5", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
-    let load = load.arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
-    let written = wait_for_keys(&cluster);
-    terminate(&load)?;
-    written?;
-    assert!(load.wait_with_output()?.status.success());
-
-    let record = Record::open(&record)?;
     let in_use = record.shards.iter().enumerate().filter(|(_, ops)| !ops.is_empty()).map(|(shard, _)| shard);
     assert_eq!(Vec::from_iter(in_use), [2, 3, 4, 5]);
     assert!(Report::of(record).passed());
