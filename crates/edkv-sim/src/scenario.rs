@@ -41,6 +41,8 @@ pub(crate) struct Scenario {
     pub(crate) flush: Duration,
     /// Inputs in a hundred after which a host waits for more before it collects its output.
     pub(crate) batching: u32,
+    /// Inputs in a hundred whose thread reads the clock and then waits for a core, while the others go on.
+    pub(crate) late_threads: u32,
     /// Whether puts keep away from leaders that are deposed or cut off.
     pub(crate) puts_find_the_leader: bool,
     /// The longest gap between requests.
@@ -76,6 +78,7 @@ impl Scenario {
             stragglers: rng.pick(&[0, 0, 1, 10]),
             flush: rng.scaled(lease / 8, 6),
             batching: rng.pick(&[0, 0, 20, 80]),
+            late_threads: rng.pick(&[0, 0, 0, 2, 20]),
             puts_find_the_leader: rng.percent(30),
             request_gap: rng.scaled(lease / 2, 3),
             fault_gap: rng.scaled(lease * 8, 3),

@@ -45,6 +45,7 @@ counts! {
     FaultsAmidMoves "faults while the planner had moves under way",
     Partitions "partitions and stalled links",
     Pauses "pauses",
+    StaleTimes "inputs that came with an earlier time than the one before",
     Crashes "crashes",
     Wills "wills sent for dead leaders",
     Reboots "reboots",

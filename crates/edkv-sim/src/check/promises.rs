@@ -19,6 +19,8 @@ pub(crate) struct Call {
     pub(crate) request: Request,
     /// The true time when it did.
     pub(crate) arrived: Time,
+    /// What the host's clock read then.
+    pub(crate) clock: Time,
     /// How many answers had been given by then.
     pub(crate) answers_before: usize,
 }
@@ -36,6 +38,7 @@ pub(crate) struct Answer {
 
 /// An answer to some steps.
 struct Ran<'a> {
+    call: &'a Call,
     answer: &'a Answer,
     steps: &'a [Step],
     results: &'a [Option<i64>],
@@ -68,14 +71,17 @@ pub(crate) fn check_promises(
 ) {
     let mut checker = Checker { truth, window: scenario.config.window, violations, tally };
     let mut epochs: BTreeMap<Term, Vec<Ran>> = BTreeMap::new();
+    // For each number of answers, the latest epoch to have run anything in so many.
+    let mut latest_epochs = Vec::with_capacity(answers.len());
     for answer in answers {
         let call = &calls[answer.call];
+        latest_epochs.push(epochs.keys().next_back().copied());
         match (&call.request, &answer.reply) {
             (Request::Run(steps), Reply::Ran(results, receipt)) => {
-                if let Some((&latest, _)) = epochs.last_key_value().filter(|_| !scenario.wild_clocks) {
+                if let Some(latest) = latest_epochs[call.answers_before].filter(|_| !scenario.wild_clocks) {
                     checker.check_order(answer.call, steps, *receipt, latest);
                 }
-                epochs.entry(receipt.epoch).or_default().push(Ran { answer, steps, results, receipt: *receipt });
+                epochs.entry(receipt.epoch).or_default().push(Ran { call, answer, steps, results, receipt: *receipt });
             }
             (&Request::Sync(from), _) => checker.check_sync(from, answer, &answers[..call.answers_before]),
             (&Request::Fate(receipt), _) => checker.check_fate(receipt, answer),
@@ -93,7 +99,7 @@ impl Checker<'_> {
     fn check_epoch(&mut self, inherited: Keys, epoch: &[Ran]) -> Keys {
         let (mut keys, mut surviving, mut last_write) = (inherited, inherited, Index(0));
         let mut lost = Vec::new();
-        for &Ran { answer, steps, results, receipt } in epoch {
+        for ran @ &Ran { answer, steps, results, receipt, .. } in epoch {
             let expected = keys.run(steps, receipt.index, answer.now_ms);
             let said = || format!("request {}, {steps:?}, got {results:?} with {}", answer.call, Words(&receipt));
             self.violations.require(expected.allows(results), Rule::History, || {
@@ -113,7 +119,7 @@ impl Checker<'_> {
             if self.survived(receipt) {
                 surviving = keys;
             } else {
-                lost.push((receipt, answer.clock));
+                lost.push(ran);
                 self.tally.count(Count::PutsLost);
             }
         }
@@ -121,7 +127,7 @@ impl Checker<'_> {
         surviving.unwatched()
     }
 
-    /// Once a later epoch has answered, a put that it lacks is lost, and must not be read again.
+    /// Once a later epoch has answered, a put that it lacks is lost, and no call that arrives afterwards may read it.
     fn check_order(&mut self, call: usize, steps: &[Step], receipt: Receipt, latest: Term) {
         let reappeared =
             receipt.epoch < latest && matches!(steps, [Step::Get(_) | Step::CountAndScan]) && !self.survived(receipt);
@@ -130,10 +136,13 @@ impl Checker<'_> {
         });
     }
 
-    fn check_window(&mut self, lost: &[(Receipt, Time)]) {
-        let (Some(&(first, began)), Some(&(last, ended))) = (lost.first(), lost.last()) else { return };
+    fn check_window(&mut self, lost: &[&Ran]) {
+        let Some(first) = lost.first() else { return };
+        // No host can know how long it is held up after reading its clock, so each put counts from when it was taken.
+        let age = lost.iter().map(|ran| ran.call.clock - first.answer.clock).max().unwrap_or_default();
+        let (first, last) = (first.receipt, lost[lost.len() - 1].receipt);
         // The last of them was taken while all the others were in the tail.
-        let (tail, age, window) = (last.index.since(first.index), ended - began, self.window);
+        let (tail, window) = (last.index.since(first.index), self.window);
         let fits = tail < window.entries && (tail + 1) * Entry::OVERHEAD <= window.bytes && age < window.age;
         self.violations.require(fits, Rule::Window, || {
             format!("{} to {} were lost, acknowledged over {age:?}, despite {window:?}", Words(&first), Words(&last))

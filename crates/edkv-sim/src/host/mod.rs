@@ -102,7 +102,7 @@ pub(crate) struct Ticket {
 
 /// What a host may read and write during one call.
 pub(crate) struct Io<P> {
-    /// Its own clock, read after the input was.
+    /// Its own clock, read after the input was. That may have been before the last call's was read.
     pub(crate) now: Time,
     /// The time of day, by which keys expire.
     pub(crate) now_ms: u64,

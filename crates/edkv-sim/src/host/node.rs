@@ -50,6 +50,8 @@ struct Waiter {
     ticket: Ticket,
     is_sync: bool,
     wait: Wait,
+    /// Its own thread never asks with an earlier time than this, however late the one that wakes it.
+    since: Time,
     until: Time,
     alarm: Arc<Alarm>,
 }
@@ -139,7 +141,8 @@ impl Host for Node {
         };
         let until = io.now + shard.replica().config().lease * PATIENCE;
         let is_sync = matches!(question, Question::Sync(_));
-        self.ask(Waiter { ticket, is_sync, wait: Wait::new(question), until, alarm: Arc::default() }, io);
+        let wait = Wait::new(question);
+        self.ask(Waiter { ticket, is_sync, wait, since: io.now, until, alarm: Arc::default() }, io);
     }
 
     fn hand_over(&mut self, shard: usize, successor: NodeId, _: &mut Io<Packet>) {
@@ -241,12 +244,13 @@ impl Node {
 
     fn ask(&mut self, mut waiter: Waiter, io: &mut Io<Packet>) {
         let shard = &mut self.shards[waiter.ticket.shard].0;
-        let awaited = match shard.ask(now(io), &mut waiter.wait) {
+        let now = Now { time: io.now.max(waiter.since), ..now(io) };
+        let awaited = match shard.ask(now, &mut waiter.wait) {
             Ok(Some(verdict)) => return io.replies.push((waiter.ticket, reply(verdict, waiter.is_sync))),
             Ok(None) => Awaited::Verdict(waiter.wait),
             Err(refusal) => Awaited::EndOf(refusal),
         };
-        if io.now < waiter.until {
+        if now.time < waiter.until {
             shard.wake_for(awaited, waiter.until, waiter.alarm.clone().into());
             self.waiting.push(waiter);
         }

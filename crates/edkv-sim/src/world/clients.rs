@@ -19,14 +19,6 @@ pub(super) struct ShardRecord {
     pub(super) receipts: Vec<Receipt>,
 }
 
-impl ShardRecord {
-    pub(super) fn note_call(&mut self, shard: usize, request: Request, now: Time) -> (Ticket, &Request) {
-        let number = self.calls.len();
-        self.calls.push(Call { request, arrived: now, answers_before: self.answers.len() });
-        (Ticket { shard, number }, &self.calls[number].request)
-    }
-}
-
 impl<H: Host> World<H> {
     /// Sends a request or a burst of them, and plans the next.
     pub(super) fn on_client(&mut self) {
@@ -96,7 +88,16 @@ impl<H: Host> World<H> {
         }
     }
 
+    pub(super) fn note_call(&mut self, id: NodeId, shard: usize, request: Request) -> Ticket {
+        let ShardRecord { calls, answers, .. } = &mut self.shards[shard];
+        let number = calls.len();
+        trace!(self, "n{id} gets request {number} for shard {shard}: {}", Words(&request));
+        calls.push(Call { request, arrived: self.agenda.now, clock: self.io.now, answers_before: answers.len() });
+        Ticket { shard, number }
+    }
+
     pub(super) fn record_replies(&mut self, id: NodeId) {
+        let (clock, now_ms) = (self.clock_of(id), self.io.now_ms);
         for (Ticket { shard, number }, reply) in std::mem::take(&mut self.io.replies) {
             trace!(self, "n{id} answers request {number} for shard {shard}: {}", Words(&reply));
             if let Reply::Synced(_) = reply {
@@ -108,7 +109,7 @@ impl<H: Host> World<H> {
                 shard.receipts.push(receipt);
             }
             let committed = shard.invariants.durable().last().index;
-            shard.answers.push(Answer { call: number, reply, clock: self.io.now, now_ms: self.io.now_ms, committed });
+            shard.answers.push(Answer { call: number, reply, clock, now_ms, committed });
         }
     }
 

@@ -94,10 +94,8 @@ impl<H: Host> World<H> {
         let durable = self.shards[shard].invariants.durable();
         durable.history().is_some()
             && durable.roster().members().iter().all(|member| {
-                self.replica(member.id, shard).is_some_and(|replica| {
-                    let now = self.machines[member.id.0 as usize].clock.read(self.agenda.now);
-                    replica.is_ready(now) && replica.ledger() == durable
-                })
+                self.replica(member.id, shard)
+                    .is_some_and(|replica| replica.is_ready(self.clock_of(member.id)) && replica.ledger() == durable)
             })
     }
 

@@ -1,4 +1,7 @@
 //! One machine: its process, disk and clock, and the way in which inputs reach them.
+//!
+//! A real node has several threads, and each reads the clock before it takes a shard's lock. So here an input is first
+//! *taken*, with a reading of the clock, and then *handed in*. Now and then others overtake it in between.
 
 use std::time::Duration;
 
@@ -7,10 +10,10 @@ use ed_raft::{Change, Message, NodeId, Time};
 use super::clock::{Clock, HONEST_RATES};
 use super::disks::DataLoss;
 use super::watch::Seen;
-use super::{Event, Moment, Words, World, trace};
+use super::{Event, Moment, World, trace};
 use crate::Count;
 use crate::dice::Dice;
-use crate::host::Host;
+use crate::host::{Host, Ticket};
 use crate::model::Request;
 
 pub(super) struct Machine<H: Host> {
@@ -35,6 +38,8 @@ pub(super) struct Process<H> {
     /// When it is next due to work.
     wakes_at: Time,
     is_flushing: bool,
+    /// The time that it was given with the last input.
+    last_told: Time,
     /// Each replica as it was after the last input.
     pub(super) seen: Vec<Seen>,
     /// Each replica's will, as it was when that last settled a term. An executor's copy may be as stale as this.
@@ -44,6 +49,10 @@ pub(super) struct Process<H> {
 pub(super) enum Input<P> {
     Packet(NodeId, P),
     Request(usize, Request),
+    /// A request that has been taken, and written down.
+    Call(Ticket),
+    /// An input that was taken a while ago, and what the clock read then.
+    Late(Time, Box<Self>),
     HandOver(usize, NodeId),
     Change(usize, Change),
     /// A revision of a shard's placement.
@@ -91,6 +100,7 @@ impl<H: Host> World<H> {
             paused_until: Time::ZERO,
             wakes_at: Time::NEVER,
             is_flushing: false,
+            last_told: Time::ZERO,
             seen: vec![Default::default(); self.scenario.shards],
             wills: vec![Vec::new(); self.scenario.shards],
         });
@@ -148,7 +158,7 @@ impl<H: Host> World<H> {
             }
             process.wakes_at = Time::NEVER;
         }
-        self.read_clock(id);
+        let Some(input) = self.take(id, input) else { return };
         self.hand_in(id, input);
         if !is_wake && self.io.rng.percent(self.scenario.batching) {
             let delay = self.io.rng.scaled(self.scenario.latency, 3);
@@ -161,9 +171,34 @@ impl<H: Host> World<H> {
         self.send_packets(id);
     }
 
+    /// Sets the time that `input` comes with. Returns it, unless its thread must now wait for a core.
+    fn take(&mut self, id: NodeId, input: Input<H::Packet>) -> Option<Input<H::Packet>> {
+        self.read_clock(id);
+        let input = match input {
+            Input::Late(reading, input) => {
+                trace!(self, "n{id}'s thread goes on, with a time that is {:.1?} old", self.io.now - reading);
+                self.io.now = reading;
+                return Some(*input);
+            }
+            Input::Request(shard, request) => Input::Call(self.note_call(id, shard, request)),
+            Input::Packet(..) | Input::Wake | Input::Flushed => input,
+            _ => return Some(input),
+        };
+        if !self.unlucky(self.scenario.late_threads) {
+            return Some(input);
+        }
+        let goes_on = self.agenda.now + self.io.rng.scaled(self.scenario.config.lease * 2, 7);
+        self.plan_input(goes_on, id, Input::Late(self.io.now, Box::new(input)));
+        None
+    }
+
     pub(super) fn read_clock(&mut self, id: NodeId) {
-        let now = self.agenda.now;
-        (self.io.now, self.io.now_ms) = (self.machine(id).clock.read(now), now.0 / 1_000_000);
+        (self.io.now, self.io.now_ms) = (self.clock_of(id), self.agenda.now.0 / 1_000_000);
+    }
+
+    /// What a machine's clock shows at this instant.
+    pub(super) fn clock_of(&self, id: NodeId) -> Time {
+        self.machines[id.0 as usize].clock.read(self.agenda.now)
     }
 
     fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
@@ -171,17 +206,16 @@ impl<H: Host> World<H> {
             return;
         };
         let (host, io) = (&mut process.host, &mut self.io);
+        if io.now < std::mem::replace(&mut process.last_told, io.now) {
+            io.tally.count(Count::StaleTimes);
+        }
         match input {
             Input::Packet(from, packet) => {
                 trace!(self, "n{id} hears n{from}: {packet}");
                 *last_heard = Some(from);
                 host.receive(from, packet, io);
             }
-            Input::Request(shard, request) => {
-                let (ticket, request) = self.shards[shard].note_call(shard, request, self.agenda.now);
-                trace!(self, "n{id} gets request {} for shard {shard}: {}", ticket.number, Words(request));
-                host.request(ticket, request, io);
-            }
+            Input::Call(ticket) => host.request(ticket, &self.shards[ticket.shard].calls[ticket.number].request, io),
             Input::HandOver(shard, successor) => host.hand_over(shard, successor, io),
             Input::Aim(shard, revision) => self.aim(id, shard, revision),
             Input::Retire => host.retire(io),
@@ -205,6 +239,7 @@ impl<H: Host> World<H> {
                 process.is_flushing = false;
             }
             Input::Change(..) | Input::Wake => {}
+            Input::Request(..) | Input::Late(..) => unreachable!("taking an input unwraps these"),
         }
     }
 

@@ -149,7 +149,7 @@ impl<H: Host> World<H> {
     /// The epoch in which a machine would answer a client now.
     fn serving(&self, id: NodeId, shard: usize) -> Option<Term> {
         let replica = self.replica(id, shard).filter(|replica| replica.leading().is_some())?;
-        Some(replica.serving(self.machines[id.0 as usize].clock.read(self.agenda.now)).ok()?.epoch)
+        Some(replica.serving(self.clock_of(id)).ok()?.epoch)
     }
 
     /// Whether the committed roster of every shard has a machine as proved.
