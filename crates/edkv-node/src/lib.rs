@@ -11,7 +11,8 @@
 //!
 //! Each shard sits behind a lock of its own (`node`). The thread that reads a put takes that lock, changes the keys,
 //! appends to the log in memory, and writes the reply: no other thread, no disk and no peer is on its path. Afterwards
-//! the shard's *lane* collects what is new, sends it to the peers and hands it to the log thread.
+//! the shard's *lane* collects what is new, sends it to the peers and hands it to the log thread. Only the few
+//! letters that keep or find a leader go another way, by the `express` thread.
 //!
 //! Which shards a node holds can change while it runs. [`placing`] decides that, each node keeps a copy of the placement
 //! in its `charter`, and its `steward` acts on it.

@@ -37,9 +37,10 @@ pub(crate) struct Node {
     /// The latest that this node has heard of.
     placement: watch::Sender<Arc<Placement>>,
     /// One for every shard of the cluster, and one for the registry.
-    slots: Vec<Slot>,
+    berths: Vec<Berth>,
     pub(crate) lanes: Vec<Inbox>,
     pub(crate) spread: Mutex<Spread>,
+    /// How many times a shard has begun to lead here.
     dealt: AtomicUsize,
     pub(crate) express: Express,
     pub(crate) log: LogQueue,
@@ -52,10 +53,10 @@ pub(crate) struct Node {
     pub(crate) removed: Notify,
 }
 
-/// Aligned so that two shards' locks never share a cache line.
+/// Where a node keeps its replica of one group, if it has one. Aligned so that two locks never share a cache line.
 #[derive(Default)]
 #[repr(align(64))]
-struct Slot {
+struct Berth {
     /// Nobody holds this for more than some tens of microseconds, and nobody holds two.
     shard: Mutex<Option<Box<Shard>>>,
     /// The one lane that collects from the shard, which keeps its records and letters in order.
@@ -63,13 +64,13 @@ struct Slot {
     /// The lane that last read a letter for it.
     heard_on: AtomicUsize,
     /// The value of `dealt` when it last began to lead.
-    turn: AtomicUsize,
+    place_in_deal: AtomicUsize,
     leadership: Mutex<Leadership>,
     /// The shard's part of the node's `memory`. It changes only under the lock.
     counted: AtomicU64,
 }
 
-impl Slot {
+impl Berth {
     /// Spins for up to `linger` before it sleeps. A sleeper may take a millisecond to wake, and the lock is now and then
     /// handed straight to it, so that every other thread soon waits as well.
     fn lock(&self, linger: Duration) -> MutexGuard<'_, Option<Box<Shard>>> {
@@ -97,7 +98,7 @@ impl Node {
         express: Express,
     ) -> Self {
         Self {
-            slots: placement.groups().map(|_| Slot::default()).collect(),
+            berths: placement.groups().map(|_| Berth::default()).collect(),
             spread: Mutex::new(Spread::new(lanes.len(), clock::now().time)),
             lanes,
             dealt: AtomicUsize::new(0),
@@ -130,7 +131,7 @@ impl Node {
     }
 
     /// The registry's number as a group.
-    pub(crate) fn registry(&self) -> u32 {
+    pub(crate) fn registry_number(&self) -> u32 {
         self.cluster.shards
     }
 
@@ -154,23 +155,23 @@ impl Node {
 
     /// Looks at a replica, unless that would mean waiting for its lock.
     pub(crate) fn glance_at<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
-        self.slots[shard as usize].shard.try_lock()?.as_deref().map(look)
+        self.berths[shard as usize].shard.try_lock()?.as_deref().map(look)
     }
 
     fn visit<T>(&self, shard: u32, uncounted: u64, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
-        let slot = self.slots.get(shard as usize)?;
-        let mut held = slot.lock(self.linger);
+        let berth = self.berths.get(shard as usize)?;
+        let mut held = berth.lock(self.linger);
         let shard = held.as_deref_mut()?;
         let result = visit(shard);
-        self.count_memory(slot, shard.store().memory() as u64, uncounted);
+        self.count_memory(berth, shard.store().memory() as u64, uncounted);
         Some(result)
     }
 
     /// Brings a shard's part of `memory` up to date, unless it is out by no more than `uncounted`.
-    fn count_memory(&self, slot: &Slot, memory: u64, uncounted: u64) {
-        let counted = slot.counted.load(Ordering::Relaxed);
+    fn count_memory(&self, berth: &Berth, memory: u64, uncounted: u64) {
+        let counted = berth.counted.load(Ordering::Relaxed);
         if memory.abs_diff(counted) > uncounted {
-            slot.counted.store(memory, Ordering::Relaxed);
+            berth.counted.store(memory, Ordering::Relaxed);
             self.memory.fetch_add(memory.wrapping_sub(counted), Ordering::Relaxed);
         }
     }
@@ -182,39 +183,40 @@ impl Node {
 
     /// The same, with the registry too.
     pub(crate) fn each_group<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
-        (0..=self.registry()).filter_map(move |group| self.with_shard(group, &mut visit))
+        (0..=self.registry_number()).filter_map(move |group| self.with_shard(group, &mut visit))
     }
 
     pub(crate) fn lane_of(&self, shard: u32) -> usize {
-        self.slots[shard as usize].lane.load(Ordering::SeqCst)
+        self.berths[shard as usize].lane.load(Ordering::SeqCst)
     }
 
     pub(crate) fn heard_on(&self, shard: u32) -> usize {
-        self.slots[shard as usize].heard_on.load(Ordering::Relaxed)
+        self.berths[shard as usize].heard_on.load(Ordering::Relaxed)
     }
 
     pub(crate) fn note_heard_on(&self, shard: u32, lane: usize) {
-        self.slots.get(shard as usize).inspect(|slot| slot.heard_on.store(lane, Ordering::Relaxed));
+        self.berths.get(shard as usize).inspect(|berth| berth.heard_on.store(lane, Ordering::Relaxed));
     }
 
-    /// Gives `shard`, which has just begun to lead here, the next turn.
+    /// Gives `shard`, which has just begun to lead here, the next place in the deal.
     pub(crate) fn deal(&self, shard: u32) {
-        self.slots[shard as usize].turn.store(self.dealt.fetch_add(1, Ordering::Relaxed), Ordering::Relaxed);
+        let place = self.dealt.fetch_add(1, Ordering::Relaxed);
+        self.berths[shard as usize].place_in_deal.store(place, Ordering::Relaxed);
     }
 
     /// The lane that `shard` falls to, when those that lead here are dealt round so many `lanes`.
     pub(crate) fn dealt_to(&self, shard: u32, lanes: usize) -> usize {
-        self.slots[shard as usize].turn.load(Ordering::Relaxed) % lanes
+        self.berths[shard as usize].place_in_deal.load(Ordering::Relaxed) % lanes
     }
 
     /// Only the lane that has `shard` may call this, once it has delivered all that it collected.
     pub(crate) fn pass_to_lane(&self, shard: u32, lane: usize) {
-        self.slots[shard as usize].lane.store(lane, Ordering::SeqCst);
+        self.berths[shard as usize].lane.store(lane, Ordering::SeqCst);
         self.stir(shard, Urgency::News);
     }
 
     pub(crate) fn replace_leadership(&self, shard: u32, leadership: Leadership) -> Leadership {
-        std::mem::replace(&mut self.slots[shard as usize].leadership.lock(), leadership)
+        std::mem::replace(&mut self.berths[shard as usize].leadership.lock(), leadership)
     }
 
     fn stir(&self, shard: u32, urgency: Urgency) {
@@ -266,7 +268,7 @@ impl Node {
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
-            registry: self.with_shard(self.registry(), |registry| registry.status(clock::now(), name_of)),
+            registry: self.with_shard(self.registry_number(), |registry| registry.status(clock::now(), name_of)),
             copies: self.cluster.replicas,
             replicas: self.each_shard(|shard| shard.status(clock::now(), name_of)).collect(),
         }
@@ -314,15 +316,15 @@ impl Host for Node {
 
     fn adopt(&self, shard: Shard) {
         let number = shard.number();
-        *self.slots[number as usize].shard.lock() = Some(Box::new(shard));
+        *self.berths[number as usize].shard.lock() = Some(Box::new(shard));
         self.stir(number, Urgency::News);
     }
 
     fn disown(&self, group: u32) {
-        let slot = &self.slots[group as usize];
-        let mut held = slot.shard.lock();
+        let berth = &self.berths[group as usize];
+        let mut held = berth.shard.lock();
         let gone = held.take();
-        self.count_memory(slot, 0, 0);
+        self.count_memory(berth, 0, 0);
         drop(held);
         self.log.discard(vec![Box::new(gone)]);
         self.stir(group, Urgency::News);

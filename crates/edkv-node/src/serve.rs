@@ -212,26 +212,27 @@ fn start_storage(node: &Arc<Node>, log: Log) -> io::Result<mpsc::Receiver<edkv_l
 }
 
 fn start_peer_threads(node: &Arc<Node>, queue: express::Queue) -> io::Result<PeerDoors> {
-    let start_lane = |number| {
-        start_peer_thread(node, format!("lane-{number}"), Slice::BACKGROUND, move |node| Lane::run(node, number))
-    };
+    let start_lane = |number| start_peer_thread(node, Some(number), move |node| Lane::run(node, number));
     Ok(PeerDoors {
         lanes: (0..node.lanes.len()).map(start_lane).collect::<io::Result<_>>()?,
-        express: start_peer_thread(node, "express".into(), Slice::URGENT, |node| express::run(node, queue))?,
+        express: start_peer_thread(node, None, |node| express::run(node, queue))?,
     })
 }
 
-/// Starts a thread that does its own `work`, and listens to the peers that come through its door.
+/// Starts a `lane`, or else the express thread. It does its own `work`, and listens to the peers that come through its door.
 fn start_peer_thread<Work: Future<Output = ()> + 'static>(
     node: &Arc<Node>,
-    name: String,
-    slice: Slice,
+    lane: Option<usize>,
     work: impl FnOnce(Arc<Node>) -> Work + Send + 'static,
 ) -> io::Result<PeerDoor> {
+    let (name, slice) = match lane {
+        Some(number) => (format!("lane-{number}"), Slice::BACKGROUND),
+        None => ("express".to_owned(), Slice::URGENT),
+    };
     let (node, (door, connections)) = (node.clone(), mpsc::channel(MAX_UNATTENDED));
     threads::spawn_event_loop(name, slice, connections, move || {
         tokio::task::spawn_local(work(node.clone()));
-        move |(stream, caller)| peers::listen_to(node.clone(), caller, stream)
+        move |(stream, caller)| peers::listen_to(node.clone(), lane, caller, stream)
     })?;
     Ok(door)
 }

@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ed_raft::NodeId;
 use edkv_secure::Stream;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -29,8 +30,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// How many different refusals are logged, and in what time. Strangers must not be able to fill the disk.
 const MAX_COMPLAINTS: (usize, Duration) = (32, Duration::from_secs(60));
 
-/// A way to give a thread a peer's connection.
-pub(crate) type PeerDoor = mpsc::Sender<(Stream, Caller)>;
+/// A way to give a thread a peer's connection, and to say whose it is.
+pub(crate) type PeerDoor = mpsc::Sender<(Stream, NodeId)>;
 
 /// The threads that listen to peers.
 pub(crate) struct PeerDoors {
@@ -90,7 +91,7 @@ pub(crate) async fn admit_peers(node: Arc<Node>, listener: TcpListener, doors: P
             let (node, doors, lobby, complaints) = &*shared;
             match lobby.host(peers::answer(node, tcp)).await {
                 // A thread outlives its senders, so this cannot fail.
-                Ok(Some((stream, caller))) => drop(doors.for_caller(caller).send((stream, caller)).await),
+                Ok(Some((stream, caller))) => drop(doors.for_caller(caller).send((stream, caller.node)).await),
                 Err(why) if why.kind() == io::ErrorKind::PermissionDenied => complaints.lock().log(why.to_string()),
                 Ok(None) | Err(_) => {}
             }

@@ -4,9 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ed_raft::NodeId;
 use edkv_secure::Stream;
 
-use super::{Caller, Frame};
+use super::Frame;
 use crate::buffer::ReadBuffer;
 use crate::clock;
 use crate::node::Node;
@@ -19,8 +20,14 @@ const TURN: Duration = Duration::from_millis(1);
 /// rounds: with less, a busy machine's leader would send faster than it listened, and commit later and later.
 const LEAST_BYTES_IN_A_TURN: usize = 16 << 10;
 
-/// Hands each frame from `caller` to whatever it is for, until the connection ends.
-pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: Stream) -> io::Result<()> {
+/// Hands each frame from `caller` to whatever it is for, until the connection ends. `lane` is the thread that
+/// listens, unless that is the express one.
+pub(crate) async fn listen_to(
+    node: Arc<Node>,
+    lane: Option<usize>,
+    caller: NodeId,
+    mut stream: Stream,
+) -> io::Result<()> {
     stream.move_here()?;
     let mut input = ReadBuffer::new(READ_BYTES);
     while input.fill(&mut stream).await? > 0 {
@@ -31,14 +38,16 @@ pub(crate) async fn listen_to(node: Arc<Node>, caller: Caller, mut stream: Strea
             match frame {
                 Frame::Letter { shard, letter } if letter.is_express() => {
                     let answers = node.with_shard(shard, |shard| {
-                        shard.receive(now, caller.node, letter);
+                        shard.receive(now, caller, letter);
                         shard.take_express()
                     });
                     node.express.send_all(shard, answers.unwrap_or_default());
                 }
                 Frame::Letter { shard, letter } => {
-                    node.note_heard_on(shard, caller.lane % node.lanes.len());
-                    node.with_shard(shard, |shard| shard.receive(now, caller.node, letter));
+                    if let Some(lane) = lane {
+                        node.note_heard_on(shard, lane);
+                    }
+                    node.with_shard(shard, |shard| shard.receive(now, caller, letter));
                 }
                 Frame::News(news) => news.tell(&*node),
             }

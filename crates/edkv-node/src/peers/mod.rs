@@ -1,9 +1,9 @@
 //! Connections between nodes.
 //!
 //! A connection carries frames one way, from the node that dialled it. Each lane dials the nodes that share a shard
-//! with this one (`links`), and so does the express thread.
-//! Besides those, a node dials four neighbours, through whom news of leaders and of the
-//! placement reaches the whole cluster (`gossip`). So the number of its connections does not grow with the cluster.
+//! with this one (`links`), and so does the express thread. Besides those, a node dials four neighbours, through whom
+//! news of leaders and of the placement reaches the whole cluster (`gossip`). So the number of its connections does not
+//! grow with the cluster.
 //!
 //! If the node dies, its `executor` makes one last call to each follower, with its `will`.
 

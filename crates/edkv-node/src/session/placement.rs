@@ -18,7 +18,7 @@ impl Session<'_> {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),
             Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),
-            Err(refusal) => return Err(self.explain_for(self.node.registry(), 0, refusal).into()),
+            Err(refusal) => return Err(self.explain_for(self.node.registry_number(), 0, refusal).into()),
         }
         Ok(())
     }

@@ -41,7 +41,7 @@ impl Session<'_> {
     pub(super) fn restore(&mut self, args: Args) -> Result<(), Stop> {
         let now = self.now;
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..], self.salvage.as_deref()) {
-            (b"begin", [shard], _) if group(shard)? != self.node.registry() => {
+            (b"begin", [shard], _) if group(shard)? != self.node.registry_number() => {
                 let shard = group(shard)?;
                 let transfer = self.with_replica(shard, |shard| shard.begin_restore(now))?.map_err(explain)?;
                 self.salvage = Some(Box::new(Salvage::Restore(shard, transfer)));

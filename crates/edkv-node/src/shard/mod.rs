@@ -36,7 +36,7 @@ pub use self::waiting::{Awaited, Question, Verdict, Wait};
 /// Both of the host's clocks, read together.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
-    /// For leases and timeouts. It never goes back, and runs through a suspend.
+    /// For leases and timeouts. It runs through a suspend, and goes back only as far as one thread is behind another.
     pub time: Time,
     /// For the expiry of keys. It may jump.
     pub unix_ms: u64,
