@@ -189,13 +189,16 @@ impl Placement {
     pub fn home_node(&self, group: u32) -> &Node {
         let home_zone = &self.group(group).home_zone;
         let is_home = |node: &Node| node.zone == *home_zone && (node.is_active() || self.has_active_node(home_zone));
-        let stand_in = || {
-            let active: Vec<_> = self.replicas(group).filter(|node| node.is_active()).collect();
-            let earlier = self.shards.iter().take(group as usize).filter(|other| other.home_zone == *home_zone);
-            Some(active[earlier.count().checked_rem(active.len())?])
-        };
-        let best = self.replicas(group).find(|node| is_home(node)).or_else(stand_in);
+        let best = self.replicas(group).find(|node| is_home(node)).or_else(|| self.stand_in(group));
         best.or_else(|| self.replicas(group).next()).expect("a group has a replica")
+    }
+
+    /// The active replica whose turn it is, when the groups of a drained zone are dealt out in order.
+    fn stand_in(&self, group: u32) -> Option<&Node> {
+        let home_zone = &self.group(group).home_zone;
+        let active: Vec<_> = self.replicas(group).filter(|node| node.is_active()).collect();
+        let earlier = self.shards.iter().take(group as usize).filter(|other| other.home_zone == *home_zone);
+        Some(active[earlier.count().checked_rem(active.len())?])
     }
 
     /// The shards of which `node` should hold a replica, in order.
