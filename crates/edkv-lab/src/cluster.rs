@@ -18,6 +18,8 @@ use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
 /// Besides its peers' lanes, about this many nodes call a node with news of leaders.
 const GOSSIP_CONNECTIONS: usize = 4;
+/// The most lanes that a node has, however many threads it takes.
+const MAX_LANES: usize = 6;
 
 /// About how many connections the clients of one zone keep to one node.
 const CLIENT_CONNECTIONS: usize = 16;
@@ -77,7 +79,7 @@ impl Cluster {
 
     pub(crate) fn open_peer_address(&self, node: &Node, peers: usize) -> Result<()> {
         // A peer calls once from each lane, of which it has no more than threads, and once from its express thread.
-        let callers = peers * (self.options().threads_per_node() + 1) + GOSSIP_CONNECTIONS;
+        let callers = peers * (self.options().threads_per_node().unwrap_or(MAX_LANES) + 1) + GOSSIP_CONNECTIONS;
         let route = Route { from: None, to: node.id().to_owned(), target: node.addresses().listen_peer };
         self.rig.relay.listen(node.addresses().peer, route, callers).map(drop)
     }

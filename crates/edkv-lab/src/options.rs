@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use edkv_cluster::{Timing, Window};
 
 /// More threads than this gain a node little.
-const MAX_DEFAULT_THREADS: usize = 8;
+const MAX_FAIR_SHARE: usize = 8;
 
 /// What to start. Zones are called `a`, `b`, ... and their nodes `a0`, `a1`, ...
 #[derive(Clone, Debug)]
@@ -38,10 +38,8 @@ pub struct Options {
     pub timing: Timing,
     /// As in the cluster file.
     pub max_memory: Option<u64>,
-    /// Each node's `--threads`. By default the nodes share half of the cores, and leave the rest to the load.
-    pub threads: Option<usize>,
-    /// Whether to pass no `--threads` at all, as if each node had the machine to itself.
-    pub default_threads: bool,
+    /// Each node's `--threads`.
+    pub threads: Threads,
     /// The client port of `a0` on 127.0.0.1. By default the cluster finds addresses that nobody else uses.
     pub port: Option<u16>,
     /// Where the nodes keep their data and logs, which then outlive the cluster. By default, a temporary directory.
@@ -50,6 +48,17 @@ pub struct Options {
     pub secure: bool,
     /// Environment variables for the nodes.
     pub env: Vec<(String, String)>,
+}
+
+/// How many threads a node may serve clients with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Threads {
+    /// The nodes share half of the cores, and leave the rest to the load.
+    FairShare,
+    /// So many.
+    Each(usize),
+    /// It decides, as if it had the machine to itself.
+    NodesChoice,
 }
 
 impl Options {
@@ -67,8 +76,7 @@ impl Options {
             window: Window::default(),
             timing: Timing::default(),
             max_memory: None,
-            threads: None,
-            default_threads: false,
+            threads: Threads::FairShare,
             port: None,
             dir: None,
             secure: false,
@@ -86,10 +94,13 @@ impl Options {
         self.nodes_per_zone * self.zones().len()
     }
 
-    /// The `--threads` that each node gets.
-    pub fn threads_per_node(&self) -> usize {
-        let fair_share = cores() / 2 / (self.replicas * self.nodes_per_zone).max(1);
-        self.threads.unwrap_or(fair_share.clamp(1, MAX_DEFAULT_THREADS))
+    /// The `--threads` that each node gets, if any.
+    pub fn threads_per_node(&self) -> Option<usize> {
+        match self.threads {
+            Threads::FairShare => Some((cores() / 2 / self.founders().max(1)).clamp(1, MAX_FAIR_SHARE)),
+            Threads::Each(threads) => Some(threads),
+            Threads::NodesChoice => None,
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use std::{env, fs};
 
 use anyhow::{Context, ensure};
 use edkv_cluster::Timing;
-use edkv_lab::{Cluster, Relay, Rtt, wait_for};
+use edkv_lab::{Cluster, Relay, Rtt, Threads, wait_for};
 
 pub use self::event::Event;
 pub(crate) use self::meter::Meter;
@@ -101,6 +101,8 @@ impl Servers {
 
 impl Setup {
     pub(crate) fn lab_options(&self, target: Target) -> anyhow::Result<edkv_lab::Options> {
+        let is_alone_in_zone = target == Target::Edkv && self.nodes_per_zone == 1;
+        let default_threads = if is_alone_in_zone { Threads::NodesChoice } else { Threads::FairShare };
         let mut options = edkv_lab::Options {
             shards: self.shards,
             replicas: self.replicas,
@@ -109,12 +111,11 @@ impl Setup {
             rtt: self.rtt,
             leader_zones: self.leader_zones.clone(),
             timing: self.lease.map(|lease| Timing { lease, heartbeat: lease / 8 }).unwrap_or_default(),
-            threads: self.threads,
-            default_threads: self.threads.is_none() && self.nodes_per_zone == 1,
+            threads: self.threads.map_or(default_threads, Threads::Each),
             secure: self.secure && target == Target::Edkv,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
         };
-        options.threads = Some(options.threads_per_node());
+        options.threads = options.threads_per_node().map_or(options.threads, Threads::Each);
         if options.leader_zones.is_empty() {
             let follower_zones = usize::from(self.event == Some(Event::Wipe));
             options.leader_zones = options.zones();
@@ -135,7 +136,7 @@ fn start_edkv(options: edkv_lab::Options) -> anyhow::Result<Cluster> {
 }
 
 fn start_floor(options: edkv_lab::Options) -> anyhow::Result<Cluster> {
-    let threads = options.threads_per_node().to_string();
+    let threads = options.threads_per_node().context("the floor must be told how many threads to run")?.to_string();
     let cluster = Cluster::prepare(options)?;
     for node in cluster.nodes() {
         let mut command = Command::new(env::current_exe()?);

@@ -267,8 +267,8 @@ impl Node {
             command.args(others.map(|other| format!("--join={}", other.peer)));
         }
         command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);
-        if !options.default_threads {
-            command.args(["--threads", &options.threads_per_node().to_string()]);
+        if let Some(threads) = options.threads_per_node() {
+            command.args(["--threads", &threads.to_string()]);
         }
         // Any secrets in our own environment are for some other cluster.
         for variable in SECRET_VARIABLES {

@@ -17,7 +17,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use edkv_lab::Cluster;
+use edkv_lab::{Cluster, Threads};
 
 use self::stage::Stage;
 use crate::load::Workload;
@@ -91,7 +91,8 @@ impl Setup {
 
     /// The same faults in less time, under a load that two shared cores can carry.
     pub fn short(server: impl Into<PathBuf>, replicas: usize) -> Self {
-        let cluster = edkv_lab::Options { shards: 16, threads: Some(2), ..Self::full(server, replicas).cluster };
+        let cluster =
+            edkv_lab::Options { shards: 16, threads: Threads::Each(2), ..Self::full(server, replicas).cluster };
         Self { cluster, workload: Workload::LIGHT, beat: Duration::from_millis(400), busy_machine: true }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use edkv_cluster::Timing;
-use edkv_lab::{Cluster, Node, Options, Rtt, State};
+use edkv_lab::{Cluster, Node, Options, Rtt, State, Threads};
 
 use self::action::Action;
 use self::console::{Request, say};
@@ -71,6 +71,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 fn run_cluster(args: Args) -> Result<()> {
     let Args { shards, replicas, nodes_per_zone, rtt, lease, leader_zones, threads, port, data, action: _ } = args;
     let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
+    let threads = threads.map_or(Threads::FairShare, Threads::Each);
     let timing = Timing { lease, heartbeat: Timing::default().heartbeat.min(lease / HEARTBEATS_PER_SHORT_LEASE) };
     let defaults = Options { timing, spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
     let options = Options { name, shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, dir, ..defaults };
@@ -93,13 +94,17 @@ fn run_cluster(args: Args) -> Result<()> {
 fn welcome(cluster: &Cluster) -> String {
     let Options { shards, replicas, rtt, .. } = cluster.options();
     let first = cluster.nodes()[0].addresses().client;
+    // One node of each zone, so that the command line still finds the cluster when any of them has been killed.
+    let zones = cluster.nodes().chunk_by(|one, next| one.zone() == next.zone());
+    let addresses = zones.map(|zone| zone[0].addresses().client.to_string()).collect::<Vec<_>>().join(",");
     format!(
         "ready: {shards} shards of {replicas} replicas, zones {rtt} apart, clients at {first}
 
 Try, in another terminal:
     redis-cli -c -p {port} set driver:17 52.37,4.90
     redis-cli -c -p {port} ed.sync driver:17
-    edkv status --addr {first}
+    export EDKV_ADDR={addresses}
+    edkv status
 
 Break it from here, or from there with `edkv dev` in front:
     leader driver:17    which node leads that key?

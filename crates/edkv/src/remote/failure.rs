@@ -38,8 +38,8 @@ impl From<Error> for Failure {
             Error::Rejected(reply) => return Self::bad_input(&reply.to_string()),
             Error::Connect(_) => (
                 Exit::Unavailable,
-                "Give the client address of a running node with --addr or EDKV_ADDR, or start a cluster with \
-                 `edkv dev`.\nA cluster that is closed to strangers needs --password-file, and perhaps --tls-ca.",
+                "Give the client address of a running node with --addr or EDKV_ADDR, or of several with commas, or start \
+                 a cluster with `edkv dev`.\nA cluster that is closed to strangers needs --password-file, and perhaps --tls-ca.",
             ),
             Error::Unavailable { .. } => {
                 (Exit::Unavailable, "It is safe to try again. `edkv status` shows what the shard lacks.")

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_lab::{Options, PATIENCE, wait_for};
+use edkv_lab::{Options, PATIENCE, Threads, wait_for};
 use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::{ErrorReply, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
@@ -76,7 +76,7 @@ fn a_wrong_command_changes_nothing_and_keeps_the_connection() -> Result<()> {
 
 #[test]
 fn a_client_that_never_reads_costs_bounded_memory_and_blocks_nobody() -> Result<()> {
-    let cluster = start(Options { threads: Some(1), ..single() })?;
+    let cluster = start(Options { threads: Threads::Each(1), ..single() })?;
     let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
     assert_eq!(router.call(&["SET", "large", &"x".repeat(1 << 20)])?, ok());
     let before = node.usage()?.rss_bytes;

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use edkv_lab::{Cluster, Options, wait_for};
+use edkv_lab::{Cluster, Options, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard, slot};
 
@@ -36,7 +36,7 @@ fn check_all_name_the_leaders(cluster: &Cluster) -> Result<()> {
 fn any_node_names_any_leader_even_of_shards_that_it_has_no_part_in() -> Result<()> {
     // These nodes fall into sets of three that share no shard with any other set, and the last set holds nothing.
     let leader_zones = vec!["a".to_owned()];
-    let cluster = start(Options { shards: 3, nodes_per_zone: 4, leader_zones, threads: Some(1), ..small() })?;
+    let cluster = start(Options { shards: 3, nodes_per_zone: 4, leader_zones, threads: Threads::Each(1), ..small() })?;
     let all_agree = || wait_for("every node to name the leaders", || check_all_name_the_leaders(&cluster));
     all_agree()?;
     cluster.node("a1").kill();
@@ -48,7 +48,7 @@ fn any_node_names_any_leader_even_of_shards_that_it_has_no_part_in() -> Result<(
 
 #[test]
 fn redis_cli_follows_the_cluster() -> Result<()> {
-    let cluster = start(Options { nodes_per_zone: 2, threads: Some(1), ..small() })?;
+    let cluster = start(Options { nodes_per_zone: 2, threads: Threads::Each(1), ..small() })?;
     wait_for("every node to name the leaders", || check_all_name_the_leaders(&cluster))?;
     let redis_cli = |node: &str, command: &[&str]| {
         let address = cluster.node(node).addresses().client;

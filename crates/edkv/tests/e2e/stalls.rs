@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Cluster, Node, Options, wait_for};
+use edkv_lab::{Cluster, Node, Options, Threads, wait_for};
 use edkv_wire::Receipt;
 use nix::libc::{SYS_epoll_pwait, SYS_epoll_wait};
 use nix::sys::ptrace;
@@ -58,7 +58,7 @@ fn stall_lanes(node: &Node) -> Result<Vec<Held>> {
 
 /// A cluster in which `a0` leads every shard, with two lanes, and in which [`KEY`] is durably "old".
 fn led_by_a0() -> Result<Cluster> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], threads: Some(4), ..small() })?;
+    let cluster = start(Options { leader_zones: vec!["a".to_owned()], threads: Threads::Each(4), ..small() })?;
     receipt(&Router::new(&cluster).call(&["ED.SET", KEY, "old", "DURABLE"])?)?;
     Ok(cluster)
 }

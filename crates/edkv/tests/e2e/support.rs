@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::{Timing, Window};
-use edkv_lab::{Cluster, Connection, Node, Options, State, wait_for};
+use edkv_lab::{Cluster, Connection, Node, Options, State, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard, shard_of, slot};
 
@@ -20,7 +20,7 @@ pub(crate) const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../cli
 /// A small cluster. Its lease is long, so that a busy machine causes no failover that the test did not ask for.
 pub(crate) fn small() -> Options {
     let timing = Timing { lease: Duration::from_millis(1500), heartbeat: Duration::from_millis(50) };
-    Options { shards: 6, threads: Some(2), timing, ..Options::new(EDKV) }
+    Options { shards: 6, threads: Threads::Each(2), timing, ..Options::new(EDKV) }
 }
 
 /// One node, which has no peer to mend it or to answer for it.
