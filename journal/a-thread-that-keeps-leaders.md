@@ -30,7 +30,8 @@ leases, and for more than ten.
 
 - **It broke a promise, for an hour.** Two threads now call a replica, each with its own reading of the clock, and a late lane
   could [set a follower's promise back](bugs-found.md#ed-raft-a-late-lane-could-take-back-a-promise-and-leave-two-leaders-serving).
-  I had thought about stale times only for the leader, where they are safe. A review found it; the simulator could not.
+  We had thought about stale times only for the leader, where they are safe. A review found it. The simulator could not, until it
+  was given [late threads](simulating-the-protocol-and-the-node.md#threads-that-are-late).
 - The simulator's new fault asks for pulses after every input, and its runs went round in circles: each answer set off a
   round. The node asks only on a timer, but the rule belonged in `ed-raft`, which now pulses once a heartbeat at most.
 

@@ -119,7 +119,8 @@ Found by one failure of `bad_input::at_the_memory_limit…`, which is unchanged.
 Followers had nothing to hand over and left after 100 ms, while their leader was still waiting for a successor. Its
 release then reached nobody, so whoever won after the restart had to call the epoch cut, and 11 of 60 syncs said `LOST`.
 That is safe, but a false alarm. Followers now say that they are retiring, and a retiring leader that will be left
-without a majority ends its term at once. If the signals are more than about 50 ms apart, it can still happen.
+without a majority ends its term at once. If the signals were more than about 50 ms apart it could still happen, until
+[a later fix](#node-stopping-the-nodes-one-after-another-cut-an-epoch).
 
 Found by hand with Ctrl-C in `edkv dev`, and held by `restarts::stopping_every_node_at_once_cuts_no_epoch`.
 
@@ -276,5 +277,6 @@ more than a tenth of a lease could do. If the leader was then cut off, a success
 A leader's late lane did the like: it stamped a new round with the old time, and the answer shortened the lease, or made it step down. That cost
 only time. A round is now stamped no earlier than the last pulse.
 
-Found by reading. The simulator could not have found either, since each of its machines has one thread, whose time never goes back. Held by
+Found by reading. The simulator could not have found either, since its time then never went back. [Now it does](simulating-the-protocol-and-the-node.md#threads-that-are-late),
+and it catches the first. Held by
 `a_followers_late_lane_does_not_take_back_the_promise_that_a_pulse_has_had` and `a_leaders_late_lane_does_not_give_up_the_lease_that_its_pulses_have_won`.

@@ -126,6 +126,22 @@ At 2dc0455, from seed 0, 1,000,000 seeds of `raft` passed in 117 s on 32 threads
 At 8895eb5, with machines that fall behind as one more fault, 1,000,000 seeds of `raft` passed in 83 s and reached 1,023,875 lost puts. So did 60,000 each
 of `node` and `salvage`, and 5,000 of `cluster`.
 
+## Threads that are late
+
+A node's threads read the clock before they take a shard's lock, so a shard can be given times out of order. The simulator's time never went
+back, and so it passed a million seeds over [a bug that left two leaders serving](bugs-found.md#ed-raft-a-late-lane-could-take-back-a-promise-and-leave-two-leaders-serving).
+
+The cheap way would be to take a little off the time of some calls. We did not build it, because it is not what threads do. A follower would promise from
+before it had heard, and a leader would serve from before it was asked, which no real node can, and which breaks the lease by itself. Instead the *input*
+waits, with the time that was read when it was taken, while others overtake it. In two seeds of five this befalls 2% or 20% of inputs, for up to two leases.
+
+Two checks had assumed that a put or a get is answered at the instant that it arrives. The window's age now runs from the first lost put's answer to the
+others' arrival, and a lost put may be read by a get that arrived before the next epoch had answered. For calls that are not late, both are as they were.
+
+With the fix taken out again, as the shortcut `take-back-a-promise`, `node` finds two epochs serving at seed 291. With it in, 200,000 seeds of `raft` passed,
+40,000 of `node` and 30,000 of `salvage`, all from seed 0. Between them they gave a host an earlier time than its last 38 million times. No new bug turned up.
+The time of day, by which keys expire, is still never stale, and `cluster` has no late threads.
+
 ## A second world, for the placement
 
 The first world gives every machine every shard, and hands out placements from nowhere. To run the real registry, planner and gossip there would

@@ -154,7 +154,7 @@ Each was played once. The first three ran one at a time, and the rest two at a t
 | restore | 5 | 11 | 149,034 | 2,514 | 1,780 | 104 ms | 42% | passed |
 | recover | 5 | 16 | 147,629 | 2,302 | 1,767 | 103 ms | 34% | passed |
 
-## Left open: `slow` with 5 replicas, on a saturated machine
+## Open for a while: `slow` with 5 replicas, on a saturated machine
 
 At a299739 the leader kept its shards, its death lost puts, and the cluster became whole. But 631 of 3.5 million puts failed while only one
 follower was meant to be slow. Other work held the machine at 2 or 3% idle for 16 of the first 18 s, with about 48 threads ready to run on
@@ -165,7 +165,7 @@ We did not play it again.
 With 3 replicas the leader's death lost only 4 writes. The window is full for part of the time under a slow majority, so how much that
 death loses may be a matter of luck.
 
-## Left open: on an overloaded machine, the short form's faults may not bite
+## Open for a while: on an overloaded machine, the short form's faults may not bite
 
 The short suite failed 3 of 44 with pulses, at a load average of about 75, and 6 of 44 with short turns too, at about 170. Those were `billing`,
 `partitions`, `replace`, `interrupted-moves` and `kill-all`. No promise broke. Each time a fault lost no put, or stopped no charge. In one record,
@@ -175,7 +175,7 @@ load, those first three scenarios passed 6 of 6 on both. At a299739, at a load a
 
 ## All 44, at d81eede
 
-Each was played once: `slow` alone, and the rest two at a time. **All passed.** The two sections above that are marked as left open
+Each was played once: `slow` alone, and the rest two at a time. **All passed.** The two failures above
 [were closed](why-slow-failed.md) before this. An earlier `will` with 5 replicas, on 16 busy cores and not a release build,
 was stopped without a verdict; it also passed alone, shortly before these.
 

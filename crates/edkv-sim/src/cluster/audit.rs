@@ -54,7 +54,9 @@ impl Cluster {
             self.violations.require(zones.len() == self.file.replicas, Rule::Placement, crowded);
             if placed.revision == version {
                 self.trace(format_args!("version {version}, group {group}: {placed:?}"));
-                (version > 0 && !placed.is_moving()).then(|| self.tally.count(Count::Moves));
+                if version > 0 && !placed.is_moving() {
+                    self.tally.count(Count::Moves);
+                }
             }
         }
         for node in &placement.nodes {
