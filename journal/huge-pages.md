@@ -24,5 +24,5 @@ With 4,000,000 keys the choice is less clear. In one pair of runs at 400,000 put
 [Later runs](fetching-keys-side-by-side.md) put the gain at a tenth of the CPU, and found that giving memory back was the
 larger part of that tail.
 
-A wrong guess: I set out to explain a p99 of 10 ms on a hot shard. It did not come back on another machine, with huge
+A wrong guess: we set out to explain a p99 of 10 ms on a hot shard. It did not come back on another machine, with huge
 pages or without, and is unexplained. On the machine where it appeared, the floor's own p99 was 2.5 ms.

@@ -65,7 +65,7 @@ cores, and p99 was worse than Redis's. Three runs of 10 s each:
 | A ceiling of three threads | 0.48-0.54 | 11.4-11.5 |
 | **Share at 90%, keep while over 75%** (`9d96876`) | 0.52-0.97 | 11.5-12.0 |
 
-I had guessed that threads were too full, and they were too many. The choice has a price: in two of three runs with
+We had guessed that threads were too full, and they were too many. The choice has a price: in two of three runs with
 surges of twice the rate, one second had a p99 of about 20 ms, where before none passed 0.6. We suppose that is the
 first surge after the threads have merged, but have not traced it. Overall p99 stayed under 0.5 ms, so we took the
 setting under which every workload meets 1 ms. These thresholds come from one kind of machine, shared with the load.
@@ -75,7 +75,7 @@ setting under which every workload meets 1 ms. These thresholds come from one ki
 - The first rule for giving connections back compared two threads' load over 10 ms, and needed that to hold for five
   seconds on end. Noise always broke it, so after any rush five threads polled for ever: 16.8 cores with plain
   connections. `9f4614b` uses the smoothed load of all of them, and that became 13.5.
-- I first blamed the shards' locks. Timing every hold showed few long ones, and those were [page faults](huge-pages.md)
+- We first blamed the shards' locks. Timing every hold showed few long ones, and those were [page faults](huge-pages.md)
   or a holder that had lost its core.
 - Pinning the load's threads away from the servers made no run better.
 

@@ -33,7 +33,7 @@ four and 6.5 to 7. With one lane it could instead be quicker: the p99 of a sync 
 0.25, with the slow beat halved in all three. Halving that gained only 0.1 to 0.3 ms, and would double a large cluster's packets, so it stayed.
 
 **Memory rose from 460 MiB to 690.** mimalloc gives a page back to the thread that first filled it, and a lane that had gone
-out of use never allocated from its pages again. With that turned off it was 510 to 540. I expected the queues that a backlog
+out of use never allocated from its pages again. With that turned off it was 510 to 540. We expected the queues that a backlog
 had stretched to be the rest. They now shrink (`664d24c`), but that made no difference that we could see, and the last 80 MiB are unexplained.
 
 **A shard could bounce** between two lanes that each saw a reason to pass it on. It now stays for a heartbeat.

@@ -26,7 +26,7 @@ gets as puts. The two that lost were not committed. Times are microseconds.
 The machine was a virtual one, busy with other work, whose host stole up to 0.7 of a core during these runs. In an
 earlier round it stole 0.8 to 7 cores, and no p99 of a put was under 7 ms. Only the medians are worth much.
 
-Tokio's timer spends the whole budget before the request is sent, so it is out. Between the other two, I had guessed
+Tokio's timer spends the whole budget before the request is sent, so it is out. Between the other two, we had guessed
 that the timer would save most of the CPU. It does at a low rate. At 20,000 puts a second it saves a tenth, and at
 Kestrel's load nothing, because a generator is busy anyway: a profile put half of its time in `send`, and a tenth in
 setting the timer, which is dear in a virtual machine. There, spinning is simply more punctual.
@@ -56,6 +56,6 @@ the answer have a limit each, and an answer that comes too late is counted as a 
 
 ## What is not settled
 
-In the quietest seconds, the floor's p99 at Kestrel's load was 0.3 to 0.4 ms; in most it was 2 to 4 ms or worse. I guessed
+In the quietest seconds, the floor's p99 at Kestrel's load was 0.3 to 0.4 ms; in most it was 2 to 4 ms or worse. We guessed
 that servers were being woken on the generators' cores, and added `--pin`. Nine pairs of runs on the busy machine
 showed no difference that stood out from the noise, so it is off by default until someone tries it on an idle one.

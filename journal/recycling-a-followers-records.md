@@ -2,7 +2,7 @@
 
 At 1,000,000 puts a second the lanes took 5.8 cores, and 1.5 of those were in the allocator. A displaced record is old, so
 freeing it misses the cache, and so does the block that the next entry gets. We had [called this the redesign](fetching-keys-side-by-side.md)
-that capacity needed, and I expected to save a quarter of the lanes.
+that capacity needed, and we expected to save a quarter of the lanes.
 
 Two steps were built:
 

@@ -51,10 +51,10 @@ Redis with expiries. Loading 4,000,000 keys over 64 shards took 2.8 to 3.2 s of 
 
 ## Wrong guesses
 
-- Copying a shared leaf raises up to 224 reference counts, each a cache miss. I thought that reading them all first
+- Copying a shared leaf raises up to 224 reference counts, each a cache miss. We thought that reading them all first
   would let the misses overlap. Reading a snapshot got no faster, and puts after one gained less than runs differ, so
   that was dropped.
-- Puts sometimes stalled for 4 to 6 ms, and I blamed the busy machine. Much of it was the first touch of a transparent
+- Puts sometimes stalled for 4 to 6 ms, and we blamed the busy machine. Much of it was the first touch of a transparent
   huge page. With `MIMALLOC_ALLOW_THP=0`, p99.99 was at most 276 µs in three runs, where with huge pages it was about 5 ms
   in many. But puts then took 1664-1863 ns instead of 1193-1533. It happens only while the heap grows, and is for the
   node as a whole to weigh.

@@ -24,7 +24,7 @@ read of memory took 315 ns. *Lag* is the number of uncommitted puts over all sha
 | 1, 400,000, 50,000 (a full window) | undo log | 1060-1165 | 1859-2018 | 10-13 µs | 33-52 ms |
 | | overlay | 513-591 | 2138-2458 | 1 µs | 0.7-1.5 ms |
 
-I expected the undo log to win on CPU, since it hashes and searches once for a put and the overlay twice. It is a tie.
+We expected the undo log to win on CPU, since it hashes and searches once for a put and the overlay twice. It is a tie.
 Both take the same cache misses in the big table, and those are nearly the whole cost. The overlay only moves them from
 before the reply to after it, and one microsecond is nothing in a budget of a thousand.
 

@@ -29,7 +29,7 @@ The price is that a put stays speculative for up to 5 ms longer, of a window of 
 
 ## Wrong guesses
 
-- I expected this to fix put p99. It saved four cores, and p99 stayed at 1.9 to 2.5 ms. The tail had
+- We expected this to fix put p99. It saved four cores, and p99 stayed at 1.9 to 2.5 ms. The tail had
   [another cause](keeping-client-threads-awake.md).
 - Slowing the puts' path to the lane is not enough by itself. Answers and the leader's own flushes have to wait for the
   beat as well, or they keep the exchange going. Followers still flush and answer at once: their leaders pace them.

@@ -33,7 +33,7 @@ Not built:
   a shorter log. They would have to name the log that they were given for.
 - *Letting the successor catch up first.* The last entries already travel with the release, and cost no time.
 
-A wrong guess: I took the client for the whole of it. Mending the client alone left the figure at 21.7 ms.
+A wrong guess: we took the client for the whole of it. Mending the client alone left the figure at 21.7 ms.
 
 ## A sync
 

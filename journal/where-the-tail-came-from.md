@@ -18,7 +18,7 @@ turns, which left it 80% busy. It then needed only a slower core, or a light thr
 | **Eight that never sleep** | 0.31 to 0.80 | 0.14 to 0.20 |
 | Those, with `--pin` | 2,000 or misses, in all three runs of 60 s | 3.6 to 4.0 |
 
-So this gain is the benchmark's and not the server's, and the floor and Redis get the same generators. I was sure that pinning
+So this gain is the benchmark's and not the server's, and the floor and Redis get the same generators. We were sure that pinning
 would remove the last episodes. It made them permanent, under the old server too, and we do not know why: perhaps those cores
 lay far from the servers'. A generator still has too little to spare, as five replicas and surges show. It should be rewritten
 without a task for each request.
@@ -48,6 +48,6 @@ Kestrel's load kept a second thread polling on each node.
 | And half a thread for commands at most (`67ef43b`) | 0.60 | 7.9 |
 | And each turn judged by how soon it followed the last (`e471a78`) | 0.34 to 0.36 | 5.1 to 5.3 |
 
-A wrong guess: I let a full thread report more need than it has (`dc9edc3`), so that few heavy connections would each get one.
+A wrong guess: we let a full thread report more need than it has (`dc9edc3`), so that few heavy connections would each get one.
 Nodes went to six threads that kept sleeping, and were woken on the generators' cores. At 1,000,000 puts a second p99 was 4 to 59 ms,
 and `685281e` took it back.
