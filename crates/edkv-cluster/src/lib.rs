@@ -28,6 +28,7 @@
 
 mod file;
 mod founding;
+mod homes;
 mod order;
 mod placement;
 mod plan;
@@ -36,6 +37,7 @@ mod update;
 mod validate;
 
 pub use file::{ClusterFile, Error, NodeEntry, Timing, Window};
+pub use homes::Homes;
 pub use order::{BadOrder, Order};
 pub use placement::{Duty, Node, Placement, RemovedNode, ShardPlacement};
 pub use update::Update;

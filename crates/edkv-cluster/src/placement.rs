@@ -184,23 +184,6 @@ impl Placement {
         self.group(group).holders().filter_map(|number| self.node(number))
     }
 
-    /// The node that leads `group` when all is well: the one in its home zone. If that whole zone is drained, the
-    /// others take its groups in turn.
-    pub fn home_node(&self, group: u32) -> &Node {
-        let home_zone = &self.group(group).home_zone;
-        let is_home = |node: &Node| node.zone == *home_zone && (node.is_active() || self.has_active_node(home_zone));
-        let best = self.replicas(group).find(|node| is_home(node)).or_else(|| self.stand_in(group));
-        best.or_else(|| self.replicas(group).next()).expect("a group has a replica")
-    }
-
-    /// The active replica whose turn it is, when the groups of a drained zone are dealt out in order.
-    fn stand_in(&self, group: u32) -> Option<&Node> {
-        let home_zone = &self.group(group).home_zone;
-        let active: Vec<_> = self.replicas(group).filter(|node| node.is_active()).collect();
-        let earlier = self.shards.iter().take(group as usize).filter(|other| other.home_zone == *home_zone);
-        Some(active[earlier.count().checked_rem(active.len())?])
-    }
-
     /// The shards of which `node` should hold a replica, in order.
     pub fn shards_on(&self, node: u32) -> impl Iterator<Item = u32> {
         (0..).zip(&self.shards).filter(move |(_, placed)| placed.replicas.contains(&node)).map(|(shard, _)| shard)

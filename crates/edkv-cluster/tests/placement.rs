@@ -207,6 +207,16 @@ fn the_other_zones_share_the_leaders_of_one_that_is_drained() {
 }
 
 #[test]
+fn the_stand_in_for_a_drained_home_does_not_depend_on_what_was_asked_before() {
+    let drain = |placement: Placement, id: &str| placement.obey(&Order::Drain(id.to_owned())).unwrap().unwrap();
+    let drained = ["a0", "c0"].into_iter().fold(Placement::founding(&cluster(64, 5, &[1; 5], &[])), drain);
+    let mut homes = drained.homes();
+    for group in (0..=64).chain((0..=64).rev()).chain((0..=64).step_by(7)) {
+        assert_eq!(homes.node_of(group), drained.home_node(group), "group {group}");
+    }
+}
+
+#[test]
 fn a_new_node_among_a_thousand_gets_its_share_and_nothing_else_moves() {
     let founding = Placement::founding(&cluster(4096, 3, &[334, 333, 333], &[]));
     let outcome = founding.obey(&Order::Add(newcomer("b", 0))).unwrap().unwrap().outcome();

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use ed_raft::{Boot, Config, NodeId, Window};
-use edkv_cluster::{ClusterFile, Placement};
+use edkv_cluster::{ClusterFile, Node, Placement};
 use edkv_log::Recovered;
 
 use super::Host;
@@ -40,19 +40,21 @@ pub fn start_replica(
         boot: Boot { seed: host.entropy(), ..boot },
     };
     let mut shard = Shard::recover(start, log, || host.now())?;
-    direct(&mut shard, placement, host.settings());
+    direct(&mut shard, placement, placement.home_node(group), host.settings());
     host.adopt(shard);
     Ok(())
 }
 
 /// Starts, aims and drops replicas as `placement` asks.
 pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
+    let mut homes = placement.homes();
     for (group, placed) in placement.groups() {
         if host.with_replica(group, |shard| shard.is_gone()) == Some(true) {
             host.disown(group);
             tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
         }
-        let is_there = host.with_replica(group, |shard| direct(shard, placement, host.settings())).is_some();
+        let tend = |shard: &mut Shard| direct(shard, placement, homes.node_of(group), host.settings());
+        let is_there = host.with_replica(group, tend).is_some();
         if !is_there && placed.is_held_by(host.id().0) {
             start_replica(host, group, placement, boot, None).expect("there is nothing to misread");
             tracing::info!(shard = group, "started a new replica");
@@ -60,9 +62,9 @@ pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
     }
 }
 
-fn direct(shard: &mut Shard, placement: &Placement, settings: &ClusterFile) {
+fn direct(shard: &mut Shard, placement: &Placement, home: &Node, settings: &ClusterFile) {
     let placed = placement.group(shard.number());
-    shard.set_home(NodeId(placement.home_node(shard.number()).number));
+    shard.set_home(NodeId(home.number));
     let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
     shard.aim(Target { members, leaving, revision: placed.revision, rate: Some(settings.move_rate) });
 }

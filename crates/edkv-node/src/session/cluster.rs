@@ -61,10 +61,11 @@ impl Session<'_> {
 
     /// For each shard, whom a stock client should ask. It needs a node for every slot, even during an election.
     fn masters<'p>(&self, placement: &'p Placement) -> Vec<&'p Node> {
+        let mut homes = placement.homes();
         let master = |shard| {
             let leader = self.node.reign(shard).1.and_then(|leader| placement.node(leader.0));
             let here = placement.holders(shard).find(|replica| replica.number == self.node.me.number);
-            leader.or(here).unwrap_or_else(|| placement.home_node(shard))
+            leader.or(here).unwrap_or_else(|| homes.node_of(shard))
         };
         (0..self.node.cluster.shards).map(master).collect()
     }

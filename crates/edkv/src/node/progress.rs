@@ -76,11 +76,12 @@ impl Progress {
             let to_come = outcome.group(group).replicas.iter().filter(|node| !placed.replicas.contains(node));
             placed.joining.len() + to_come.count()
         };
+        let mut homes = placement.homes();
         let must_hand_over = |shard: &&ShardInfo| {
             let leader = shard.leader.as_ref().and_then(|id| placement.node_named(id));
             let is_rehomed = matches!(order, Some(Order::Home { shards, .. }) if shards.contains(&shard.shard));
             let must_go_home = is_rehomed || leader.is_some_and(|leader| leader.duty != Duty::Active);
-            must_go_home && leader != Some(placement.home_node(shard.shard))
+            must_go_home && leader != Some(homes.node_of(shard.shard))
         };
         let handovers_left = shards.iter().filter(must_hand_over).count();
         let moving = placement.groups().filter(|(_, placed)| placed.is_moving());

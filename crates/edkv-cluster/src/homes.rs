@@ -1,0 +1,59 @@
+//! Which node should lead each group.
+//!
+//! That is its replica in its home zone. If the whole zone is drained, its groups are dealt in order to their other
+//! replicas, so a group's stand-in depends on how many of that zone's come before it.
+
+use std::collections::BTreeMap;
+
+use crate::{Node, Placement};
+
+/// Finds home nodes. Asked about groups in order, it counts each shard once for a drained zone, however many there are.
+pub struct Homes<'a> {
+    placement: &'a Placement,
+    counts: BTreeMap<&'a str, Count>,
+}
+
+/// How many of the first few shards are at home in some zone.
+#[derive(Default)]
+struct Count {
+    among: usize,
+    at_home: usize,
+}
+
+impl Placement {
+    /// The node that leads `group` when all is well. To ask about many groups, use [`Self::homes`].
+    pub fn home_node(&self, group: u32) -> &Node {
+        self.homes().node_of(group)
+    }
+
+    /// For finding the home nodes of many groups.
+    pub fn homes(&self) -> Homes<'_> {
+        Homes { placement: self, counts: BTreeMap::new() }
+    }
+}
+
+impl<'a> Homes<'a> {
+    /// The node that leads `group` when all is well.
+    pub fn node_of(&mut self, group: u32) -> &'a Node {
+        let (placement, zone) = (self.placement, &self.placement.group(group).home_zone);
+        let is_home = |node: &&Node| node.zone == *zone && (node.is_active() || placement.has_active_node(zone));
+        let best = placement.replicas(group).find(is_home).or_else(|| self.stand_in(group, zone));
+        best.or_else(|| placement.replicas(group).next()).expect("a group has a replica")
+    }
+
+    fn stand_in(&mut self, group: u32, zone: &'a str) -> Option<&'a Node> {
+        let active: Vec<_> = self.placement.replicas(group).filter(|node| node.is_active()).collect();
+        Some(active[self.at_home_before(group as usize, zone).checked_rem(active.len())?])
+    }
+
+    fn at_home_before(&mut self, group: usize, zone: &'a str) -> usize {
+        let count = self.counts.entry(zone).or_default();
+        if group < count.among {
+            *count = Count::default();
+        }
+        let uncounted = self.placement.shards.iter().take(group).skip(count.among);
+        count.at_home += uncounted.filter(|shard| shard.home_zone == zone).count();
+        count.among = group;
+        count.at_home
+    }
+}
