@@ -7,7 +7,7 @@
 //! A target is only a wish, and may be out of date. So it is never enough to delete a replica. That takes the word of
 //! the shard's leader that a roster without the replica has *committed*, and that every voter has flushed it.
 
-use ed_raft::{Change, History, Index, Member, NodeId, Term, Time};
+use ed_raft::{Change, ChangeError, History, Index, Member, NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
@@ -53,6 +53,12 @@ impl Shard {
             (self.moving.target, self.moving.copies_begun) = (Some(target), 0);
             self.stir(Urgency::News);
         }
+    }
+
+    /// Begins one change of members, for a host that gives no target and chooses each step itself.
+    pub fn change(&mut self, now: Now, change: Change) -> Result<(), ChangeError> {
+        self.stir(Urgency::News);
+        self.replica.change(now.time, change)
     }
 
     /// The revision of the target, if that is a move and this replica, as leader, has finished it.

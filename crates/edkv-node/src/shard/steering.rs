@@ -1,7 +1,7 @@
 //! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping or that the
 //! shard is [moving](super::moving) from.
 
-use ed_raft::{Change, ChangeError, Config, Index, NodeId, Refusal, Release, Term, Time};
+use ed_raft::{Config, Index, NodeId, Refusal, Release, Term, Time};
 
 use super::{Now, Shard, Urgency};
 
@@ -70,12 +70,6 @@ impl Shard {
     pub fn unreplicated(&self) -> u64 {
         let (last, committed) = (self.replica.last(), self.replica.ledger().last());
         if self.steering.led == Some(last.term) { last.index.0 - committed.index.0 } else { 0 }
-    }
-
-    /// Begins a change of the shard's members.
-    pub fn change(&mut self, now: Now, change: Change) -> Result<(), ChangeError> {
-        self.stir(Urgency::News);
-        self.replica.change(now.time, change)
     }
 
     fn advance(&mut self, stage: Stage) {

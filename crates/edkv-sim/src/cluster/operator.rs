@@ -13,6 +13,30 @@ pub(super) const ZONES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 /// The longest that a machine stays down, paused or cut off, in leases.
 const LONGEST_FAULT: u32 = 16;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    Reboot,
+    Pause,
+    CutOff,
+    /// Of every machine at once.
+    PowerCut,
+    EmptyDisk,
+}
+
+impl Fault {
+    fn count(self) -> Count {
+        match self {
+            Self::Crash => Count::Crashes,
+            Self::Reboot => Count::Reboots,
+            Self::Pause => Count::Pauses,
+            Self::CutOff => Count::Partitions,
+            Self::PowerCut => Count::PowerCuts,
+            Self::EmptyDisk => Count::EmptyDisks,
+        }
+    }
+}
+
 impl Cluster {
     pub(super) fn operate(&mut self) {
         // Now and then the operator gives up on an order, which may or may not have been taken.
@@ -55,16 +79,17 @@ impl Cluster {
 
     pub(super) fn strike(&mut self) {
         let faults = [
-            (Count::Crashes, 6),
-            (Count::Reboots, 3),
-            (Count::Pauses, 3),
-            (Count::Partitions, 4),
-            (Count::PowerCuts, 1),
-            (Count::EmptyDisks, if self.may_wipe() { 3 } else { 0 }),
+            (Fault::Crash, 6),
+            (Fault::Reboot, 3),
+            (Fault::Pause, 3),
+            (Fault::CutOff, 4),
+            (Fault::PowerCut, 1),
+            (Fault::EmptyDisk, if self.may_wipe() { 3 } else { 0 }),
         ];
         let fault = self.rng.weighted(&faults).expect("most have a weight");
-        let victims = if fault == Count::PowerCuts { self.machines.keys().copied().collect() } else { self.aim() };
-        self.tally.count(fault);
+        let victims =
+            if fault == Fault::PowerCut { self.machines.keys().copied().collect() } else { vec![self.pick_victim()] };
+        self.tally.count(fault.count());
         if self.audit.latest().groups().any(|(_, placed)| placed.is_moving()) {
             self.tally.count(Count::FaultsAmidMoves);
         }
@@ -72,27 +97,27 @@ impl Cluster {
     }
 
     /// Mostly an end of a move, or a replica of the registry.
-    fn aim(&mut self) -> Vec<NodeId> {
+    fn pick_victim(&mut self) -> NodeId {
         let latest = self.audit.latest();
         let ends = latest.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving));
         let mut targets: Vec<NodeId> = ends.chain(&latest.registry.replicas).copied().map(NodeId).collect();
         targets.extend([self.any_machine(), self.any_machine()]);
-        vec![self.rng.pick(&targets)]
+        self.rng.pick(&targets)
     }
 
-    fn inflict(&mut self, fault: Count, id: NodeId) {
+    fn inflict(&mut self, fault: Fault, id: NodeId) {
         let until = self.now + self.rng.scaled(self.file.timing.lease * LONGEST_FAULT, 6);
         self.trace(format_args!("FAULT {fault:?} of n{id} for {:?}", until - self.now));
         match fault {
-            Count::Pauses => {}
-            Count::Partitions => self.hang_up(id),
+            Fault::Pause => {}
+            Fault::CutOff => self.hang_up(id),
             _ => _ = self.kill(id),
         }
         let machine = self.machines.get_mut(&id).expect("it was picked from among them");
         match fault {
-            Count::Partitions => return machine.cut_off_until = until,
-            Count::Reboots | Count::PowerCuts => machine.disk.lose_power(&mut self.rng),
-            Count::EmptyDisks => (machine.disk, machine.charter, self.wiped) = (NodeDisk::default(), None, Some(id)),
+            Fault::CutOff => return machine.cut_off_until = until,
+            Fault::Reboot | Fault::PowerCut => machine.disk.lose_power(&mut self.rng),
+            Fault::EmptyDisk => (machine.disk, machine.charter, self.wiped) = (NodeDisk::default(), None, Some(id)),
             _ => {}
         }
         machine.idle_until = machine.idle_until.max(until);
