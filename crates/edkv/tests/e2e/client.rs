@@ -31,6 +31,8 @@ async fn every_kind_of_call_is_understood() -> Result<()> {
     assert!(matches!(client.command("TTL", "k", &[]).await?.value, Reply::Int(1..=600)));
     assert!(matches!(client.command("INCR", "k", &[]).await, Err(Error::Rejected(_))));
     assert_eq!((client.del("k").await?.value, client.del_durable("k").await?.value), (true, false));
+    client.scope().put_for("k", "v", Duration::from_secs(600)).await?;
+    assert!(matches!(client.command("TTL", "k", &[]).await?.value, Reply::Int(1..=600)));
     assert_eq!(client.fate(put.receipt).await?.value, Fate::Durable);
     assert_eq!(client.sync(mark.receipt).await?.receipt.epoch, client.sync_whole_history("k").await?.receipt.epoch);
     Ok(())
