@@ -3,6 +3,9 @@
 One page for each decision that shaped edkv: the problem, the options, what was measured, and what we had guessed wrong.
 A page tells how things stood when it was written. For how they stand now, see [the documents](../README.md#read-on).
 
+If you read only three, read [Bugs found](bugs-found.md), [When to send and flush](when-to-send-and-flush.md) and
+[A thread that keeps leaders in place](a-thread-that-keeps-leaders.md).
+
 ## The protocol
 
 - [What ed-raft leaves out](what-ed-raft-leaves-out.md): five things that other Raft libraries have.
@@ -66,7 +69,7 @@ A page tells how things stood when it was written. For how they stand now, see [
 ## Checking the promises
 
 - [Bugs found](bugs-found.md): each with what found it, and the test that now holds it.
-- [Simulating the protocol and the node](simulating-the-protocol-and-the-node.md): the design, and the long runs.
+- [Simulating the protocol and the node](simulating-the-protocol-and-the-node.md): the design, late threads, and the long runs.
 - [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): how far a model checker gets on the real code.
 - [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): why torture has a checker of its own.
 - [Torture at full load](torture-at-full-load.md): every scenario, and those that failed.

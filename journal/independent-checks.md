@@ -11,9 +11,10 @@ No synced write was lost, and no answer was wrong. Two sentences of `docs/promis
 
 1. **The window's bound on bytes can be passed by one write.** A write is refused when the window is full, not when it
    would overfill it. With the default 16 MiB (and a longer lease and age), a leader that was cut off acknowledged five values
-   of 3.9 MB, 18.6 MiB in all, and all five were lost. `e7aa145` changed the document to say so. The behaviour is the same.
+   of 3.9 MB, 18.6 MiB in all, and all five were lost. `e7aa145` changed the document to say so, and the behaviour was
+   [mended later](bugs-found.md#node-one-write-could-overfill-the-window).
 2. **SIGTERM loses nothing only if the leader can reach its followers.** Cut a leader off, put, and send SIGTERM: it exits
-   with 0, and the put is lost. That is a failover like any other. At `ce4b094` the document does not give the condition.
+   with 0, and the put is lost. That is a failover like any other. At `ce4b094` the document did not give the condition.
 
 And `edkv bench --expect-losses` can raise a false alarm. It does not sync its first write of each key, so if a failover
 erases that, it calls the missing key a wrong answer. Two runs whose faults began during those writes reported 261 and 29.

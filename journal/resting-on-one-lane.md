@@ -27,3 +27,5 @@ scrapes. The second runs had a planner that sleeps when it has nothing to do, an
 
 The first write after a rest leaves by the first lane, and the next by the shard's own, so the second could overtake the
 first. The follower would then ask for both again, which costs a round trip.
+
+Resting has since gone: [lanes that size themselves](lanes-that-size-themselves.md) bring an idle node down to one anyway.

@@ -57,7 +57,7 @@ answer quickly enough to be offered one.
 
 - A turn that is measured only by the clock can be [too short](why-slow-failed.md).
 - 49 is not 0. A lane that stalls for longer than a lease still loses its shards; here single rounds took 140 ms. A thread for pulses
-  alone should do better, at the price of a second way into every shard.
+  alone should do better, at the price of a second way into every shard. It was [built later](a-thread-that-keeps-leaders.md).
 - An election needs two flushes in a row, and its first time limit is 50 to 100 ms. When flushes take longer than that, it takes
   several terms for the limits to grow. Pulses keep a leader through this, but do not help to find one.
 - Before the change, `slow` once refused 1,315 puts while one follower was slow, at a moment when every node's lane stalled. Flushes

@@ -6,7 +6,7 @@ snapshot. There are two ways:
 - **Undo log.** Write into the one table at once, and keep what each write displaced until it commits.
 - **Overlay.** Keep the table committed, put speculative writes in a small second table, and move them over on commit.
 
-The undo log was built in full. The overlay (fd941d9, `src/overlay.rs`) was built over the same table, but only for
+The undo log was built in full. The overlay (fd941d9, since removed) was built over the same table, but only for
 puts and gets of strings, which flatters it. Both ran on one thread, below the command layer: 1.5 million puts and as
 many checked gets, uneven keys, new values of 50 to 300 bytes, commits lagging, and a snapshot always outstanding.
 
