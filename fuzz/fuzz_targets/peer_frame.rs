@@ -1,24 +1,63 @@
-//! Any bytes, as what a peer sends: as they are, and behind a header that vouches for them. News of the placement is
-//! then taken in, and used as a node would use it.
+//! Any bytes, as what a peer sends: as they are, and behind a header that vouches for them. News of leaders and of
+//! the placement is then taken in, and used as a node would use it.
 
 #![no_main]
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
-use edkv_cluster::{Placement, Update};
+use ed_raft::NodeId;
+use edkv_cluster::{ClusterFile, Placement};
 use edkv_node::peers::Frame;
+use edkv_node::placing::{Host, Leaders};
+use edkv_node::shard::{Now, Shard};
 use libfuzzer_sys::fuzz_target;
 
-static FOUNDING: LazyLock<Placement> = LazyLock::new(|| {
+static FILE: LazyLock<ClusterFile> = LazyLock::new(|| {
     let node = |zone| format!("[[node]]\nid = '{zone}0'\nzone = '{zone}'\nclient = '{zone}:1'\npeer = '{zone}:2'\n");
-    let file = format!("name = 'fuzz'\nshards = 2\nreplicas = 3\n{}", ['a', 'b', 'c'].map(node).concat());
-    Placement::founding(&file.parse().unwrap())
+    format!("name = 'fuzz'\nshards = 2\nreplicas = 3\n{}", ['a', 'b', 'c'].map(node).concat()).parse().unwrap()
 });
+static FOUNDING: LazyLock<Arc<Placement>> = LazyLock::new(|| Placement::founding(&FILE).into());
 
-fn hear(update: Update) {
-    let Some(placement) = FOUNDING.updated(update) else { return };
-    placement.groups().for_each(|(group, _)| _ = placement.home_node(group));
-    placement.advance(|group, _| group == 0);
+/// A node of a new cluster, which holds no replica and only takes in news.
+struct Listener(Leaders);
+
+impl Host for Listener {
+    fn id(&self) -> NodeId {
+        NodeId(0)
+    }
+
+    fn settings(&self) -> &ClusterFile {
+        &FILE
+    }
+
+    fn now(&self) -> Now {
+        Now { time: Default::default(), unix_ms: 0 }
+    }
+
+    fn entropy(&self) -> u64 {
+        0
+    }
+
+    fn placement(&self) -> Arc<Placement> {
+        FOUNDING.clone()
+    }
+
+    fn learn(&self, placement: Placement) {
+        placement.groups().for_each(|(group, _)| _ = placement.home_node(group));
+        placement.advance(|group, _| group == 0);
+    }
+
+    fn leaders(&self) -> &Leaders {
+        &self.0
+    }
+
+    fn with_replica<T>(&self, _: u32, _: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+        None
+    }
+
+    fn adopt(&self, _: Shard) {}
+
+    fn disown(&self, _: u32) {}
 }
 
 fn encoded(frame: &Frame) -> Vec<u8> {
@@ -41,7 +80,7 @@ fuzz_target!(|body: &[u8]| {
     let (twin, _) = Frame::decode(&again).expect("what was encoded is valid").expect("and whole");
     assert_eq!(encoded(&twin), again);
 
-    if let Frame::Placement(update) = frame {
-        hear(update);
+    if let Frame::News(news) = frame {
+        news.tell(&Listener(Leaders::new(FOUNDING.groups().count())));
     }
 });
