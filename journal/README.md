@@ -28,6 +28,7 @@ If you read only three, read [Bugs found](bugs-found.md), [When to send and flus
 - [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
 - [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): heartbeats that waited behind entries.
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): so that overload erases no put.
+- [Catching up in an overload](catching-up-in-an-overload.md): finishing old writes before taking new ones.
 
 ## Making it fast
 

@@ -6,7 +6,7 @@ use crate::local::Local;
 use crate::role::Role;
 use crate::{
     Barrier, Body, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, Message, NodeId, Offer, Passage,
-    Position, Receipt, Refusal, Release, Roster, Standing, Stored, Tail, Term, Time, Write, WriteId,
+    Position, Receipt, Refusal, Release, Roster, Standing, Stored, Tail, Term, Time, Window, Write, WriteId,
 };
 
 /// One member of one group. The [crate's introduction](crate) says how to host it.
@@ -83,6 +83,25 @@ impl Replica {
     /// promptly. If none does, the trouble is this leader's own network, and a backlog would only add to it.
     pub fn needed(&self, now: Time) -> Vec<NodeId> {
         self.as_leader().map(|leader| leader.needed(&self.local, now)).unwrap_or_default()
+    }
+
+    /// Whether a voter has been answering this leader for a long time without catching up.
+    pub fn has_straggler(&self, now: Time) -> bool {
+        self.as_leader().is_ok_and(|leader| leader.has_straggler(&self.local, now))
+    }
+
+    /// Shortens the age of a leader's window, or restores it. In an overload a full window is a queue that never
+    /// empties, and catching up waits behind it. So while any group on a host has a [straggler](Self::has_straggler), all
+    /// should be narrowed. That costs nothing unless the quorum is slow too.
+    pub fn narrow_window(&mut self, is_narrow: bool) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.window = if is_narrow { self.local.config.narrow_window() } else { self.local.config.window };
+        }
+    }
+
+    /// The bounds on speculation that are in force.
+    pub fn window(&self) -> Window {
+        self.as_leader().map_or(self.local.config.window, |leader| leader.window)
     }
 
     /// Adds to `out` what should be sent now. None of it needs to wait for the disk.

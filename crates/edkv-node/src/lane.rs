@@ -16,13 +16,15 @@ use edkv_log::Batch;
 
 use crate::clock;
 use crate::node::Node;
-use crate::peers::Links;
+use crate::peers::{Links, Turn};
 use crate::placing::Reign;
 use crate::shard::{FlushToken, Now, Output, Shard};
 use crate::spread::Spread;
 
 /// The most snapshots that a lane sends at once. They share its connections with everything else.
 const MAX_TRANSFERS: usize = 2;
+/// How long windows stay narrow after the last straggler. If they opened at once, an overload would soon make another.
+const NARROW_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct Lane {
     node: Arc<Node>,
@@ -43,6 +45,7 @@ pub(crate) struct Lane {
 struct Tended {
     due: Time,
     transferring: bool,
+    has_straggler: bool,
     /// It stays for a heartbeat at least. Two lanes that each saw reason to pass it on would otherwise do nothing else.
     arrived_at: Time,
 }
@@ -56,6 +59,7 @@ struct Round {
     transfers: usize,
     /// The age of the oldest speculative write that it has met.
     longest_wait: Duration,
+    is_narrow: bool,
 }
 
 /// Who leads a shard, as its lane last told the rest of the node.
@@ -85,6 +89,7 @@ impl Lane {
             lane.report_work(began);
             lane.read_news();
             let due = lane.round();
+            Turn::follow_round(clock::now().time - began);
             inbox.sleep_until(&alarm, due).await;
             lane.report_stall(due.max(began));
         }
@@ -113,8 +118,8 @@ impl Lane {
         for (shard, due) in inbox.take_stirred() {
             // One that has gone to another lane since was stirred again there, and collected from in full.
             if self.node.lane_of(shard) == self.number {
-                let tended =
-                    self.shards.entry(shard).or_insert(Tended { due, transferring: false, arrived_at: now.time });
+                let arrival = Tended { due, transferring: false, has_straggler: false, arrived_at: now.time };
+                let tended = self.shards.entry(shard).or_insert(arrival);
                 tended.due = tended.due.min(due);
             }
         }
@@ -125,10 +130,19 @@ impl Lane {
         let now = clock::now();
         let mut shards = std::mem::take(&mut self.shards);
         let transfers = shards.values().filter(|tended| tended.transferring).count();
-        let mut round = Round { now, lanes: self.node.spread.lock().lanes(), transfers, longest_wait: Duration::ZERO };
-        shards.retain(|&number, tended| tended.due > now.time || self.tend(number, tended, &mut round));
+        let lanes = self.node.spread.lock().lanes();
+        let is_narrow = now.time < *self.node.narrow_until.lock();
+        let mut round = Round { now, lanes, transfers, longest_wait: Duration::ZERO, is_narrow };
+        // Stragglers go first, or the others' new writes would have congested their links in every round.
+        for is_first in [true, false] {
+            let is_next = |tended: &Tended| tended.due <= now.time && (tended.has_straggler || !is_first);
+            shards.retain(|&number, tended| !is_next(tended) || self.tend(number, tended, &mut round));
+        }
         self.shards = shards;
         self.links.flush();
+        if self.shards.values().any(|tended| tended.has_straggler) {
+            *self.node.narrow_until.lock() = now.time + NARROW_FOR;
+        }
         self.node.lanes[self.number].set_beats(round.longest_wait, round.lanes, now.time);
         self.node.log.submit(&mut self.batch, &mut self.tokens);
         // Only now, so that a shard's records reach the log in order.
@@ -149,7 +163,9 @@ impl Lane {
             shard.note_congestion(|peer| {
                 links.is_congested(peer) || (links.waits_its_turn(peer, now.time) && !needed.contains(&peer))
             });
+            shard.narrow_window(round.is_narrow);
             tended.due = shard.collect(now, may_transfer, &mut self.output);
+            tended.has_straggler = shard.replica().has_straggler(now.time);
             tended.transferring = shard.is_transferring();
             (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
         };

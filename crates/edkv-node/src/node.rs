@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use ed_raft::{NodeId, Term};
+use ed_raft::{NodeId, Term, Time};
 use edkv_cluster::{ClusterFile, Duty, Placement};
 use edkv_wire::status::NodeStatus;
 use parking_lot::{Mutex, MutexGuard};
@@ -40,6 +40,8 @@ pub(crate) struct Node {
     berths: Vec<Berth>,
     pub(crate) lanes: Vec<Inbox>,
     pub(crate) spread: Mutex<Spread>,
+    /// Until then, the windows of the shards that lead here are narrow, so that a straggler can catch up.
+    pub(crate) narrow_until: Mutex<Time>,
     /// How many times a shard has begun to lead here.
     dealt: AtomicUsize,
     pub(crate) express: Express,
@@ -101,6 +103,7 @@ impl Node {
             berths: placement.groups().map(|_| Berth::default()).collect(),
             spread: Mutex::new(Spread::new(lanes.len(), clock::now().time)),
             lanes,
+            narrow_until: Mutex::new(Time::ZERO),
             dealt: AtomicUsize::new(0),
             express,
             log: LogQueue::default(),

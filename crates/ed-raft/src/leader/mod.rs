@@ -15,7 +15,9 @@ use self::handover::Handover;
 pub use self::membership::{Change, ChangeError};
 use self::progress::Progress;
 use crate::local::{Interregnum, Local};
-use crate::{Data, Ending, Entry, History, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time};
+use crate::{
+    Data, Ending, Entry, History, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time, Window,
+};
 
 /// Why a replica will not answer a client just now. Nothing has been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -88,6 +90,8 @@ pub(crate) struct Leader {
     pulsed_at: Time,
     /// When each uncommitted write was acknowledged, oldest first.
     speculation: VecDeque<(Index, Time)>,
+    /// The bounds in force. See [`Replica::narrow_window`](crate::Replica::narrow_window).
+    pub(crate) window: Window,
     /// Once set, the leader appends nothing and serves nobody.
     handover: Option<Handover>,
 }
@@ -104,6 +108,7 @@ impl Leader {
             heartbeat_round: 0,
             pulsed_at: Time::ZERO,
             speculation: VecDeque::new(),
+            window: local.config.window,
             handover: None,
         };
         leader.track_members(local);
@@ -140,7 +145,7 @@ impl Leader {
     }
 
     pub(crate) fn room(&self, local: &Local, now: Time) -> usize {
-        let (tail, window) = (self.tail(local, now), local.config.window);
+        let (tail, window) = (self.tail(local, now), self.window);
         // The followers can commit without this replica's own disk, which must not fall behind without limit.
         let unflushed = local.log.bytes(local.disk.flushed(), local.log.last().index);
         if tail.age >= window.age || tail.entries >= window.entries || unflushed >= window.bytes {

@@ -34,6 +34,8 @@ pub(super) struct Progress {
     pub(super) met_in_round: u64,
     /// Complaints about this round and earlier ones have been dealt with.
     rewound_in_round: u64,
+    /// Since when it has been answering, and yet has not been sent all that is committed.
+    behind_since: Option<Time>,
     /// The snapshot that it is getting, or is catching up from.
     pub(super) transfer: Option<Transfer>,
 }
@@ -61,6 +63,7 @@ impl Progress {
             congested: false,
             met_in_round,
             rewound_in_round: 0,
+            behind_since: None,
             transfer: None,
         }
     }
@@ -68,6 +71,23 @@ impl Progress {
     /// Whether it has answered an append that was sent within half a lease.
     pub(super) fn is_alive(&self, local: &Local, now: Time) -> bool {
         self.followed != Stamp::default() && now - self.followed.sent < local.config.lease / 2
+    }
+
+    /// Notes whether it is behind. One that is silent is not, since no room that was made for it would help.
+    pub(super) fn review(&mut self, local: &Local, now: Time) {
+        let is_answering = self.answered.is_some_and(|stamp| now - stamp.sent < local.config.lease);
+        let is_behind = is_answering && self.sent < local.log.commit();
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+    }
+
+    pub(super) fn is_straggler(&self, local: &Local, now: Time) -> bool {
+        self.behind_since.is_some_and(|since| now - since >= local.config.longest_behind())
+    }
+
+    /// Whether the way is clear for a snapshot. A straggler has waited long enough for it to be quick as well.
+    pub(super) fn can_take_snapshot(&self, local: &Local, now: Time) -> bool {
+        let is_slow = self.is_straggler(local, now) && now - self.followed.sent < local.config.longest_behind();
+        !self.congested && (self.is_alive(local, now) || is_slow)
     }
 
     /// Whether the next entries that it needs are no longer in memory.

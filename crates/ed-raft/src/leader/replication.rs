@@ -26,6 +26,7 @@ impl Leader {
                 out.push(local.message(id, Body::Append(append)));
             };
             let sent_entries = stream(local, id, progress, &mut send);
+            progress.review(local, now);
             // Entries are answered only once they are flushed, and the lease must not depend on anybody's disk.
             if beat || (wanted && !sent_entries) {
                 send(progress.sent, Vec::new());
@@ -67,6 +68,10 @@ impl Leader {
         let waited = if is_settling { now - self.elected_at } else { self.tail(local, now).age };
         let prompt = self.followers.iter().filter(|(_, progress)| progress.is_alive(local, now));
         prompt.filter(|_| waited >= local.config.lease).map(|(&id, _)| id).collect()
+    }
+
+    pub(crate) fn has_straggler(&self, local: &Local, now: Time) -> bool {
+        self.followers.iter().any(|(&id, it)| it.is_straggler(local, now) && local.log.roster().is_voter(id))
     }
 
     pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, sender: Header, answer: Answer) {
@@ -145,8 +150,7 @@ impl Leader {
 
     pub(crate) fn snapshot_wanted(&self, local: &Local, now: Time) -> Option<NodeId> {
         let wants = |progress: &Progress| progress.is_stranded(&local.log) && !progress.is_awaiting_snapshot();
-        let can_take = |progress: &Progress| progress.is_alive(local, now) && !progress.congested;
-        self.followers.iter().find(|(_, progress)| wants(progress) && can_take(progress)).map(|(&id, _)| id)
+        self.followers.iter().find(|(_, it)| wants(it) && it.can_take_snapshot(local, now)).map(|(&id, _)| id)
     }
 
     pub(crate) fn offer_snapshot(&mut self, local: &Local, to: NodeId, bytes: u64) -> Option<Offer> {

@@ -104,6 +104,13 @@ impl Group {
                 let needed = self.host(id(host)).call(|replica, now| replica.needed(now)).expect("the host is running");
                 self.story.extend(needed.into_iter().map(|member| format!("{} is needed", show::name(member))));
             }
+            ["stragglers", "at", host] => {
+                let has_one = self.host(id(host)).call(|replica, now| replica.has_straggler(now)) == Some(true);
+                self.story.push(format!("{host} has {} straggler", if has_one { "a" } else { "no" }));
+            }
+            [how @ ("narrow" | "widen"), "window", "at", host] => {
+                self.host(id(host)).call(|replica, _| replica.narrow_window(*how == "narrow"));
+            }
             ["abandon", "snapshot", "from", host, "to", to] => {
                 self.host(id(host)).call(|replica, _| replica.abandon_snapshot(id(to)));
             }

@@ -14,6 +14,7 @@ mod handshake;
 mod links;
 mod listen;
 mod opening;
+mod turn;
 mod will;
 
 pub use self::executor::execute_will;
@@ -22,4 +23,5 @@ pub(crate) use self::gossip::gossip;
 pub(crate) use self::handshake::{Caller, answer, inquire};
 pub(crate) use self::links::Links;
 pub(crate) use self::listen::listen_to;
+pub(crate) use self::turn::Turn;
 pub(crate) use self::will::Executor;

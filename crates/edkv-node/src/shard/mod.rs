@@ -205,6 +205,11 @@ impl Shard {
         self.replica.note_congestion(is_congested);
     }
 
+    /// See [`Replica::narrow_window`]. Call it before collecting.
+    pub fn narrow_window(&mut self, is_narrow: bool) {
+        self.replica.narrow_window(is_narrow);
+    }
+
     /// The clients whose wait is over, for a host that will wake them before the next collection would.
     pub fn take_woken(&mut self) -> Vec<Waker> {
         std::mem::take(&mut self.output.woken)

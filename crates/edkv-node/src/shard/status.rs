@@ -34,7 +34,7 @@ impl Shard {
             window_entries: tail.entries,
             window_bytes: tail.bytes,
             window_age_ms: tail.age.as_millis() as u64,
-            window_percent: percent_of(replica.config().window, tail),
+            window_percent: percent_of(replica.window(), tail),
             backpressure: self.backpressure,
             lags: replica.roster().members().iter().filter_map(lag_of).collect(),
             is_home: replica.config().favoured,
