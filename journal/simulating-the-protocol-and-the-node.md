@@ -140,6 +140,7 @@ others' arrival, and a lost put may be read by a get that arrived before the nex
 
 With the fix taken out again, as the shortcut `take-back-a-promise`, `node` finds two epochs serving at seed 291. With it in, 200,000 seeds of `raft` passed,
 40,000 of `node` and 30,000 of `salvage`, all from seed 0. Between them they gave a host an earlier time than its last 38 million times. No new bug turned up.
+All 25 shortcuts are still caught. The rarest took 97,499 seeds (`vote-at-once`) and 68,229 (`witness-ignores-votes`).
 The time of day, by which keys expire, is still never stale, and `cluster` has no late threads.
 
 ## A second world, for the placement

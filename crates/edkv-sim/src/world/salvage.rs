@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ed_raft::{History, NodeId, Position, Term};
+use ed_raft::{History, Index, NodeId, Position, Term};
 use edkv_node::shard::{Now, RestoreError, Shard};
 
 use super::{Event, World, trace};
@@ -78,7 +78,7 @@ impl World<Node> {
         let Some(export) = self.operate(id, |shard, _| shard.export()) else { return };
         trace!(self, "the operator backs up n{id}, as of {}", export.as_of);
         operator.backup = chunks_of(export.keys);
-        let as_of = Position { term: Term(export.as_of.epoch), index: ed_raft::Index(export.as_of.index) };
+        let as_of = Position { term: Term(export.as_of.epoch), index: Index(export.as_of.index) };
         self.check_copy(History(export.as_of.history), as_of, &values_in(&operator.backup));
         self.io.tally.count(Count::Backups);
     }
@@ -171,12 +171,12 @@ impl World<Node> {
                 (Request::Sync(Some(receipt)) | Request::Fate(receipt), _) => receipt.history != history,
                 _ => false,
             };
-            let is_late = *answers_before > first;
+            let came_after = *answers_before > first;
             let confirms = matches!(answer.reply, Reply::Ran(..) | Reply::Synced(_) | Reply::Durable);
-            self.violations.require(!(is_late && is_foreign && confirms), Rule::Superseded, || {
+            self.violations.require(!(came_after && is_foreign && confirms), Rule::Superseded, || {
                 format!("request {}, {request:?}, got {:?} after a later history had served", answer.call, answer.reply)
             });
-            if is_ours(&answer) || (is_late && !is_foreign) {
+            if is_ours(&answer) || (came_after && !is_foreign) {
                 kept.push(answer);
             }
         }
