@@ -22,7 +22,7 @@ const QUICK_BEAT: Duration = Duration::from_micros(250);
 const PER_FURTHER_LANE: Duration = Duration::from_micros(500);
 
 pub(crate) struct Inbox {
-    news: Mutex<News>,
+    mail: Mutex<Mail>,
     /// For what cannot wait.
     bell: Notify,
     /// For what can.
@@ -30,7 +30,7 @@ pub(crate) struct Inbox {
 }
 
 /// Bounded, because a shard is stirred only when its urgency rises, and has one token in each batch.
-struct News {
+struct Mail {
     /// Shards, each with the time at which to collect from it.
     stirred: Vec<(u32, Time)>,
     flushed: Vec<(u32, FlushToken)>,
@@ -45,7 +45,7 @@ struct News {
     quick_period: Duration,
 }
 
-impl News {
+impl Mail {
     fn next_quick_beat(&mut self, now: Time) -> Time {
         if self.quick_beat < now {
             self.quick_beat = now.max(self.quick_beat + self.quick_period);
@@ -57,7 +57,7 @@ impl News {
 impl Inbox {
     pub(crate) fn new() -> io::Result<Self> {
         let (stirred, flushed, slow_beat, quick_beat) = Default::default();
-        let news = News {
+        let mail = Mail {
             stirred,
             flushed,
             due: Time::NEVER,
@@ -67,44 +67,44 @@ impl Inbox {
             quick_beat,
             quick_period: QUICK_BEAT,
         };
-        Ok(Self { news: Mutex::new(news), bell: Notify::new(), timer: Timer::new()? })
+        Ok(Self { mail: Mutex::new(mail), bell: Notify::new(), timer: Timer::new()? })
     }
 
     /// Asks for `shard` to be collected from.
     pub(crate) fn stir(&self, shard: u32, urgency: Urgency) {
-        let mut news = self.news.lock();
+        let mut mail = self.mail.lock();
         let due = match urgency {
             Urgency::Idle => return,
-            Urgency::Writes => clock::now().time.next_multiple_of(news.slow_beat.period()),
-            Urgency::Awaited => news.next_quick_beat(clock::now().time),
+            Urgency::Writes => clock::now().time.next_multiple_of(mail.slow_beat.period()),
+            Urgency::Awaited => mail.next_quick_beat(clock::now().time),
             Urgency::News => Time::ZERO,
         };
-        news.stirred.push((shard, due));
-        self.wake_by(news, due);
+        mail.stirred.push((shard, due));
+        self.wake_by(mail, due);
     }
 
     /// Sets both beats by what a round has found. For `waited`, see [`SlowBeat::observe`].
     pub(crate) fn set_beats(&self, waited: Duration, lanes_in_use: usize, now: Time) {
-        let mut news = self.news.lock();
-        news.slow_beat.observe(waited, now);
-        news.quick_period = QUICK_BEAT + PER_FURTHER_LANE * (lanes_in_use as u32 - 1);
+        let mut mail = self.mail.lock();
+        mail.slow_beat.observe(waited, now);
+        mail.quick_period = QUICK_BEAT + PER_FURTHER_LANE * (lanes_in_use as u32 - 1);
     }
 
     /// Passes on tokens that are now on disk.
     pub(crate) fn flushed(&self, tokens: &mut Vec<(u32, FlushToken)>) {
-        let mut news = self.news.lock();
-        news.flushed.append(tokens);
-        self.wake_by(news, Time::ZERO);
+        let mut mail = self.mail.lock();
+        mail.flushed.append(tokens);
+        self.wake_by(mail, Time::ZERO);
     }
 
     pub(crate) fn take_flushed(&self) -> Vec<(u32, FlushToken)> {
-        std::mem::take(&mut self.news.lock().flushed)
+        std::mem::take(&mut self.mail.lock().flushed)
     }
 
     pub(crate) fn take_stirred(&self) -> Vec<(u32, Time)> {
-        let mut news = self.news.lock();
-        news.due = if news.flushed.is_empty() { Time::NEVER } else { Time::ZERO };
-        std::mem::take(&mut news.stirred)
+        let mut mail = self.mail.lock();
+        mail.due = if mail.flushed.is_empty() { Time::NEVER } else { Time::ZERO };
+        std::mem::take(&mut mail.stirred)
     }
 
     pub(crate) fn alarm(&self) -> io::Result<Alarm> {
@@ -115,13 +115,13 @@ impl Inbox {
     pub(crate) async fn sleep_until(&self, alarm: &Alarm, due: Time) {
         alarm.forget();
         let must_sleep = {
-            let mut news = self.news.lock();
-            let due = due.min(news.due);
-            news.is_asleep = due > clock::now().time;
-            if news.is_asleep && due != news.timer_at {
-                self.set_timer(&mut news, due);
+            let mut mail = self.mail.lock();
+            let due = due.min(mail.due);
+            mail.is_asleep = due > clock::now().time;
+            if mail.is_asleep && due != mail.timer_at {
+                self.set_timer(&mut mail, due);
             }
-            news.is_asleep
+            mail.is_asleep
         };
         if !must_sleep {
             return tokio::task::yield_now().await;
@@ -131,22 +131,22 @@ impl Inbox {
             () = self.bell.notified() => {}
             _ = alarm.rung() => {}
         }
-        self.news.lock().is_asleep = false;
+        self.mail.lock().is_asleep = false;
     }
 
-    fn wake_by(&self, mut news: parking_lot::MutexGuard<News>, due: Time) {
-        news.due = news.due.min(due);
-        if news.is_asleep && due == Time::ZERO {
-            news.is_asleep = false;
-            drop(news);
+    fn wake_by(&self, mut mail: parking_lot::MutexGuard<Mail>, due: Time) {
+        mail.due = mail.due.min(due);
+        if mail.is_asleep && due == Time::ZERO {
+            mail.is_asleep = false;
+            drop(mail);
             self.bell.notify_one();
-        } else if news.is_asleep && due < news.timer_at {
-            self.set_timer(&mut news, due);
+        } else if mail.is_asleep && due < mail.timer_at {
+            self.set_timer(&mut mail, due);
         }
     }
 
-    fn set_timer(&self, news: &mut News, at: Time) {
-        news.timer_at = at;
+    fn set_timer(&self, mail: &mut Mail, at: Time) {
+        mail.timer_at = at;
         self.timer.ring_at(Duration::from_nanos(at.0));
     }
 }

@@ -87,7 +87,7 @@ impl Lane {
         loop {
             let began = clock::now().time;
             lane.report_work(began);
-            lane.read_news();
+            lane.read_inbox();
             let due = lane.round();
             Turn::follow_round(clock::now().time - began);
             inbox.sleep_until(&alarm, due).await;
@@ -110,7 +110,7 @@ impl Lane {
         }
     }
 
-    fn read_news(&mut self) {
+    fn read_inbox(&mut self) {
         let (inbox, now) = (&self.node.lanes[self.number], clock::now());
         for (shard, token) in inbox.take_flushed() {
             self.node.with_shard(shard, |shard| shard.flushed(now, token));

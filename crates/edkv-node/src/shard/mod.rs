@@ -9,6 +9,7 @@ mod moving;
 mod output;
 mod records;
 mod refounding;
+mod restoring;
 mod serving;
 mod status;
 mod steering;
@@ -28,9 +29,10 @@ pub use self::output::Output;
 use self::records::Record;
 pub use self::records::{Checkpoint, RecoveryError, Start};
 pub use self::refounding::{Export, Pedigree};
+pub use self::restoring::RestoreError;
 use self::steering::Steering;
 use self::transfer::{Incoming, Outgoing};
-pub use self::transfer::{Part, RestoreError, TransferId};
+pub use self::transfer::{Part, TransferId};
 pub use self::waiting::{Awaited, Question, Verdict, Wait};
 
 /// Both of the host's clocks, read together.

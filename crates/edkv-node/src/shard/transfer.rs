@@ -4,30 +4,27 @@
 //! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Nothing is
 //! sent twice: a transfer that stalls is given up, and the protocol asks for a new one. A transfer for a
 //! [move](super::moving) is in no hurry, and also keeps to a rate.
-//!
-//! A backup is restored the same way, as a transfer from the replica's own node, which ends by
-//! [refounding](super::refounding) the shard.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{History, NodeId, Offer, Term, Time};
+use ed_raft::{NodeId, Offer, Time};
 use edkv_store::{Snapshot, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
 use super::records::Record;
-use super::{Letter, Now, Shard, Urgency};
+use super::{Letter, Now, Shard};
 
 /// How many parts may be sent that the follower has not yet flushed.
-const PARTS_IN_FLIGHT: u64 = 4;
+pub(super) const PARTS_IN_FLIGHT: u64 = 4;
 /// Either end gives up after this many leases without progress.
 const PATIENCE_IN_LEASES: u32 = 10;
 
 /// Names one transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TransferId(u64);
+pub struct TransferId(pub(super) u64);
 
 /// A piece of a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,20 +35,6 @@ pub enum Part {
     Keys(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The last.
     End(Box<Offer>),
-}
-
-/// Why a step of a restore was not taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RestoreError {
-    /// Take the same step again in a moment.
-    #[error("the replica is not ready for more")]
-    Busy,
-    /// Begin again.
-    #[error("the restore stalled, or a snapshot took its place")]
-    Interrupted,
-    /// No store can have written that chunk.
-    #[error("that is not a chunk of keys")]
-    Malformed,
 }
 
 pub(super) struct Outgoing {
@@ -82,12 +65,12 @@ struct Rest {
 }
 
 pub(super) struct Incoming {
-    from: NodeId,
-    transfer: TransferId,
-    store: Store,
-    received: u64,
-    reported: u64,
-    progressed_at: Time,
+    pub(super) from: NodeId,
+    pub(super) transfer: TransferId,
+    pub(super) store: Store,
+    pub(super) received: u64,
+    pub(super) reported: u64,
+    pub(super) progressed_at: Time,
 }
 
 impl Source {
@@ -197,7 +180,7 @@ impl Shard {
         self.output.log.push(LogEntry::Record(record));
     }
 
-    fn expect_parts(&mut self, now: Now, from: NodeId, transfer: TransferId) {
+    pub(super) fn expect_parts(&mut self, now: Now, from: NodeId, transfer: TransferId) {
         let store = Store::new(self.rng.u64(..));
         let incoming = Incoming { from, transfer, store, received: 0, reported: 0, progressed_at: now.time };
         self.output.garbage.extend(self.incoming.replace(incoming).map(|old| Box::new(old) as _));
@@ -221,46 +204,5 @@ impl Shard {
                 self.output.letters.push((incoming.from, Letter::Stored { transfer, parts }));
             }
         }
-    }
-}
-
-/// Restoring a backup. The replica goes on as it was until the last step.
-impl Shard {
-    /// The first step.
-    pub fn begin_restore(&mut self, now: Now) -> Result<TransferId, RestoreError> {
-        if self.is_halted() {
-            return Err(RestoreError::Busy);
-        }
-        let (me, transfer) = (self.replica.id(), TransferId(self.rng.u64(..)));
-        self.expect_parts(now, me, transfer);
-        self.receive_part(now, me, transfer, 0, Part::Begin);
-        self.stir(Urgency::News);
-        Ok(transfer)
-    }
-
-    /// Takes the next chunk of keys, if the disk has kept up.
-    pub fn restore_keys(&mut self, now: Now, transfer: TransferId, chunk: &[u8]) -> Result<(), RestoreError> {
-        let incoming = self.restoring(transfer)?;
-        let (me, number) = (incoming.from, incoming.received);
-        if number >= incoming.reported + PARTS_IN_FLIGHT {
-            incoming.progressed_at = now.time;
-            return Err(RestoreError::Busy);
-        }
-        self.receive_part(now, me, transfer, number, Part::Keys(chunk.to_vec()));
-        self.stir(Urgency::News);
-        if self.restoring(transfer)?.received > number { Ok(()) } else { Err(RestoreError::Malformed) }
-    }
-
-    /// Puts those keys in the place of its own, and refounds the shard in a term later than `after`.
-    pub fn finish_restore(&mut self, now: Now, transfer: TransferId, after: Term) -> Result<History, RestoreError> {
-        let restored = std::mem::replace(&mut self.restoring(transfer)?.store, Store::new(0));
-        self.incoming = None;
-        self.output.garbage.push(Box::new(std::mem::replace(&mut self.store, restored)));
-        Ok(self.begin_history(now, after, Record::Write))
-    }
-
-    fn restoring(&mut self, transfer: TransferId) -> Result<&mut Incoming, RestoreError> {
-        let is_halted = self.is_halted();
-        self.incoming.as_mut().filter(|it| it.transfer == transfer && !is_halted).ok_or(RestoreError::Interrupted)
     }
 }
