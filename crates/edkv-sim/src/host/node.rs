@@ -193,6 +193,7 @@ impl Host for Node {
     fn work(&mut self, io: &mut Io<Packet>) {
         self.deadline = Time::NEVER;
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
+            shard.narrow_window(shard.replica().has_straggler(io.now));
             self.deadline = self.deadline.min(shard.collect(now(io), true, &mut self.output));
             let send = |to, letter| io.packets.push((to, Packet(number, letter)));
             let token = self.output.deliver(shard.number(), &mut self.batch, send);
