@@ -95,13 +95,13 @@ impl Replica {
     /// should be narrowed. That costs nothing unless the quorum is slow too.
     pub fn narrow_window(&mut self, is_narrow: bool) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.window = if is_narrow { self.local.config.narrow_window() } else { self.local.config.window };
+            leader.is_narrow = is_narrow;
         }
     }
 
     /// The bounds on speculation that are in force.
     pub fn window(&self) -> Window {
-        self.as_leader().map_or(self.local.config.window, |leader| leader.window)
+        self.as_leader().map_or(self.local.config.window, |leader| leader.window(&self.local))
     }
 
     /// Adds to `out` what should be sent now. None of it needs to wait for the disk.

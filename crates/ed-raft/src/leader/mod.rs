@@ -90,8 +90,8 @@ pub(crate) struct Leader {
     pulsed_at: Time,
     /// When each uncommitted write was acknowledged, oldest first.
     speculation: VecDeque<(Index, Time)>,
-    /// The bounds in force. See [`Replica::narrow_window`](crate::Replica::narrow_window).
-    pub(crate) window: Window,
+    /// See [`Replica::narrow_window`](crate::Replica::narrow_window).
+    pub(crate) is_narrow: bool,
     /// Once set, the leader appends nothing and serves nobody.
     handover: Option<Handover>,
 }
@@ -108,7 +108,7 @@ impl Leader {
             heartbeat_round: 0,
             pulsed_at: Time::ZERO,
             speculation: VecDeque::new(),
-            window: local.config.window,
+            is_narrow: false,
             handover: None,
         };
         leader.track_members(local);
@@ -144,8 +144,12 @@ impl Leader {
         Tail { age, entries: last.since(commit), bytes: local.log.bytes(commit, last) }
     }
 
+    pub(crate) fn window(&self, local: &Local) -> Window {
+        if self.is_narrow { local.config.narrow_window() } else { local.config.window }
+    }
+
     pub(crate) fn room(&self, local: &Local, now: Time) -> usize {
-        let (tail, window) = (self.tail(local, now), self.window);
+        let (tail, window) = (self.tail(local, now), self.window(local));
         // The followers can commit without this replica's own disk, which must not fall behind without limit.
         let unflushed = local.log.bytes(local.disk.flushed(), local.log.last().index);
         if tail.age >= window.age || tail.entries >= window.entries || unflushed >= window.bytes {
