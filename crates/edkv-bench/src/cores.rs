@@ -1,10 +1,18 @@
-//! Keeping the generators and the servers off each other's cores.
+//! Keeping the generators and the servers off each other's cores, and the generators off the disk's.
 //!
 //! Linux may wake a thread on the core of the one that wrote to it. A generator is seldom idle, so a server woken
 //! there waits out the generator's time slice, or makes the generator wait. Both would be measured as latency.
+//!
+//! A disk with one queue, as virtual machines often have, interrupts one core for all its work. Under edkv's flushes
+//! that takes a fifth of the core. The scheduler does not see it, and leaves a generator there to fall behind.
+
+use std::fs;
 
 use anyhow::ensure;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// With fewer than this, giving one up would crowd the generators more than the disk does.
+const PLENTY_OF_CORES: u32 = 8;
 
 /// While this lives, the thread that made it keeps off some cores, and so does every thread or process that it starts.
 pub(crate) struct Reservation {
@@ -13,11 +21,13 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
-    /// Reserves the last `count` of the cores that this thread may use.
+    /// Reserves the last `count` of the cores that this thread may use, passing over the disk's.
     pub(crate) fn new(count: u16) -> anyhow::Result<Self> {
         let count = usize::from(count);
         let allowed_before = sched_getaffinity(None)?;
         let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed_before.is_set(core)).collect();
+        let disk_core = disk_core();
+        others.sort_by_key(|&core| Some(core) != disk_core);
         ensure!(
             count < others.len(),
             "cannot pin {count} generators and leave a core over: there are {}",
@@ -36,9 +46,41 @@ impl Drop for Reservation {
     }
 }
 
+/// Keeps this thread off the disk's core, if there is one and the machine can spare it.
+pub(crate) fn avoid_the_disk() -> anyhow::Result<()> {
+    let mut allowed = sched_getaffinity(None)?;
+    if let Some(core) = disk_core().filter(|_| allowed.count() >= PLENTY_OF_CORES) {
+        allowed.unset(core);
+    }
+    Ok(sched_setaffinity(None, &allowed)?)
+}
+
+fn disk_core() -> Option<usize> {
+    core_with_most_disk_work(&fs::read_to_string("/proc/softirqs").ok()?)
+}
+
+/// The core that has finished more of the disks' requests than all others together, by the kernel's table.
+fn core_with_most_disk_work(softirqs: &str) -> Option<usize> {
+    let row = softirqs.lines().find_map(|line| line.trim_start().strip_prefix("BLOCK:"))?;
+    let counts: Vec<u64> = row.split_whitespace().map_while(|count| count.parse().ok()).collect();
+    let total: u64 = counts.iter().sum();
+    counts.iter().position(|&count| count > total / 2)
+}
+
 /// Makes this thread run only on `cores`.
 pub(crate) fn confine_to(cores: &[usize]) -> anyhow::Result<()> {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     Ok(sched_setaffinity(None, &set)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_core_that_does_most_of_the_disk_work_is_the_disks() {
+        let with = |row| core_with_most_disk_work(&format!("  CPU0 CPU1 CPU2\n NET_RX: 9 0 0\n  BLOCK: {row}\n"));
+        assert_eq!([with("0 3 900"), with("300 310 290"), with("0 0 0")], [Some(2), None, None]);
+    }
 }

@@ -2,13 +2,19 @@
 //!
 //! It has edkv's layout and wire format, but stores nothing and tells nobody. What it measures is the price
 //! of the machine, the network and the load generator, which no server can beat.
+//!
+//! Its threads poll for a while before they sleep, as edkv's do. Whoever writes to a sleeping thread pays for waking it,
+//! so a floor that slept would hold up the generators, and be beaten.
 
+use std::cell::Cell;
 use std::io;
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use edkv_cluster::{ClusterFile, Placement};
@@ -16,7 +22,8 @@ use edkv_wire::resp::{Args, RequestParser, Writer};
 use edkv_wire::{NodeInfo, Receipt, ShardInfo, shard_of, slot, slots_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::{spawn_local, yield_now};
 
 use crate::load::LARGE_KEY_PREFIX;
 use crate::load::value::{LARGE_BYTES, MEAN_BYTES};
@@ -44,6 +51,9 @@ pub struct Floor {
     /// Threads that answer
     #[arg(long)]
     pub threads: NonZeroUsize,
+    /// How long a thread polls for the next request before it sleeps
+    #[arg(long, value_name = "TIME", env = "EDKV_LINGER", default_value = "200us", value_parser = humantime::parse_duration)]
+    pub linger: Duration,
 }
 
 impl Floor {
@@ -56,7 +66,7 @@ impl Floor {
         // With the default backlog, hundreds of clients that connect at once are left to TCP's retries for seconds.
         rustix::net::listen(&listener, BACKLOG)?;
         let placement = Arc::new(Placement::founding(&file));
-        let threads: Vec<_> = (0..self.threads.get()).map(|_| start_thread(placement.clone())).collect();
+        let threads: Vec<_> = (0..self.threads.get()).map(|_| start_thread(placement.clone(), self.linger)).collect();
         for (stream, thread) in listener.incoming().zip(threads.iter().cycle()) {
             thread.blocking_send(stream?)?;
         }
@@ -64,20 +74,50 @@ impl Floor {
     }
 }
 
-fn start_thread(placement: Arc<Placement>) -> mpsc::Sender<std::net::TcpStream> {
-    let (sender, mut streams) = mpsc::channel(NEW_CONNECTIONS);
-    let serve = async move {
-        while let Some(stream) = streams.recv().await {
-            tokio::spawn(converse(stream, placement.clone()));
-        }
-        Ok(())
-    };
-    thread::spawn(|| crate::block_on(serve));
+fn start_thread(placement: Arc<Placement>, linger: Duration) -> mpsc::Sender<std::net::TcpStream> {
+    let (sender, streams) = mpsc::channel(NEW_CONNECTIONS);
+    thread::spawn(move || crate::block_on(attend(streams, placement, linger)));
     sender
 }
 
+async fn attend(
+    mut streams: mpsc::Receiver<std::net::TcpStream>,
+    placement: Arc<Placement>,
+    linger: Duration,
+) -> anyhow::Result<()> {
+    let vigil = Rc::new(Vigil { linger, until: Cell::new(Instant::now()), begun: Notify::new() });
+    spawn_local(vigil.clone().keep());
+    while let Some(stream) = streams.recv().await {
+        spawn_local(converse(stream, placement.clone(), vigil.clone()));
+    }
+    Ok(())
+}
+
+/// Keeps a thread's event loop from sleeping just after a request.
+struct Vigil {
+    linger: Duration,
+    until: Cell<Instant>,
+    begun: Notify,
+}
+
+impl Vigil {
+    fn prolong(&self) {
+        self.until.set(Instant::now() + self.linger);
+        self.begun.notify_one();
+    }
+
+    async fn keep(self: Rc<Self>) {
+        loop {
+            self.begun.notified().await;
+            while Instant::now() < self.until.get() {
+                yield_now().await;
+            }
+        }
+    }
+}
+
 /// One read and one write for each batch of requests: the least that any server must do.
-async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>) -> io::Result<()> {
+async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>, vigil: Rc<Vigil>) -> io::Result<()> {
     stream.set_nonblocking(true)?;
     stream.set_nodelay(true)?;
     let mut stream = TcpStream::from_std(stream)?;
@@ -95,6 +135,7 @@ async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>) -> io:
         input.drain(..parsed);
         stream.write_all(output.as_bytes()).await?;
         output.clear();
+        vigil.prolong();
     }
 }
 

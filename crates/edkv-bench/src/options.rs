@@ -6,7 +6,7 @@ use anyhow::ensure;
 use edkv_secure::Credentials;
 use serde::{Deserialize, Serialize};
 
-use crate::{Clients, Event, Setup, Workload};
+use crate::{Clients, DriverKind, Event, Setup, Workload};
 
 /// A workload, who sends it, and to what.
 #[derive(Clone, Debug, clap::Args)]
@@ -48,6 +48,10 @@ impl Options {
         ensure!(self.addr.len() == self.targets.len(), "give --addr one address for each target, or add --start");
         let position = self.targets.iter().position(|&listed| listed == target);
         Ok(&self.addr[position.unwrap_or_default()])
+    }
+
+    pub(crate) fn driver_for(&self, target: Target) -> DriverKind {
+        if target == Target::Redis { DriverKind::Plain } else { self.clients.driver }
     }
 
     /// Only edkv undergoes the event. The others show what the same load costs with nothing happening.

@@ -24,6 +24,9 @@ enum Vice {
     DamagesThePreload,
     DropsThePreload,
     RefusesSomePuts,
+    /// To itself.
+    RedirectsSomePuts,
+    RedirectsEveryGet,
     StallsOnce,
 }
 
@@ -38,6 +41,7 @@ impl Server {
     fn answer(&mut self, args: Args, out: &mut Writer) {
         match &args[0] {
             b"SET" => self.put(&args[1], &args[2], out),
+            b"GET" if self.vice == Vice::RedirectsEveryGet => self.redirect(out),
             b"GET" => {
                 let key = if self.vice == Vice::MixesUpKeys { b"driver:0" } else { &args[1] };
                 let Some(mut value) = self.values.get(key).cloned() else { return out.nil() };
@@ -52,12 +56,17 @@ impl Server {
         }
     }
 
+    fn redirect(&self, out: &mut Writer) {
+        out.error(format_args!("MOVED 0 127.0.0.1:{}", self.port));
+    }
+
     fn put(&mut self, key: &[u8], value: &[u8], out: &mut Writer) {
         self.puts += 1;
         let mut value = value.to_vec();
         let is_tenth_after_preload = self.puts > KEYS && self.puts.is_multiple_of(10);
         match self.vice {
             Vice::RefusesSomePuts if is_tenth_after_preload => return out.error("TRYAGAIN not now"),
+            Vice::RedirectsSomePuts if is_tenth_after_preload => return self.redirect(out),
             Vice::DropsSomePuts if is_tenth_after_preload => return out.ok(),
             Vice::DropsThePreload if self.puts <= KEYS / 2 => return out.ok(),
             Vice::DamagesThePreload if !self.values.contains_key(key) => value[40] ^= 1,
@@ -147,6 +156,14 @@ fn refusals_are_infinitely_slow_but_not_wrong() {
     let report = bench(Vice::RefusesSomePuts);
     assert!(put_millis(&report, 0.85).is_finite() && put_millis(&report, 0.95).is_infinite(), "{report}");
     assert_eq!(report.tally.wrong, 0);
+}
+
+#[test]
+fn a_redirect_is_followed_but_not_for_ever() {
+    let report = bench(Vice::RedirectsSomePuts);
+    assert!(report.tally.wrong == 0 && put_millis(&report, 0.99).is_finite(), "{report}");
+    let report = bench(Vice::RedirectsEveryGet);
+    assert!(report.tally.miss_reasons.keys().eq(["MOVED"]), "{report}");
 }
 
 /// Only four requests are on the wire during the stall. But half of all are due in it, and a quarter in its first half.

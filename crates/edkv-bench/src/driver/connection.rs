@@ -7,10 +7,23 @@ use edkv_wire::resp::{Reply, encode_request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const READ_BYTES: usize = 4096;
+/// Room for a command's framing, besides its arguments.
+const FRAMING_BYTES: usize = 48;
+
+/// A command, as it goes on the wire.
+pub(super) struct Command(Vec<u8>);
+
+impl Command {
+    pub(super) fn new(args: &[&[u8]]) -> Self {
+        let mut wire = Vec::with_capacity(FRAMING_BYTES + args.iter().map(|arg| arg.len()).sum::<usize>());
+        encode_request(&mut wire, args);
+        Self(wire)
+    }
+}
 
 pub(super) struct Connection {
     stream: Stream,
-    /// Holds the request, and then the reply.
+    /// The reply, or as much of it as has come.
     buffer: Vec<u8>,
 }
 
@@ -19,16 +32,14 @@ impl Connection {
         let mut connection = Self { stream: credentials.dial(address, address).await?, buffer: Vec::new() };
         if let Some(password) = &credentials.password {
             // A refusal shows in the reply to every request.
-            connection.call(&[b"AUTH", password.reveal()]).await?;
+            connection.call(&Command::new(&[b"AUTH", password.reveal()])).await?;
         }
         Ok(connection)
     }
 
     /// After an error, or if this is cancelled, the connection is out of step and must be dropped.
-    pub(super) async fn call(&mut self, args: &[impl AsRef<[u8]>]) -> io::Result<Reply> {
-        self.buffer.clear();
-        encode_request(&mut self.buffer, args);
-        self.stream.write_all(&self.buffer).await?;
+    pub(super) async fn call(&mut self, command: &Command) -> io::Result<Reply> {
+        self.stream.write_all(&command.0).await?;
         self.stream.flush().await?;
         self.buffer.clear();
         loop {

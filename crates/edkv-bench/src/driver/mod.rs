@@ -5,20 +5,23 @@
 
 mod client;
 mod connection;
+mod node;
 mod plain;
 mod pool;
 
 use std::borrow::Cow;
+use std::time::Instant;
 
 use edkv_wire::ErrorReply;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use self::client::Batching;
-use self::plain::Plain;
+pub(crate) use self::plain::Plain;
 use crate::load::{Key, Load};
 
 /// The most threads that are started unasked.
-const MAX_DEFAULT_GENERATORS: usize = 10;
+const MAX_DEFAULT_GENERATORS: usize = 12;
 /// One thread could send Kestrel's load through `edkv-client`, but on one connection to each node, which would flatter
 /// the servers. So such a load is spread over this many.
 const SEVERAL_CLIENTS: usize = 4;
@@ -41,14 +44,23 @@ impl DriverKind {
         }
     }
 
-    /// How many threads send `rate` requests a second with time to spare.
-    pub(crate) fn generators_for(self, rate: f64) -> usize {
+    /// How many threads send `rate` requests a second with time to spare, and keep up with `surge` times as many.
+    pub(crate) fn generators_for(self, rate: f64, surge: f64) -> usize {
         let taking = |each: f64| (rate / each).ceil() as usize;
         let needed = match self {
             DriverKind::Client => taking(400_000.0).max(taking(80_000.0).min(SEVERAL_CLIENTS)),
-            DriverKind::Plain => taking(38_000.0),
+            DriverKind::Plain => taking(38_000.0).max(taking(52_000.0 / surge)),
         };
         needed.clamp(1, MAX_DEFAULT_GENERATORS)
+    }
+
+    /// How many threads of the floor answer `rate` requests a second with time to spare.
+    pub(crate) fn floor_threads_for(self, rate: f64) -> usize {
+        let each = match self {
+            DriverKind::Client => 400_000.0,
+            DriverKind::Plain => 52_000.0,
+        };
+        (rate / each).ceil() as usize
     }
 
     /// A thread that sends this many a second is seldom idle. If it slept, it would spend its few rests on being woken,
@@ -87,39 +99,50 @@ impl From<&ErrorReply> for Miss {
     }
 }
 
+/// Takes the outcome of a request, with the time at which the generator got round to it.
+pub(crate) trait Done<T>: FnOnce(Instant, Result<T, Miss>) + 'static {}
+impl<T, F: FnOnce(Instant, Result<T, Miss>) + 'static> Done<T> for F {}
+
 /// Every request takes as much memory as the largest future here, so all but the leanest are boxed.
 pub(crate) enum Driver {
     Client(Batching),
-    Plain(Box<Plain>),
+    Plain(Plain),
 }
 
 impl Driver {
     pub(crate) async fn connect(load: &Load) -> anyhow::Result<Self> {
         Ok(match load.driver {
             DriverKind::Client => Self::Client(Batching::connect(load).await?),
-            DriverKind::Plain => Self::Plain(Box::new(Plain::connect(load).await)),
+            DriverKind::Plain => Self::Plain(Plain::connect(load).await),
         })
     }
 
     pub(crate) async fn put(&self, key: &Key, value: Vec<u8>, durable: bool) -> Result<(), Miss> {
         match self {
             Self::Client(client) => client.put(key, value, durable).await,
-            Self::Plain(plain) => Box::pin(plain.put(key, &value, durable)).await,
+            Self::Plain(plain) => outcome_of(|done| plain.put(key, &value, durable, done)).await,
         }
     }
 
     pub(crate) async fn get(&self, key: &Key) -> Result<Option<Vec<u8>>, Miss> {
         match self {
             Self::Client(client) => client.get(key).await,
-            Self::Plain(plain) => Box::pin(plain.get(key)).await,
+            Self::Plain(plain) => outcome_of(|done| plain.get(key, done)).await,
         }
     }
 
     /// Returns what the get returned, once that is durable. It calls `between` the two.
-    pub(crate) async fn get_and_sync(&self, key: &Key, between: impl Fn()) -> Result<Option<Vec<u8>>, Miss> {
+    pub(crate) async fn get_and_sync(&self, key: &Key, between: impl Fn() + 'static) -> Result<Option<Vec<u8>>, Miss> {
         match self {
             Self::Client(client) => Box::pin(client.get_and_sync(key, between)).await,
-            Self::Plain(plain) => Box::pin(plain.get_and_sync(key, between)).await,
+            Self::Plain(plain) => outcome_of(|done| plain.get_and_sync(key, between, done)).await,
         }
     }
+}
+
+/// Starts a request, and waits for its outcome.
+async fn outcome_of<T: 'static>(start: impl FnOnce(Box<dyn Done<T>>)) -> Result<T, Miss> {
+    let (sender, outcome) = oneshot::channel();
+    start(Box::new(|_, outcome| drop(sender.send(outcome))));
+    outcome.await.expect("every request ends")
 }

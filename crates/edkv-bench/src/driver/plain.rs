@@ -1,15 +1,20 @@
 //! Requests as a stock Redis client sends them: `SET` and `GET`, one at a time on each of many connections.
+//!
+//! Each returns at once, and its outcome goes to a closure, so that no task need wait for it.
+
+use std::rc::Rc;
 
 use edkv_wire::resp::Reply;
 
-use super::Miss;
-use super::pool::Pool;
+use super::connection::Command;
+use super::pool::{Pool, Replies};
+use super::{Done, Miss};
 use crate::Target;
 use crate::load::{Key, Load};
 
 pub(crate) struct Plain {
-    writers: Pool,
-    billing: Pool,
+    writers: Rc<Pool>,
+    billing: Rc<Pool>,
     majority: Majority,
 }
 
@@ -31,53 +36,58 @@ impl Plain {
         Self { writers: Pool::open(load).await, billing: Pool::open(load).await, majority }
     }
 
-    pub(super) async fn put(&self, key: &Key, value: &[u8], durable: bool) -> Result<(), Miss> {
+    pub(crate) fn put(&self, key: &Key, value: &[u8], durable: bool, done: impl Done<()>) {
         let name = key.name();
-        let set: &[&[u8]] = &[b"SET", &name, value];
-        match (durable, self.majority) {
-            (false, _) => self.writers.call(key.shard, set, |_| None).await.map(drop),
-            (true, Majority::Wait(replicas)) => then_wait(&self.writers, key, set, replicas, || ()).await.map(drop),
-            (true, Majority::Receipts) => {
-                self.writers.call(key.shard, &[b"ED.SET", &name, value, b"DURABLE"], |_| None).await.map(drop)
-            }
-        }
+        let (command, replicas) = match (durable, self.majority) {
+            (false, _) => (Command::new(&[b"SET", &name, value]), None),
+            (true, Majority::Wait(replicas)) => (Command::new(&[b"SET", &name, value]), Some(replicas)),
+            (true, Majority::Receipts) => (Command::new(&[b"ED.SET", &name, value, b"DURABLE"]), None),
+        };
+        self.writers.call(key.shard, command, move |_| replicas.map(wait_for), reading(|_| Ok(()), done));
     }
 
-    pub(super) async fn get(&self, key: &Key) -> Result<Option<Vec<u8>>, Miss> {
-        let (reply, _) = self.writers.call(key.shard, &[b"GET", &key.name()], |_| None).await?;
-        Ok(value_of(reply))
+    pub(crate) fn get(&self, key: &Key, done: impl Done<Option<Vec<u8>>>) {
+        self.writers.call(key.shard, Command::new(&[b"GET", &key.name()]), |_| None, reading(bare_value, done));
     }
 
-    pub(super) async fn get_and_sync(&self, key: &Key, between: impl Fn()) -> Result<Option<Vec<u8>>, Miss> {
-        let name = key.name();
+    pub(super) fn get_and_sync(&self, key: &Key, between: impl Fn() + 'static, done: impl Done<Option<Vec<u8>>>) {
+        let name = key.name().to_vec();
         if let Majority::Wait(replicas) = self.majority {
-            return then_wait(&self.billing, key, &[b"GET", &name], replicas, between).await.map(value_of);
+            let wait = move |_: &Reply| {
+                between();
+                Some(wait_for(replicas))
+            };
+            return self.billing.call(key.shard, Command::new(&[b"GET", &name]), wait, reading(bare_value, done));
         }
-        let sync = |reply: &Reply| {
+        let get = Command::new(&[b"ED.GET", &name]);
+        let sync = move |reply: &Reply| {
             between();
             let receipt = reply.as_array()?.get(1)?.as_bytes()?;
-            Some(vec![b"ED.SYNC".to_vec(), name.to_vec(), receipt.to_vec()])
+            Some(Command::new(&[b"ED.SYNC", &name, receipt]))
         };
-        match self.billing.call(key.shard, &[b"ED.GET", &name], sync).await? {
-            (Reply::Array(pair), Some(_)) => Ok(pair.into_iter().next().and_then(value_of)),
-            _ => Err(Miss::unknown("no receipt")),
-        }
+        self.billing.call(key.shard, get, sync, reading(synced_value, done));
     }
 }
 
-/// Sends `command` and then `WAIT`, which in Redis 7.0 covers all that the master had taken before the command.
-async fn then_wait(
-    pool: &Pool,
-    key: &Key,
-    command: &[&[u8]],
-    replicas: usize,
-    between: impl Fn(),
-) -> Result<Reply, Miss> {
-    let wait = |_: &Reply| {
-        between();
-        Some(vec![b"WAIT".to_vec(), replicas.to_string().into_bytes(), b"0".to_vec()])
-    };
-    Ok(pool.call(key.shard, command, wait).await?.0)
+/// In Redis 7.0, `WAIT` covers all that the master had taken before the connection's last command.
+fn wait_for(replicas: usize) -> Command {
+    Command::new(&[b"WAIT", replicas.to_string().as_bytes(), b"0"])
+}
+
+/// Hands `done` what `read` makes of the replies.
+fn reading<T>(read: impl Fn(Replies) -> Result<T, Miss> + 'static, done: impl Done<T>) -> impl Done<Replies> {
+    move |started, replies: Result<Replies, Miss>| done(started, replies.and_then(read))
+}
+
+fn bare_value((reply, _): Replies) -> Result<Option<Vec<u8>>, Miss> {
+    Ok(value_of(reply))
+}
+
+fn synced_value(replies: Replies) -> Result<Option<Vec<u8>>, Miss> {
+    match replies {
+        (Reply::Array(pair), Some(_)) => Ok(pair.into_iter().next().and_then(value_of)),
+        _ => Err(Miss::unknown("no receipt")),
+    }
 }
 
 fn value_of(reply: Reply) -> Option<Vec<u8>> {

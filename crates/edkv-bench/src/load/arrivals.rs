@@ -45,7 +45,7 @@ impl Arrivals {
     /// Arrivals for the given fraction of the workload.
     pub(crate) fn new(workload: &Workload, fraction: f64, seed: u64) -> Self {
         let phases = CYCLE.map(|(shape, ends)| {
-            let surge = if shape == Shape::Surge && workload.surges { 2.0 } else { 1.0 };
+            let surge = if shape == Shape::Surge { workload.surge_factor() } else { 1.0 };
             let burst = if shape == Shape::Burst { f64::from(workload.burst) / BURST_SECONDS } else { 0.0 };
             let rates = workload.steady_rates().into_iter().map(|(op, rate)| (op, rate * surge));
             let rates = rates.chain([(Op::BurstSync, burst)]).map(|(op, rate)| (op, rate * fraction));

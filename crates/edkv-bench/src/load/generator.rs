@@ -88,7 +88,7 @@ impl Generator {
     }
 
     /// If `op` is a get and a sync, it calls `between` the two.
-    pub(super) async fn perform(&self, op: Op, key: &Key, between: impl Fn()) -> Result<(), Miss> {
+    pub(super) async fn perform(&self, op: Op, key: &Key, between: impl Fn() + 'static) -> Result<(), Miss> {
         match op {
             Op::Put | Op::LargePut => self.put(key, self.load.workload.durable).await,
             Op::Get | Op::LargeGet => self.get(key, self.driver.get(key)).await,

@@ -30,7 +30,7 @@ use self::keys::Keys;
 pub use self::keys::Part;
 pub(crate) use self::keys::{Key, LARGE_KEY_PREFIX};
 pub use self::workload::{Hot, Op, Workload};
-use crate::cores::confine_to;
+use crate::cores::{avoid_the_disk, confine_to};
 use crate::driver::DriverKind;
 use crate::layout::Layout;
 use crate::report::Tally;
@@ -106,9 +106,9 @@ impl Load {
     pub(crate) fn new(options: &Options, target: Target, layout: Layout, cores: &[usize]) -> anyhow::Result<Arc<Self>> {
         let Options { workload, clients, .. } = options;
         let keys = Keys::new(workload, clients, &layout)?;
-        let driver = if target == Target::Redis { DriverKind::Plain } else { clients.driver };
-        let rate = workload.steady_rates().iter().map(|(_, rate)| rate).sum::<f64>() * keys.share;
-        let generators = clients.generators.map_or(driver.generators_for(rate), usize::from);
+        let driver = options.driver_for(target);
+        let rate = workload.steady_rate() * keys.share;
+        let generators = clients.generators.map_or(driver.generators_for(rate, workload.surge_factor()), usize::from);
         Ok(Arc::new(Self {
             target,
             driver,
@@ -154,7 +154,7 @@ impl Load {
         F: Future<Output = anyhow::Result<()>>,
     {
         let generate = |index| {
-            self.cores.get(index..=index).map(confine_to).transpose()?;
+            self.cores.get(index..=index).map_or_else(avoid_the_disk, confine_to)?;
             crate::block_on(async { work(Generator::connect(self.clone(), index).await?).await })
         };
         thread::scope(|scope| {

@@ -19,7 +19,7 @@ use super::prompt::Prompt;
 use super::queues::Queues;
 use super::schedule::{Request, Schedule};
 use super::{Load, Op};
-use crate::driver::Miss;
+use crate::driver::{Driver, Miss, Plain};
 use crate::report::Latency;
 
 /// Beyond this many unanswered requests in one thread, new ones are counted as misses without being sent.
@@ -50,7 +50,7 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
     let pacer = Pacer::new(load.rate / (load.generators() as f64) < load.driver.restless_rate())?;
     let mut schedule = Schedule::new(load, generator.index);
     let mut queues = Queues::new(load.layout.shards.len());
-    // Each task holds one reference to the generator.
+    // Each task, and each call on a plain connection, holds one reference to the generator.
     let in_flight = |queues: &Queues<_>| queues.len() + Rc::strong_count(&generator) - 1;
     let mut next_turn = schedule.next_due();
     while let Some(turn) = next_turn {
@@ -78,6 +78,10 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
                 refuse("too many in flight");
             } else if let Some(prompt) = Prompt::send(&generator, request.op, key) {
                 queues.push(key.shard.into(), Sent { request, started_at: now, prompt });
+            } else if let Driver::Plain(plain) = &generator.driver
+                && !matches!(request.op, Op::Sync | Op::BurstSync)
+            {
+                send_plainly(&generator, plain, request, start);
             } else {
                 spawn_local(perform(generator.clone(), request, start));
             }
@@ -91,11 +95,32 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
     Ok(())
 }
 
-/// The task of a request that is not [`Prompt`].
+/// Starts a put or a get on a plain connection. Whichever task reads the answer checks and records it.
+fn send_plainly(generator: &Rc<Generator>, plain: &Plain, request: Request, start: Instant) {
+    let (this, key) = (generator.clone(), &generator.load.keys.all[request.key]);
+    let end = move |this: &Generator, started: Instant, outcome| {
+        record(this, Ended { request, started_at: started - start, outcome }, start.elapsed());
+    };
+    if matches!(request.op, Op::Put | Op::LargePut) {
+        let (put, value) = generator.begin_put(key);
+        plain.put(key, &value, generator.load.workload.durable, move |started, outcome| {
+            end(&this, started, Generator::end_put(&this.load.keys.all[request.key], put, outcome));
+        });
+    } else {
+        let get = key.ledger.lock().begin_get();
+        plain.get(key, move |started, value: Result<_, _>| {
+            end(&this, started, value.map(|value| this.end_get(&this.load.keys.all[request.key], get, value)));
+        });
+    }
+}
+
+/// The task of any other request.
 async fn perform(generator: Rc<Generator>, request: Request, start: Instant) {
     let Load { workload, keys, .. } = &*generator.load;
-    let (started_at, got_at) = (start.elapsed(), Cell::new(None));
-    let outcome = generator.perform(request.op, &keys.all[request.key], || got_at.set(Some(start.elapsed()))).await;
+    let (started_at, got_at) = (start.elapsed(), Rc::new(Cell::new(None)));
+    let noted = got_at.clone();
+    let between = move || noted.set(Some(start.elapsed()));
+    let outcome = generator.perform(request.op, &keys.all[request.key], between).await;
     let now = start.elapsed();
     if let Some(got_at) = got_at.get().filter(|_| request.op == Op::Sync && request.due >= workload.warm_up_time()) {
         let latency = if outcome.is_ok() { Latency::from(now - got_at) } else { Latency::Missed };

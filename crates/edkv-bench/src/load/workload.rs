@@ -106,6 +106,16 @@ impl Workload {
         ]
     }
 
+    /// Requests a second of all kinds together, outside surges and bursts.
+    pub(crate) fn steady_rate(&self) -> f64 {
+        self.steady_rates().iter().map(|(_, rate)| rate).sum()
+    }
+
+    /// How many times the steady rate is sent in a surge.
+    pub(crate) fn surge_factor(&self) -> f64 {
+        if self.surges { 2.0 } else { 1.0 }
+    }
+
     pub(crate) fn warm_up_time(&self) -> Duration {
         Duration::from_secs(self.warm_up.into())
     }

@@ -45,8 +45,8 @@ pub struct Setup {
     /// edkv's lease, with eight heartbeats to it [default: that of a cluster file]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub lease: Option<Duration>,
-    /// Threads in each node of edkv and of the floor [default: edkv's own if a zone has one node; otherwise, and for
-    /// the floor, the nodes share half of the cores]
+    /// Threads in each node of edkv and of the floor [default: for the floor, by the rate; for edkv, its own choice if a
+    /// zone has one node, and otherwise the nodes share half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
     /// Give edkv's nodes passwords, TLS for clients, and mutual TLS among themselves
@@ -100,7 +100,8 @@ impl Servers {
 }
 
 impl Setup {
-    pub(crate) fn lab_options(&self, target: Target) -> anyhow::Result<edkv_lab::Options> {
+    /// The cluster for `target`. If that is the floor, its leading nodes have `floor_threads` between them.
+    pub(crate) fn lab_options(&self, target: Target, floor_threads: usize) -> anyhow::Result<edkv_lab::Options> {
         let is_alone_in_zone = target == Target::Edkv && self.nodes_per_zone == 1;
         let default_threads = if is_alone_in_zone { Threads::NodesChoice } else { Threads::FairShare };
         let mut options = edkv_lab::Options {
@@ -120,6 +121,11 @@ impl Setup {
             let follower_zones = usize::from(self.event == Some(Event::Wipe));
             options.leader_zones = options.zones();
             options.leader_zones.truncate(self.replicas.saturating_sub(follower_zones));
+        }
+        if let (Target::Floor, None, Some(fair_share)) = (target, self.threads, options.threads_per_node()) {
+            // Each thread polls, and more than are needed would only crowd the machine.
+            let leaders = (options.leader_zones.len() * self.nodes_per_zone).max(1);
+            options.threads = Threads::Each(floor_threads.div_ceil(leaders).clamp(1, fair_share));
         }
         if let Some(parent) = &self.data {
             fs::create_dir_all(parent).with_context(|| format!("cannot create {}", parent.display()))?;

@@ -1,0 +1,86 @@
+//! One generator's connections to one node, and the calls that wait for them.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use edkv_secure::Credentials;
+use tokio::sync::oneshot;
+
+use super::Miss;
+use super::connection::Connection;
+use super::pool::{Call, Replies};
+
+pub(super) struct Node {
+    pub(super) address: String,
+    credentials: Credentials,
+    /// The longest idle goes next, as if each belonged to a client of its own.
+    idle: RefCell<VecDeque<Connection>>,
+    /// The way to each caller that has nothing to do.
+    resting: RefCell<Vec<oneshot::Sender<Call>>>,
+    /// Calls that found every caller busy. The wait is part of their latency, and the generator's limit on requests in
+    /// flight bounds their number.
+    waiting: RefCell<VecDeque<Call>>,
+}
+
+impl Node {
+    pub(super) fn new(address: String, credentials: Credentials) -> Self {
+        Self {
+            address,
+            credentials,
+            idle: RefCell::default(),
+            resting: RefCell::default(),
+            waiting: RefCell::default(),
+        }
+    }
+
+    /// Opens a connection ahead of need. If that fails it is tried again for a call, which then counts as a miss.
+    pub(super) async fn open_spare(&self) {
+        let opened = Connection::open(&self.address, &self.credentials).await;
+        self.idle.borrow_mut().extend(opened);
+    }
+
+    /// Gives `call` to a caller, now or when one is free.
+    pub(super) fn accept(&self, call: Call) {
+        match self.resting.borrow_mut().pop() {
+            // Callers last as long as the event loop, so this cannot fail.
+            Some(caller) => drop(caller.send(call)),
+            None => self.waiting.borrow_mut().push_back(call),
+        }
+    }
+
+    /// What a free caller should do next.
+    pub(super) async fn next_call(&self) -> Call {
+        if let Some(call) = self.waiting.borrow_mut().pop_front() {
+            return call;
+        }
+        let (caller, call) = oneshot::channel();
+        self.resting.borrow_mut().push(caller);
+        let call = call.await.expect("the node outlives this wait");
+        // It had no need to wait for a connection, so unless a node sent it on, it is late by the generator's fault.
+        if call.redirects == 0 { Call { started: Instant::now(), ..call } } else { call }
+    }
+
+    /// Sends the command of `call`, and its follow-up, on one connection.
+    pub(super) async fn exchange(&self, call: &Call) -> Result<Replies, Miss> {
+        let idle = self.idle.borrow_mut().pop_front();
+        let mut connection = match idle {
+            Some(connection) => connection,
+            // Boxed, since a TLS handshake would make every exchange large.
+            None => Box::pin(Connection::open(&self.address, &self.credentials))
+                .await
+                .map_err(|_| Miss::refused("cannot connect"))?,
+        };
+        let broken = |_| {
+            self.idle.borrow_mut().clear();
+            Miss::unknown("connection lost")
+        };
+        let first = connection.call(&call.command).await.map_err(broken)?;
+        let second = match (call.follow_up)(&first) {
+            Some(command) => Some(connection.call(&command).await.map_err(broken)?),
+            None => None,
+        };
+        self.idle.borrow_mut().push_back(connection);
+        Ok((first, second))
+    }
+}
