@@ -125,7 +125,9 @@ impl Thread {
     }
 
     fn is_dense(&self) -> bool {
-        self.busy.get().usual > DENSE
+        // One that has just come on duty has no usual load yet.
+        let Load { latest, usual, .. } = self.busy.get();
+        latest.max(usual) > DENSE
     }
 
     /// Keeps the event loop from sleeping: for as long as a task is ready to run, it only glances at its sockets.

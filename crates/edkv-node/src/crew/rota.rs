@@ -14,7 +14,10 @@ const TRIAL: Duration = Duration::from_millis(250);
 /// because a thread that polls takes a whole core from whatever shares the machine.
 const COMFORTABLE: f32 = 0.75;
 const LULL: Duration = Duration::from_secs(1);
-/// But a rush that has come twice tends to come again. If it is needed within this long of leaving, it stays as long.
+/// A third thread or later leaves only if each of the others, after the first, would get less than this. Otherwise a
+/// load near the mark has it come and go, and a surge that finds it gone builds a backlog before it is back.
+const ROOMY: f32 = 0.55;
+/// A rush that has come twice tends to come again. If it is needed within this long of leaving, it stays as long.
 const LONG_LULL: Duration = Duration::from_secs(10);
 /// Two threads' loads may differ by this much, or by the room that the busier has left: a full one hides its backlog.
 const UNEVEN: f32 = 0.2;
@@ -74,9 +77,11 @@ impl Rota {
         let (latest, usual) = loads.iter().fold((0.0, 0.0), |sum, load| (sum.0 + load.latest, sum.1 + load.usual));
 
         let last = self.shifts.len() - 1;
-        self.shifts[last.min((usual / COMFORTABLE) as usize)].need(now);
+        let would_be_missed = ((usual - COMFORTABLE) / ROOMY).ceil() as usize;
+        let needed = ((usual / COMFORTABLE) as usize).max(would_be_missed.min(self.last_on_duty(now)));
+        self.shifts[last.min(needed)].need(now);
         self.shifts[last.min((latest / FULL) as usize)].on_trial_until = Some(now + TRIAL);
-        let threads = 1 + self.shifts.iter().rposition(|shift| shift.is_on(now)).unwrap_or(0);
+        let threads = 1 + self.last_on_duty(now);
 
         let idlest = (0..threads).min_by(|&a, &b| loads[a].latest.total_cmp(&loads[b].latest)).unwrap_or(0);
         if me >= threads {
@@ -86,6 +91,10 @@ impl Rota {
         } else {
             Plan::Keep
         }
+    }
+
+    fn last_on_duty(&self, now: Instant) -> usize {
+        self.shifts.iter().rposition(|shift| shift.is_on(now)).unwrap_or(0)
     }
 }
 
@@ -159,6 +168,14 @@ mod tests {
         let moves = model.moves;
         model.run(LULL * 2, 1.0);
         assert_eq!(model.moves, moves);
+    }
+
+    #[test]
+    fn a_third_thread_stays_until_two_would_have_room_to_spare() {
+        let mut model = Model::new(&[0.005; 320]);
+        assert_eq!(model.run(LULL, 1.0).len(), 3);
+        assert_eq!(model.run(LULL * 3, 0.9).len(), 3);
+        assert_eq!(model.run(LULL * 3, 0.75).len(), 2);
     }
 
     #[test]
