@@ -27,8 +27,8 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     let progress = ProgressBar::new(options.workload.duration.into()).with_prefix(target.to_string());
     progress.set_style(ProgressStyle::with_template("{prefix} {bar:20} {pos}/{len} s  {msg}")?);
     progress.set_message("starting");
-    let peak_rate = options.workload.steady_rate() * options.workload.surge_factor();
-    let floor_threads = options.driver_for(target).floor_threads_for(peak_rate);
+    // To answer a request costs the floor about as much as to send it costs a generator.
+    let floor_threads = options.driver_for(target).generators_for(options.workload.steady_rate(), &options.workload);
     // Where the servers share out the cores, they share all of them, whether or not some are then reserved.
     let lab = options.setup.start.then(|| options.setup.lab_options(target, floor_threads)).transpose()?;
     let reservation = options.clients.generators.filter(|_| options.clients.pin).map(Reservation::new).transpose()?;

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use self::client::Batching;
 pub(crate) use self::plain::Plain;
-use crate::load::{Key, Load};
+use crate::load::{Key, Load, Workload};
 
 /// The most threads that are started unasked.
 const MAX_DEFAULT_GENERATORS: usize = 12;
@@ -44,23 +44,14 @@ impl DriverKind {
         }
     }
 
-    /// How many threads send `rate` requests a second with time to spare, and keep up with `surge` times as many.
-    pub(crate) fn generators_for(self, rate: f64, surge: f64) -> usize {
+    /// How many threads send `rate` requests a second with time to spare, and keep up in the surges of `workload`.
+    pub(crate) fn generators_for(self, rate: f64, workload: &Workload) -> usize {
         let taking = |each: f64| (rate / each).ceil() as usize;
         let needed = match self {
             DriverKind::Client => taking(400_000.0).max(taking(80_000.0).min(SEVERAL_CLIENTS)),
-            DriverKind::Plain => taking(38_000.0).max(taking(52_000.0 / surge)),
+            DriverKind::Plain => taking(38_000.0).max(taking(52_000.0 / workload.surge_factor())),
         };
         needed.clamp(1, MAX_DEFAULT_GENERATORS)
-    }
-
-    /// How many threads of the floor answer `rate` requests a second with time to spare.
-    pub(crate) fn floor_threads_for(self, rate: f64) -> usize {
-        let each = match self {
-            DriverKind::Client => 400_000.0,
-            DriverKind::Plain => 52_000.0,
-        };
-        (rate / each).ceil() as usize
     }
 
     /// A thread that sends this many a second is seldom idle. If it slept, it would spend its few rests on being woken,

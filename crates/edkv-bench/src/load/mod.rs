@@ -108,7 +108,7 @@ impl Load {
         let keys = Keys::new(workload, clients, &layout)?;
         let driver = options.driver_for(target);
         let rate = workload.steady_rate() * keys.share;
-        let generators = clients.generators.map_or(driver.generators_for(rate, workload.surge_factor()), usize::from);
+        let generators = clients.generators.map_or(driver.generators_for(rate, workload), usize::from);
         Ok(Arc::new(Self {
             target,
             driver,
