@@ -14,9 +14,9 @@ const TRIAL: Duration = Duration::from_millis(250);
 /// because a thread that polls takes a whole core from whatever shares the machine.
 const COMFORTABLE: f32 = 0.75;
 const LULL: Duration = Duration::from_secs(1);
-/// A third thread or later leaves only if each of the others, after the first, would get less than this. Otherwise a
-/// load near the mark has it come and go, and a surge that finds it gone builds a backlog before it is back.
-const ROOMY: f32 = 0.55;
+/// The third thread stays until the load of all is under this. A load that just fits on two would have it come and go,
+/// and a surge that finds it gone builds a backlog before it is back. The later ones each matter less.
+const ROOM_ON_TWO: f32 = 1.3;
 /// A rush that has come twice tends to come again. If it is needed within this long of leaving, it stays as long.
 const LONG_LULL: Duration = Duration::from_secs(10);
 /// Two threads' loads may differ by this much, or by the room that the busier has left: a full one hides its backlog.
@@ -77,9 +77,8 @@ impl Rota {
         let (latest, usual) = loads.iter().fold((0.0, 0.0), |sum, load| (sum.0 + load.latest, sum.1 + load.usual));
 
         let last = self.shifts.len() - 1;
-        let would_be_missed = ((usual - COMFORTABLE) / ROOMY).ceil() as usize;
-        let needed = ((usual / COMFORTABLE) as usize).max(would_be_missed.min(self.last_on_duty(now)));
-        self.shifts[last.min(needed)].need(now);
+        let kept = if usual > ROOM_ON_TWO { self.last_on_duty(now).min(2) } else { 0 };
+        self.shifts[last.min((usual / COMFORTABLE) as usize).max(kept)].need(now);
         self.shifts[last.min((latest / FULL) as usize)].on_trial_until = Some(now + TRIAL);
         let threads = 1 + self.last_on_duty(now);
 
