@@ -65,6 +65,7 @@ If you read only three, read [Bugs found](bugs-found.md), [When to send and flus
 
 - [Putting milliseconds between processes on one machine](delay-between-zones.md): the relay.
 - [Sending a request at the right microsecond](pacing-the-load.md): the load generator.
+- [The core that the disk interrupts](the-core-that-the-disk-interrupts.md): why plain connections collapsed, and what still makes them miss.
 - [Feeding ten times the load](feeding-ten-times-the-load.md): three million requests a second from eight cores.
 
 ## Checking the promises
