@@ -44,7 +44,8 @@ impl Config {
         self.lease - self.lease / 10
     }
 
-    /// For how long pulses may stand in for heartbeats. A host that has stopped working must lose the lead in the end.
+    /// For how long pulses may stand in for heartbeats, or a leader that nobody seems able to replace may wait for a
+    /// quorum. One that has stopped working must lose the lead in the end.
     pub(crate) fn longest_lapse(&self) -> Duration {
         self.lease * 10
     }

@@ -191,8 +191,20 @@ impl Leader {
     /// When it will step down, unless a quorum answers or its successor takes over first.
     pub(crate) fn step_down_at(&self, local: &Local) -> Time {
         let last_contact = self.confirmed.map_or(self.elected_at, |stamp| stamp.sent);
-        let waiting_since = self.handover.map_or(last_contact, |handover| handover.began.min(last_contact));
-        waiting_since + local.config.patience()
+        match self.handover {
+            Some(handover) => handover.began.min(last_contact) + local.config.patience(),
+            None if self.was_replaceable(local, last_contact) => last_contact + local.config.patience(),
+            None => last_contact + local.config.longest_lapse(),
+        }
+    }
+
+    /// Whether the followers were a quorum by themselves at some time in the lease before `then`. If not, to step down
+    /// would most likely free nobody to lead, and only add an election to a stall. They may just be out of this
+    /// replica's reach, though, so it cannot stay for ever.
+    fn was_replaceable(&self, local: &Local, then: Time) -> bool {
+        let answered = |id| self.followers.get(&id).and_then(|progress| progress.standing.zip(progress.answered));
+        let without_it = local.log.roster().agreed(answered).map_or(self.elected_at, |stamp| stamp.sent);
+        then - without_it < local.config.lease
     }
 
     pub(crate) fn heartbeat_at(&self) -> Time {
