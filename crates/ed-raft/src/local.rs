@@ -12,7 +12,7 @@ use crate::{
 /// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
 const MAX_OUTBOX: usize = 64;
 /// A campaign's time limit doubles with each one in a row that fails, so many times at most.
-const MAX_BACKOFF: u32 = 4;
+const MAX_BACKOFF: u32 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Local {
@@ -166,6 +166,17 @@ impl Local {
     pub(crate) fn await_campaign(&mut self, now: Time) {
         let limit = self.config.spread * (1 << self.interregnum.campaigns.min(MAX_BACKOFF));
         self.campaign_at = now + limit + self.up_to(limit);
+    }
+
+    /// Whether a vote or a canvass has yet to leave, because it is not on disk.
+    pub(crate) fn waits_for_disk(&self) -> bool {
+        self.outbox.iter().any(|&(needs, _)| !self.disk.has_completed(needs))
+    }
+
+    /// Gives a campaign a longer limit. A new term in its place would need yet another flush from each slow disk.
+    pub(crate) fn prolong_campaign(&mut self, now: Time) {
+        self.interregnum.campaigns += 1;
+        self.await_campaign(now);
     }
 
     pub(crate) fn random(&mut self) -> u64 {

@@ -82,6 +82,7 @@ impl Role {
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(local) => self.abdicate(local, now),
             Self::Leader(_) => {}
+            _ if now >= local.campaign_at && local.waits_for_disk() => local.prolong_campaign(now),
             _ if now >= local.campaign_at => self.campaign(local, now, true),
             Self::Candidate(candidate) if now >= candidate.canvass_at => candidate.canvass(local, now),
             _ => {}
