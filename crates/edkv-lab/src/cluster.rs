@@ -74,14 +74,18 @@ impl Cluster {
 
     fn open_peer_addresses(&self) -> Result<()> {
         let peers = |number| self.placement.peers_of(number).len();
+        self.rig.relay.expect(self.placement.nodes.iter().map(|node| self.callers(peers(node.number))).sum());
         self.placement.nodes.iter().try_for_each(|node| self.open_peer_address(self.node(&node.id), peers(node.number)))
     }
 
     pub(crate) fn open_peer_address(&self, node: &Node, peers: usize) -> Result<()> {
-        // A peer calls once from each lane, of which it has no more than threads, and once from its express thread.
-        let callers = peers * (self.options().threads_per_node().unwrap_or(MAX_LANES) + 1) + GOSSIP_CONNECTIONS;
         let route = Route { from: None, to: node.id().to_owned(), target: node.addresses().listen_peer };
-        self.rig.relay.listen(node.addresses().peer, route, callers).map(drop)
+        self.rig.relay.listen(node.addresses().peer, route, self.callers(peers)).map(drop)
+    }
+
+    /// A peer calls once from each lane, of which it has no more than threads, and once from its express thread.
+    fn callers(&self, peers: usize) -> usize {
+        peers * (self.options().threads_per_node().unwrap_or(MAX_LANES) + 1) + GOSSIP_CONNECTIONS
     }
 
     /// The options that it was started with.

@@ -1,7 +1,7 @@
 //! A relay that may span several processes.
 //!
 //! A relay holds two descriptors for each connection, and a thousand nodes make more connections than one process may
-//! hold. So listeners fill the lab's own relay first, and then as many `edkv relay` processes as it takes. Those are
+//! hold. So listeners that do not fit the lab's own relay go to as many `edkv relay` processes as it takes. Those are
 //! told what to do in lines of JSON, and end when their input does.
 
 use std::io::{self, BufRead, BufReader, Write};
@@ -56,6 +56,15 @@ impl Fleet {
         let capacity = (files.maximum.unwrap_or(u64::MAX) / DESCRIPTORS_PER_CONNECTION) as usize;
         let overflow = Mutex::new(Overflow { processes: Vec::new(), room: capacity });
         Ok(Self { own: start_relay(network)?, binary: binary.to_owned(), capacity, overflow })
+    }
+
+    /// Leaves all of so many `connections` to other processes, unless they fit this one. A cluster that is starting makes
+    /// extra calls, and if those used up this process's descriptors, it could start no other.
+    pub(crate) fn expect(&self, connections: usize) {
+        let mut overflow = self.overflow.lock();
+        if overflow.room < connections {
+            overflow.room = 0;
+        }
     }
 
     /// As [`Relay::listen`], in a process that has room for so many `connections` more.
