@@ -140,7 +140,8 @@ impl Lane {
         }
         self.shards = shards;
         self.links.flush();
-        if self.shards.values().any(|tended| tended.has_straggler) {
+        // A peer that is kept waiting for its turn is no sign of an overload.
+        if self.shards.values().any(|tended| tended.has_straggler) && !self.links.is_taking_turns(now.time) {
             *self.node.narrow_until.lock() = now.time + NARROW_FOR;
         }
         self.node.lanes[self.number].set_beats(round.longest_wait, round.lanes, now.time);
