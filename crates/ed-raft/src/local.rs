@@ -42,7 +42,7 @@ pub(crate) struct Local {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Interregnum {
-    /// The terms that this replica has campaigned for.
+    /// The terms that this replica has campaigned for, and the time limits that it has let pass for its disk's sake.
     pub(crate) campaigns: u32,
     /// Whether it has stood back for another's pre-vote. It does so once only: that other may be unable to hear.
     pub(crate) stood_back: bool,
@@ -171,12 +171,6 @@ impl Local {
     /// Whether a vote or a canvass has yet to leave, because it is not on disk.
     pub(crate) fn waits_for_disk(&self) -> bool {
         self.outbox.iter().any(|&(needs, _)| !self.disk.has_completed(needs))
-    }
-
-    /// Gives a campaign a longer limit. A new term in its place would need yet another flush from each slow disk.
-    pub(crate) fn prolong_campaign(&mut self, now: Time) {
-        self.interregnum.campaigns += 1;
-        self.await_campaign(now);
     }
 
     pub(crate) fn random(&mut self) -> u64 {

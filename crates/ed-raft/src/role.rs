@@ -82,7 +82,11 @@ impl Role {
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(local) => self.abdicate(local, now),
             Self::Leader(_) => {}
-            _ if now >= local.campaign_at && local.waits_for_disk() => local.prolong_campaign(now),
+            // A new term would need yet another flush from each slow disk. So it waits on, and a candidate waits longer.
+            _ if now >= local.campaign_at && local.waits_for_disk() => {
+                local.interregnum.campaigns += u32::from(matches!(self, Self::Candidate(_)));
+                local.await_campaign(now);
+            }
             _ if now >= local.campaign_at => self.campaign(local, now, true),
             Self::Candidate(candidate) if now >= candidate.canvass_at => candidate.canvass(local, now),
             _ => {}
