@@ -6,9 +6,12 @@
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
+use std::time::Instant;
 
 use super::CALL_KINDS;
+use super::backoff::Backoff;
 use super::link::LinkId;
+use super::map::NodeId;
 use crate::call::{Call, CallKind, Outcome};
 use crate::{Cause, Error};
 
@@ -75,8 +78,10 @@ pub(super) struct Line {
     trouble: Option<Cause>,
     /// How many rounds in a row have ended with bounced calls.
     bad_rounds: u32,
-    /// Whether it sends nothing until the next tick, or retry if it is hopeful.
+    /// Whether it sends nothing until it is woken: by the next retry if it is hopeful, and otherwise by a tick.
     pub(super) resting: bool,
+    /// How long it rests, and the leader that has given it cause to.
+    backoff: (Backoff, Option<NodeId>),
 }
 
 impl Line {
@@ -92,6 +97,7 @@ impl Line {
             trouble: None,
             bad_rounds: 0,
             resting: false,
+            backoff: Default::default(),
         }
     }
 
@@ -106,6 +112,17 @@ impl Line {
     /// Whether it rests, and should do so only briefly.
     pub(super) fn is_hopeful(&self) -> bool {
         self.resting && self.bad_rounds <= HOPEFUL_ROUNDS
+    }
+
+    /// Ends its rest, if that has been long enough or there is a new `leader` to try.
+    pub(super) fn wake(&mut self, leader: Option<NodeId>, now: Instant) {
+        if leader.is_some() && leader != self.backoff.1 {
+            self.backoff = (Backoff::default(), leader);
+        }
+        if self.resting && self.backoff.0.is_over(now) {
+            self.resting = false;
+            self.backoff.0.note_attempt(now);
+        }
     }
 
     pub(super) fn in_flight(&self) -> usize {
@@ -140,7 +157,7 @@ impl Line {
     /// A call in flight has its outcome.
     pub(super) fn answered(&mut self, call: Call, outcome: Outcome) {
         if self.bounced.is_empty() {
-            (self.trouble, self.bad_rounds) = (None, 0);
+            (self.trouble, self.bad_rounds, self.backoff) = Default::default();
             self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight + RECOVERY_STEP);
         } else if call.writes() {
             let overtaken: Vec<_> = self.bounced.extract_if(.., |earlier| earlier.writes_key_of(&call)).collect();

@@ -5,6 +5,7 @@
 //! due lines at once, which batches them without a timer. A line that cannot send is simply not due, so it is in
 //! nobody's way. `watch` deals with all that takes time to notice.
 
+mod backoff;
 mod line;
 mod link;
 mod map;
@@ -17,6 +18,7 @@ use edkv_wire::resp::{ProtocolError, Reply, Stop, Tokens};
 use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, ShardInfo};
 use tokio::sync::Notify;
 
+use self::backoff::Backoff;
 use self::line::{Line, LineId};
 pub(crate) use self::link::Dial;
 use self::link::{Awaited, LinkId, Links};
@@ -44,6 +46,8 @@ pub(crate) struct Router {
     life: Life,
     surveyed_at: Option<Instant>,
     fully_surveyed_at: Option<Instant>,
+    /// For each shard, when a survey may next ask about it.
+    survey_backoffs: Vec<Backoff>,
 }
 
 #[derive(PartialEq)]
@@ -60,6 +64,7 @@ impl Router {
         let bell = Arc::new(Notify::new());
         Self {
             lines: LineId::all(map.shard_count()).map(|_| Line::new()).collect(),
+            survey_backoffs: vec![Backoff::default(); map.shard_count()],
             links: Links::new(options.clone(), bell.clone()),
             options,
             map,

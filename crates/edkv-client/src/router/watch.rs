@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::Router;
+use super::backoff::Backoff;
 use super::line::LineId;
 use super::link::{Link, LinkId};
 use super::map::NodeId;
@@ -31,8 +32,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Router {
     pub(crate) fn tick(&mut self, now: Instant) {
-        for line in &mut self.lines {
-            line.resting = false;
+        for id in LineId::all(self.map.shard_count()) {
+            let line = &mut self.lines[id];
+            line.wake(self.map.trusted_leader(id.shard()), now);
             line.fail_queued(|call| call.deadline <= now, None);
         }
         for link in self.links.ids() {
@@ -97,10 +99,7 @@ impl Router {
         if !elapsed(self.surveyed_at, SURVEY_INTERVAL) {
             return;
         }
-        let mut informants = BTreeMap::<NodeId, Vec<u32>>::new();
-        for shard in (0..self.map.shard_count() as u32).filter(|&shard| self.is_in_doubt(shard, now)) {
-            self.map.informants(shard).for_each(|node| informants.entry(node).or_default().push(shard));
-        }
+        let informants = self.informants(now);
         let Some(&any_informant) = fastrand::choice(informants.keys()) else { return };
         self.surveyed_at = Some(now);
         if self.map.lacks_a_node || elapsed(self.fully_surveyed_at, FULL_SURVEY_INTERVAL) {
@@ -118,8 +117,22 @@ impl Router {
         }
         let askable = others.into_iter().filter(|&(node, _)| !self.links.is_surveying(node));
         for (node, shards) in fastrand::choose_multiple(askable, SURVEY_NODES) {
+            shards.iter().for_each(|&shard| self.survey_backoffs[shard as usize].note_attempt(now));
             self.prompt_link(node, now).survey(Some(shards));
         }
+    }
+
+    /// The nodes to ask, each with those of its shards that are in doubt and have not been asked about lately.
+    fn informants(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<u32>> {
+        let mut informants = BTreeMap::<_, Vec<_>>::new();
+        for shard in 0..self.map.shard_count() as u32 {
+            if !self.is_in_doubt(shard, now) {
+                self.survey_backoffs[shard as usize] = Backoff::default();
+            } else if self.survey_backoffs[shard as usize].is_over(now) {
+                self.map.informants(shard).for_each(|node| informants.entry(node).or_default().push(shard));
+            }
+        }
+        informants
     }
 
     fn prompt_link(&mut self, node: NodeId, now: Instant) -> &mut Link {
@@ -140,23 +153,51 @@ mod tests {
 
     const SHARDS: u32 = 1024;
 
-    /// Each shard has a node of its own, and a get that waits for it. Every node has refused a connection.
-    fn after_losing_every_node(now: Instant) -> Router {
+    /// Each shard has a node of its own, and a get that waits for it.
+    fn with_a_get_for_each(shards: u32, now: Instant) -> Router {
         let name = |number: u32| format!("n{number}");
         let node = |number| NodeInfo { id: name(number), zone: "a".into(), address: name(number) };
         let shard = |shard| {
             let (leader, replicas) = (Some(name(shard)), vec![name(shard)]);
             ShardInfo { shard, slots: 0..=0, epoch: 1, leader, home_zone: "a".into(), replicas }
         };
-        let map = Map::new((0..SHARDS).map(node).collect(), (0..SHARDS).map(shard).collect()).unwrap();
+        let map = Map::new((0..shards).map(node).collect(), (0..shards).map(shard).collect()).unwrap();
         let mut router = Router::new(map, Options::default());
-        for shard in 0..SHARDS {
+        for shard in 0..shards {
             let request = Request::new(&[b"ED.GET", b"key"], Shape::Value, CallKind::Prompt);
             let (deadline, caller) = (now + IDLE_TIMEOUT, oneshot::channel().0);
             router.submit(Call { request, shard, deadline, caller, ticket: None }, now);
         }
+        router
+    }
+
+    fn after_losing_every_node(now: Instant) -> Router {
+        let mut router = with_a_get_for_each(SHARDS, now);
         router.take_dials().iter().for_each(|dial| router.close(dial.link, "refused", now));
         router
+    }
+
+    #[test]
+    fn a_shard_that_has_refused_for_a_second_is_asked_ten_times_in_the_next() {
+        let mut now = Instant::now();
+        let mut router = with_a_get_for_each(1, now);
+        let link = router.take_dials()[0].link;
+        router.greeted(link, now);
+        let mut refuse_for_a_second = || {
+            let mut sent = Vec::new();
+            for _ in 0..200 {
+                now += TICK;
+                router.tick(now);
+                router.take_requests(link, Some(&mut sent), now);
+                let refusals = b"-TRYAGAIN no lease\r\n".repeat(router.links.get(link).unwrap().awaited.len());
+                router.receive(link, &refusals, now).unwrap();
+            }
+            String::from_utf8(sent).unwrap()
+        };
+        refuse_for_a_second();
+        let sent = refuse_for_a_second();
+        assert_eq!(sent.matches("ED.GET").count(), 10);
+        assert!((9..=11).contains(&sent.matches("ED.SHARDS").count()), "{sent}");
     }
 
     #[test]
