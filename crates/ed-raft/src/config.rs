@@ -60,7 +60,7 @@ impl Config {
         Window { age: self.window.age.min(self.lease / 4), ..self.window }
     }
 
-    /// How long a leader goes on without a quorum's answer, or waits for its successor, before it steps down.
+    /// How long a leader that could be replaced goes on without a quorum's answer, or any waits for its successor.
     pub(crate) fn patience(&self) -> Duration {
         self.lease + self.lease / 2
     }

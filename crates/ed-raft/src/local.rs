@@ -11,7 +11,8 @@ use crate::{
 
 /// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
 const MAX_OUTBOX: usize = 64;
-/// A campaign's time limit doubles with each one in a row that fails, so many times at most.
+/// A campaign's time limit doubles with each one in a row that fails, so many times at most. That is 3 to 6 seconds
+/// by default, which leaves room for flushes of a second or two.
 const MAX_BACKOFF: u32 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

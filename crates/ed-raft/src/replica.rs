@@ -90,6 +90,13 @@ impl Replica {
         self.as_leader().is_ok_and(|leader| leader.has_straggler(&self.local, now))
     }
 
+    /// Tells a leader which followers its host has so far kept waiting on purpose. That time makes none a straggler.
+    pub fn excuse(&mut self, is_excused: impl Fn(NodeId) -> bool) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.excuse(is_excused);
+        }
+    }
+
     /// Shortens the age of a leader's window, or restores it. In an overload a full window is a queue that never
     /// empties, and catching up waits behind it. So while any group on a host has a [straggler](Self::has_straggler), all
     /// should be narrowed. That costs nothing unless the quorum is slow too.

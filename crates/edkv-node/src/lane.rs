@@ -140,8 +140,7 @@ impl Lane {
         }
         self.shards = shards;
         self.links.flush();
-        // A peer that is kept waiting for its turn is no sign of an overload.
-        if self.shards.values().any(|tended| tended.has_straggler) && !self.links.is_taking_turns(now.time) {
+        if self.shards.values().any(|tended| tended.has_straggler) {
             *self.node.narrow_until.lock() = now.time + NARROW_FOR;
         }
         self.node.lanes[self.number].set_beats(round.longest_wait, round.lanes, now.time);
@@ -164,6 +163,7 @@ impl Lane {
             shard.note_congestion(|peer| {
                 links.is_congested(peer) || (links.waits_its_turn(peer, now.time) && !needed.contains(&peer))
             });
+            shard.excuse(|peer| links.waits_its_turn(peer, now.time));
             shard.narrow_window(round.is_narrow);
             tended.due = shard.collect(now, may_transfer, &mut self.output);
             tended.has_straggler = shard.replica().has_straggler(now.time);

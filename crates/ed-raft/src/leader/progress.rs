@@ -80,6 +80,10 @@ impl Progress {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
     }
 
+    pub(super) fn excuse(&mut self) {
+        self.behind_since = None;
+    }
+
     pub(super) fn is_straggler(&self, local: &Local, now: Time) -> bool {
         self.behind_since.is_some_and(|since| now - since >= local.config.longest_behind())
     }

@@ -70,6 +70,10 @@ impl Leader {
         prompt.filter(|_| waited >= local.config.lease).map(|(&id, _)| id).collect()
     }
 
+    pub(crate) fn excuse(&mut self, is_excused: impl Fn(NodeId) -> bool) {
+        self.followers.iter_mut().filter(|&(&id, _)| is_excused(id)).for_each(|(_, progress)| progress.excuse());
+    }
+
     pub(crate) fn has_straggler(&self, local: &Local, now: Time) -> bool {
         self.followers.iter().any(|(&id, it)| it.is_straggler(local, now) && local.log.roster().is_voter(id))
     }

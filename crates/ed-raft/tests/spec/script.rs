@@ -104,6 +104,7 @@ impl Group {
                 let needed = self.host(id(host)).call(|replica, now| replica.needed(now)).expect("the host is running");
                 self.story.extend(needed.into_iter().map(|member| format!("{} is needed", show::name(member))));
             }
+            ["excuse", member, "at", host] => _ = self.host(id(host)).call(|it, _| it.excuse(|of| of == id(member))),
             ["stragglers", "at", host] => {
                 let has_one = self.host(id(host)).call(|replica, now| replica.has_straggler(now)) == Some(true);
                 self.story.push(format!("{host} has {} straggler", if has_one { "a" } else { "no" }));

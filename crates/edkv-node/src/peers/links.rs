@@ -32,8 +32,6 @@ const CONGESTED_BYTES: usize = 512 << 10;
 /// The longest that a peer waits its turn: so much for each node of the cluster, up to a limit.
 const TURN_PER_NODE: Duration = Duration::from_millis(10);
 const LATEST_TURN: Duration = Duration::from_secs(10);
-/// How long a peer is given to catch up once its turn has come.
-const LENGTH_OF_A_TURN: Duration = Duration::from_secs(1);
 /// A buffer that has grown beyond this is not kept for use again.
 const KEPT_BYTES: usize = 512 << 10;
 /// How often the links are compared with the placement.
@@ -76,11 +74,6 @@ impl Links {
 
     pub(crate) fn waits_its_turn(&self, peer: NodeId, now: Time) -> bool {
         self.links.get(&peer).is_some_and(|link| now < link.turn_at.get())
-    }
-
-    /// Whether some peer that came back has yet to have its turn, or to finish it.
-    pub(crate) fn is_taking_turns(&self, now: Time) -> bool {
-        self.links.values().any(|link| now < link.turn_at.get() + LENGTH_OF_A_TURN)
     }
 
     pub(crate) fn flush(&self) {

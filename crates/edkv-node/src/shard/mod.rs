@@ -207,6 +207,11 @@ impl Shard {
         self.replica.note_congestion(is_congested);
     }
 
+    /// See [`Replica::excuse`].
+    pub fn excuse(&mut self, is_excused: impl Fn(NodeId) -> bool) {
+        self.replica.excuse(is_excused);
+    }
+
     /// See [`Replica::narrow_window`]. Call it before collecting.
     pub fn narrow_window(&mut self, is_narrow: bool) {
         self.replica.narrow_window(is_narrow);
