@@ -54,6 +54,7 @@ If you read only three, read [Bugs found](bugs-found.md), [When to send and flus
 - [Refounding a shard](refounding-a-shard.md): one mechanism for a restore and a forced recovery.
 - [Making room on a crowded network](making-room-on-a-crowded-network.md): losing a zone of a thousand nodes, and getting it back.
 - [Taking turns after an outage](taking-turns-after-an-outage.md): why the slowest machine was the one to hurry.
+- [Waiting out a full link](waiting-out-a-full-link.md): leaders that stay, clients that back off, and a zone's loss that still fails.
 
 ## Clients
 
@@ -77,5 +78,6 @@ If you read only three, read [Bugs found](bugs-found.md), [When to send and flus
 - [Torture at full load](torture-at-full-load.md): every scenario, and those that failed.
 - [Why `slow` failed, and why faults did not bite](why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - [On separate machines](on-separate-machines.md): loss of power, clocks that jump, and a thousand nodes.
-- [A thousand nodes at peak](a-thousand-nodes-at-peak.md): a zone's loss that still fails, a sync traced, and thirty machines against ten times three.
+- [A thousand nodes at peak](a-thousand-nodes-at-peak.md): a zone's loss that failed, a sync traced, and thirty machines against ten times three.
+- [A thousand nodes on one machine](a-thousand-nodes-on-one-machine.md): what an idle node costs, and elections on slow disks.
 - [Independent checks](independent-checks.md): a second checker's verdict on each promise.

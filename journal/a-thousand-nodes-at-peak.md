@@ -4,7 +4,7 @@
 why sync p99 was sometimes over 20 ms, and whose fault it is that throughput at a fixed p99 grows less than in line.
 
 The machines are of the same kind, with 6 cores for a server and 4 for a load machine. The build was `cad5cef`, with probes that were never committed.
-**Nothing here was repeated on later code**: that was planned, three times over, and twice no machines were to be had. So each figure is a single run.
+Each figure is a single run. [A later page](waiting-out-a-full-link.md) repeats the loss of a zone and the runs for speed.
 
 ## Where a sync's time goes
 
@@ -82,6 +82,6 @@ and some of whose clients could not. edkv has no answer to that. We replaced bot
   Every tunnel was near 90% of its core before the fault. On the two machines that we looked at, none had dropped packets to speak of, and thousands had been sent twice needlessly, so they were queueing for over 200 ms.
 - Five of the six longest gaps began during the return, when lanes stalled for up to 0.4 s.
 
-Since then pulses have a thread of their own, clients send fewer packets to a crowded machine, and [turns are longer](taking-turns-after-an-outage.md). Whether that is enough is **not known**. Nine servers
+Since then pulses have a thread of their own, clients send fewer packets to a crowded machine, and [turns are longer](taking-turns-after-an-outage.md). That was [not enough](waiting-out-a-full-link.md). Nine servers
 with as many nodes each, or half as many again, did not show the first failure in 24 runs, all with that thread and many without the rest. They were also fewer machines, and most lost their zone by `kill -9`.
 With 11 nodes on each at 150,000 puts a second, at about `cad5cef`, the gap was 285 ms, with just the 68 elections needed and every promise kept.

@@ -280,3 +280,22 @@ only time. A round is now stamped no earlier than the last pulse.
 Found by reading. The simulator could not have found either, since its time then never went back. [Now it does](simulating-the-protocol-and-the-node.md#threads-that-are-late),
 and it catches the first. Held by
 `a_followers_late_lane_does_not_take_back_the_promise_that_a_pulse_has_had` and `a_leaders_late_lane_does_not_give_up_the_lease_that_its_pulses_have_won`.
+
+## ed-raft: no leader was ever elected on very slow disks
+
+A campaign that ran out of time began a new term, though its own vote was still waiting for the disk. With flushes of a second, none ever finished.
+
+Found by [starting a thousand nodes on one disk](a-thousand-nodes-on-one-machine.md#elections-on-slow-disks). Held by `elections/slow_disks_do_not_run_up_the_terms`.
+
+## client: a stalled shard was asked hundreds of times a second
+
+Calls were sent again every 5 ms and surveys every 15, however long the trouble had lasted. That seems to be what kept a full network full.
+
+Found by [losing a zone at peak](waiting-out-a-full-link.md#why-it-failed). Held by `a_shard_that_has_refused_for_a_second_is_asked_ten_times_in_the_next`.
+
+## lab: a cluster that needed more relays could run out of descriptors for starting them
+
+The lab's own relay took the first listeners, and calls to those could use up its descriptors before it had started the other processes. Now a cluster that does not fit
+it goes wholly to others.
+
+Found by one failure of `it_runs_a_cluster_with_more_connections_than_one_process_may_hold`, which is unchanged.

@@ -36,7 +36,7 @@ retransmit to all its clients at once. We take that for one of [the network's st
 - **The span came from the cluster's size when the link was last dialled**, which is too small in a cluster that has grown. The new test found that on its first run.
 - **The span was too short for peak load.** With 279 nodes on nine machines at 400,000 puts a second, a machine sent up to 186 MB in one second of the
   return, against its usual 40. Lanes stalled 200 times, and there were eight elections too many. The span is now 10 ms for each node, not 4 (`de67cb9`). The price is that a
-  node of a thousand may be ready 10 s later, in a rolling restart too. The longer span has not been tried on separate machines, and nor has [the large run](a-thousand-nodes-at-peak.md) been repeated.
+  node of a thousand may be ready 10 s later, in a rolling restart too. With it, [the large run](waiting-out-a-full-link.md#the-run) still had 47 needless elections at the return.
 
 Turns are no longer random either, but even steps by the node's number. That keeps them from clumping, and lets a test know how long to expect:
 `a_node_of_a_large_cluster_waits_its_turn` sees a node caught up after 86 ms without them, where it demands 700. Two of `ed-raft`'s scripts hold the rule and the snapshots.
