@@ -3,7 +3,7 @@
 `edkv torture` and the simulator share their authors' picture of the system. So the promises were also judged by a second
 checker, written apart from the code, from the five promises and the documents. It has its own RESP client, relay and faults,
 and is kept out of this repository so that it stays apart. The first check went up to `ce4b094`. It has been
-repeated after each round of fixes, [most lately on `8895eb5`](#under-overload-at-bef428c-and-8895eb5).
+repeated after each round of fixes, [most lately on `f801fcc`](#again-at-f801fcc).
 
 ## What it found
 
@@ -362,7 +362,7 @@ The further puts came from `edkv bench`, over 64 shards of which the record cove
 
 **A follower may not catch up while an overload lasts.** Three nodes of `bef428c` shared three cores, behind the checker's relay, and were offered 600,000 puts a second. Thirty seconds
 after a cut had healed every shard served, but 20 followers were still catching up, by as much as 234,000 entries, and no node was ready. That run left no record. The checker was
-made to count the failure and go on, and the same seed failed in the same way. All were ready 0.7 s after the load was stopped, and no answer was wrong. This is open, and was not tried on `8895eb5`.
+made to count the failure and go on, and the same seed failed in the same way. All were ready 0.7 s after the load was stopped, and no answer was wrong. It was not tried on `8895eb5`, and [passes at `f801fcc`](#again-at-f801fcc).
 It may also be why, on separate machines under overload, 7 of 64 shards were still not serving 10 s after a power loss of all. Slow disks and a second power loss followed, and the longest gap was 26 s.
 
 **The checker was wrong about expiry.** It used its own clock, where the documents say the leader's. It now reads each node's `TIME` every 10 ms, and allows the same 3 ms. On one machine the rule is
@@ -374,3 +374,55 @@ where no clock jumped, by the error in reading a node's `TIME`: the next check s
 any four neighbours, and gave no reason. The same reader found no flaw in `e53be94` or `8895eb5`.
 
 **Not covered:** the window's bound on bytes, one slow follower, clocks that drift, full disks, backups and recovery, TLS, and the rest of `client.md`.
+
+## Again, at `f801fcc`
+
+The promises were listed afresh by somebody who had not read the code, and a release build was judged by the second checker. **The five promises held
+in all 26 records, and no run failed or was repeated.** The run that failed last time passed, with the checker, seed and load as they were. So did another seed.
+
+There are 14 new kinds of fault, and so 65. A leader that is down to a bare majority is cut off, paused, stalled or stopped, while its followers find each
+other again. Elections are held on slow disks. A follower lags for up to 8 s, and is then needed. Flushes fail, and threads are held up just after reading the clock.
+
+Each record covers four shards. The further puts came from `edkv bench`, which got no wrong answer. The separate machines had two cores a node, in zones 4 to 8 ms apart.
+
+| Faults | Further puts offered, a second | Replicas | Records | Calls | Writes acknowledged | Lost |
+|---|---|---|---:|---:|---:|---:|
+| 191, of all 65 kinds | None | 3, 5 | 6 | 1,827,877 | 612,719 | 4,034 |
+| 113, during moves | None, or 20,000 | 3, 5 | 3 | 1,115,473 | 343,688 | 1,230 |
+| 37 | 150,000, steady or in floods | 3, 5 | 2 | 515,039 | 174,678 | 1,077 |
+| 64 | 600,000 on three or four cores, or 2,000,000 | 3, 5 | 6 | 542,336 | 102,392 | 276 |
+| None | 1,000,000 on three cores | 3 | 1 | 23,057 | 3,335 | 0 |
+| Separate machines: power loss of a minority, a majority and all; partitions, also one-way; pauses, SIGTERM, slow disks, a replaced machine, clocks that jump | 150,000 | 3, 5 | 4 | 1,794,450 | 576,684 | 489 |
+| The same machines: six power losses of all, also during starts and with an empty disk | 60,000 | 3, 5 | 2 | 515,138 | 169,330 | 124 |
+| The same machines: power loss, a partition, a pause, slow disks | 1,000,000 | 3, 5 | 2 | 354,915 | 82,488 | 67 |
+
+| | Promise | Evidence | Verdict |
+|---|---|---|---|
+| 1 | What a sync covers survives. | 57,943 syncs | Kept |
+| 2 | Losses are a suffix, within the window, and SIGTERM loses nothing. | 7,297 writes; at most 244 ms of 250, 35 entries of 40, and 191 KiB of 256 | Kept |
+| 3 | A lost put never returns. | 4,065 reads of puts that were then lost | Kept |
+| 4 | One history, and a sync over a loss fails. | 17,055 failed syncs | Kept |
+| 5 | No sync succeeds without a majority. | 867 with none anywhere, 1,238 to a lone node | Kept |
+| | One slow follower does not fill the window. | In one run with no further load, 5,168 writes were taken and 3 refused. The checker allows 5% | Kept |
+| | An overloaded shard keeps its leader. | In the run without a fault, none of 64 changed it | Kept |
+| | Every node is ready within 30 s of a fault. | Every fault on the one machine | Kept |
+| | A node exits if a flush fails. A shard stops if a majority is wiped, or if one of three is down and another rebooted. | Faults and probes | Kept |
+| | A backup holds what was synced, and a restored shard confirms no old receipt. | One probe | Kept |
+
+**Coming back from a power loss of all is still slow in an overload.** Counted from when every node answered again, the last of 64 shards served after:
+
+| Puts offered, a second | 3 replicas | 5 replicas |
+|---|---|---|
+| 150,000 | 2 s, twice | 4 s and 2 s |
+| 1,000,000 | 4 s, twice | 10 s and 5 s |
+| 1,000,000, on disks of 200 operations a second | 12 s | 13 s |
+
+In the case of 10 s, the last six or so shards came back one by one, in order of number. Each had a leader, but no replica was proved yet, so it needed all five, and one follower
+was behind. Meanwhile the shards that were back took the flood. We did not find why that follower was served so slowly. On disks of 40 operations a second, no node
+had finished starting after 18 s. On the one machine, with flushes slowed by up to 0.6 s, an election took as long as 7.5 s. No document promises a time for any of these.
+
+**Changes to the checker.** The seed now chooses the four shards. Expiry is timed by the checker's own clock if one node took the put and answered the get, and its clock did not
+jump in between. Otherwise it goes by the nodes' clocks, as before. The six records from separate machines with no jump also pass by the checker's clock alone.
+Nobody else has yet read these changes. The checker's test of itself, on a trial record of `8895eb5`, rejected all 19 falsified records.
+
+**Not covered:** clocks that drift, torn writes, a disk that really fills, `edkv recover`, scans, TLS, our client libraries beyond the benchmark's use of one, and clusters of over seven nodes.
