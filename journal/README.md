@@ -46,6 +46,7 @@ If you read only three, read [Bugs found](bugs-found.md), [When to send and flus
 - [Lanes that size themselves](lanes-that-size-themselves.md): one at Kestrel's load, and four at seven times that.
 - [Where the tail came from](where-the-tail-came-from.md): the load's own threads, locks, and the rota.
 - [Recycling a follower's records](recycling-a-followers-records.md): a redesign that only moved the cache misses.
+- [Three ideas that gained nothing](three-ideas-that-gained-nothing.md): direct writes, smaller pieces, and collapsing pages.
 
 ## Changing a cluster
 

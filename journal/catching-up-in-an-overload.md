@@ -47,3 +47,5 @@ A window that is always 30 ms, or always 300 entries, recovered too, in runs of 
 
 The failed run, with its seed and limits unchanged, now passes: 17 faults in 70 s, with every node ready after each, and every promise kept. It carried 371,000 puts a second
 where the old code carried 395,000, though it also went through four times as many faults.
+
+The designs that lost were parts of this one, switched on and off in one throwaway build, so they have no commits of their own.

@@ -124,7 +124,7 @@ At 2dc0455, from seed 0, 1,000,000 seeds of `raft` passed in 117 s on 32 threads
 402,435 wills and 4,538,050 snapshots. So did 30,000 of `node`, and 10,000 each of `salvage` and `cluster`.
 
 At 8895eb5, with machines that fall behind as one more fault, 1,000,000 seeds of `raft` passed in 83 s and reached 1,023,875 lost puts. So did 60,000 each
-of `node` and `salvage`, and 5,000 of `cluster`.
+of `node` and `salvage`, and 5,000 of `cluster`. As many of each passed at f801fcc, with late threads and narrow windows.
 
 ## Threads that are late
 

@@ -250,6 +250,8 @@ not clear [the run with no verdict](independent-checks.md#will-under-load), whic
 At 8895eb5, a release build, all 22 scenarios passed at the first try with 3 replicas and with 5. But for `slow`, they ran two at a time. In ten of the
 44 the clients reached only 139,000 to 147,000 puts a second.
 
+At f801fcc, with narrow windows and the new rules for elections, all 44 passed at the first try again, run in the same way. In twelve the clients reached only 137,000 to 147,000.
+
 ## What the checking costs
 
 `kill` with 3 replicas recorded 8 million operations in 21 s. The whole command took 28 s, with the start, the reading back and the
