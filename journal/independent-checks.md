@@ -423,6 +423,8 @@ had finished starting after 18 s. On the one machine, with flushes slowed by up 
 
 **Changes to the checker.** The seed now chooses the four shards. Expiry is timed by the checker's own clock if one node took the put and answered the get, and its clock did not
 jump in between. Otherwise it goes by the nodes' clocks, as before. The six records from separate machines with no jump also pass by the checker's clock alone.
-Nobody else has yet read these changes. The checker's test of itself, on a trial record of `8895eb5`, rejected all 19 falsified records.
+A second reader found these changes as strict as before, but for one oversight: two faults still waited only for the first four nodes to lead,
+though a fifth might now be home to a watched shard. That was mended as the reader proposed, and six more records of the same build, with 246 faults and
+2,486,323 calls, kept every promise. One had only those two faults, on five replicas, and one was the run that used to fail. The checker's test of itself, on a trial record of `8895eb5`, rejected all 19 falsified records.
 
 **Not covered:** clocks that drift, torn writes, a disk that really fills, `edkv recover`, scans, TLS, our client libraries beyond the benchmark's use of one, and clusters of over seven nodes.
