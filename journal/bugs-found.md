@@ -299,3 +299,11 @@ The lab's own relay took the first listeners, and calls to those could use up it
 it goes wholly to others.
 
 Found by one failure of `it_runs_a_cluster_with_more_connections_than_one_process_may_hold`, which is unchanged.
+
+## lab: checking that a port was free could keep a node from it
+
+The lab listened on each port for an instant, to see that it was free. A process that another test's thread was starting just then kept a copy of that socket until it had
+started, and the node could not listen. The check now binds without listening.
+
+Found by one failure of `restore::with_5_replicas`, which is unchanged. The cause is inferred: in a model with four threads starting processes, the old check blocked 120 of 3,000 ports and
+the new one none. Held by `a_probe_finds_a_listener_and_does_not_get_in_the_way_of_one`.

@@ -4,10 +4,13 @@
 //! compete for ports at all: each claims a loopback address of its own out of 127.0.0.0/8, and uses ports below the
 //! range from which the kernel serves outgoing connections.
 
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, anyhow};
 use edkv_cluster::NodeEntry;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 
 /// Ports of one kind come in a block, so that `7001` and `7101` belong to the same node.
 const BLOCK: usize = 100;
@@ -69,8 +72,7 @@ fn lay_out(ip: Ipv4Addr, first_port: u16, nodes: usize, needed: usize) -> Result
         let port = u16::try_from(port).ok().context("the cluster's ports would run past 65535")?;
         let address = SocketAddr::from((ip, port));
         if node < needed {
-            TcpListener::bind(address)
-                .map_err(|error| anyhow!("cannot listen on {address} ({error}); choose another --port"))?;
+            probe(address).map_err(|error| anyhow!("cannot listen on {address} ({error}); choose another --port"))?;
         }
         anyhow::Ok(address)
     };
@@ -79,4 +81,27 @@ fn lay_out(ip: Ipv4Addr, first_port: u16, nodes: usize, needed: usize) -> Result
         Ok(Addresses { client: client?, peer: peer?, http: http?, listen_peer: listen_peer? })
     };
     (0..nodes).map(addresses).collect()
+}
+
+/// Fails if something listens at `address`. It does not listen itself: a process that another thread is just starting
+/// holds a copy of every socket for a while, and a copy that listened would keep the node from its port.
+fn probe(address: SocketAddr) -> io::Result<OwnedFd> {
+    let socket = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    bind(&socket, &address)?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_finds_a_listener_and_does_not_get_in_the_way_of_one() {
+        let plan = AddressPlan::claim(1).unwrap();
+        let address = plan.nodes[0].client;
+        let _still_open = probe(address).unwrap();
+        let _listener = TcpListener::bind(address).unwrap();
+        assert!(probe(address).is_err());
+    }
 }
