@@ -6,7 +6,6 @@
 //! Its threads poll for a while before they sleep, as edkv's do. Whoever writes to a sleeping thread pays for waking it,
 //! so a floor that slept would hold up the generators, and be beaten.
 
-use std::cell::Cell;
 use std::io;
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
@@ -18,12 +17,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use edkv_cluster::{ClusterFile, Placement};
+use edkv_timer::Linger;
 use edkv_wire::resp::{Args, RequestParser, Writer};
 use edkv_wire::{NodeInfo, Receipt, ShardInfo, shard_of, slot, slots_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, mpsc};
-use tokio::task::{spawn_local, yield_now};
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
 
 use crate::load::LARGE_KEY_PREFIX;
 use crate::load::value::{LARGE_BYTES, MEAN_BYTES};
@@ -85,39 +85,15 @@ async fn attend(
     placement: Arc<Placement>,
     linger: Duration,
 ) -> anyhow::Result<()> {
-    let vigil = Rc::new(Vigil { linger, until: Cell::new(Instant::now()), begun: Notify::new() });
-    spawn_local(vigil.clone().keep());
+    let linger = Linger::start(linger);
     while let Some(stream) = streams.recv().await {
-        spawn_local(converse(stream, placement.clone(), vigil.clone()));
+        spawn_local(converse(stream, placement.clone(), linger.clone()));
     }
     Ok(())
 }
 
-/// Keeps a thread's event loop from sleeping just after a request.
-struct Vigil {
-    linger: Duration,
-    until: Cell<Instant>,
-    begun: Notify,
-}
-
-impl Vigil {
-    fn prolong(&self) {
-        self.until.set(Instant::now() + self.linger);
-        self.begun.notify_one();
-    }
-
-    async fn keep(self: Rc<Self>) {
-        loop {
-            self.begun.notified().await;
-            while Instant::now() < self.until.get() {
-                yield_now().await;
-            }
-        }
-    }
-}
-
 /// One read and one write for each batch of requests: the least that any server must do.
-async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>, vigil: Rc<Vigil>) -> io::Result<()> {
+async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>, linger: Rc<Linger>) -> io::Result<()> {
     stream.set_nonblocking(true)?;
     stream.set_nodelay(true)?;
     let mut stream = TcpStream::from_std(stream)?;
@@ -135,7 +111,7 @@ async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>, vigil:
         input.drain(..parsed);
         stream.write_all(output.as_bytes()).await?;
         output.clear();
-        vigil.prolong();
+        linger.after(Instant::now());
     }
 }
 

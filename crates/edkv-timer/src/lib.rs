@@ -1,8 +1,8 @@
-//! A timer for event loops that is exact to microseconds, and that any thread can set.
+//! Microseconds for event loops: a [`Timer`] that wakes one on time, and a [`Linger`] that keeps one from sleeping.
 //!
 //! An event loop's own timers round up to a millisecond, which is the whole of a put's budget. A [`Timer`] is the
-//! kernel's `timerfd`. It has no slack, and the loop can wait for it beside its sockets: mio through the file
-//! descriptor, and tokio through an [`Alarm`].
+//! kernel's `timerfd`. It has no slack, any thread can set it, and the loop can wait for it beside its sockets: mio
+//! through the file descriptor, and tokio through an [`Alarm`].
 //!
 //! ```
 //! # use std::time::{Duration, Instant};
@@ -20,12 +20,16 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
+mod linger;
+
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::net::unix::pipe;
+
+pub use self::linger::Linger;
 
 /// Rings once for each time that it is set. A setting replaces the one before.
 pub struct Timer(OwnedFd);

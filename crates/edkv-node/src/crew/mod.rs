@@ -18,8 +18,9 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use edkv_timer::Linger;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 
 pub(crate) use self::load::running;
 use self::load::{Load, Meter, Turn};
@@ -47,8 +48,7 @@ impl Crew {
         for (number, connections) in receivers.into_iter().enumerate() {
             let crew = crew.clone();
             threads::spawn_event_loop(format!("client-{number}"), Slice::URGENT, connections, move || {
-                let thread = Rc::new(Thread::new(crew, number));
-                tokio::task::spawn_local(thread.clone().linger(linger));
+                let thread = Rc::new(Thread::new(crew, number, Linger::start(linger)));
                 move |connection| thread.clone().attend(connection)
             })?;
         }
@@ -72,13 +72,11 @@ struct Thread {
     /// The share of its time that goes on turns, needed or not.
     busy: Cell<Load>,
     plan: RefCell<Plan>,
-    last_turn_ended: Cell<Instant>,
-    is_lingering: Cell<bool>,
-    start_lingering: Notify,
+    linger: Rc<Linger>,
 }
 
 impl Thread {
-    fn new(crew: Arc<Crew>, number: usize) -> Self {
+    fn new(crew: Arc<Crew>, number: usize, linger: Rc<Linger>) -> Self {
         let now = Instant::now();
         Self {
             crew,
@@ -86,9 +84,7 @@ impl Thread {
             meter: RefCell::new(Meter::new(now)),
             busy: Cell::new(Load::none(now)),
             plan: RefCell::new(Plan::Keep),
-            last_turn_ended: Cell::new(now),
-            is_lingering: Cell::new(false),
-            start_lingering: Notify::new(),
+            linger,
         }
     }
 
@@ -114,30 +110,16 @@ impl Thread {
     }
 
     fn count(&self, turn @ Turn { ended, .. }: Turn) {
-        self.last_turn_ended.set(ended);
         if let Some(reading) = self.meter.borrow_mut().count(turn) {
             self.busy.update(|busy| busy.followed_by(reading.share, ended));
             self.plan.replace(self.crew.rota.lock().report(self.number, reading.need, ended));
         }
-        if self.is_dense() && !self.is_lingering.replace(true) {
-            self.start_lingering.notify_one();
-        }
+        if self.is_dense() { self.linger.after(ended) } else { self.linger.stop() }
     }
 
     fn is_dense(&self) -> bool {
         // One that has just come on duty has no usual load yet.
         let Load { latest, usual, .. } = self.busy.get();
         latest.max(usual) > DENSE
-    }
-
-    /// Keeps the event loop from sleeping: for as long as a task is ready to run, it only glances at its sockets.
-    async fn linger(self: Rc<Self>, limit: Duration) {
-        while !limit.is_zero() {
-            self.start_lingering.notified().await;
-            while self.is_dense() && self.last_turn_ended.get().elapsed() < limit {
-                tokio::task::yield_now().await;
-            }
-            self.is_lingering.set(false);
-        }
     }
 }
