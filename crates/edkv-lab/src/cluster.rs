@@ -10,6 +10,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::{ClusterFile, Placement};
+use edkv_node::MAX_LANES;
 use edkv_secure::Credentials;
 use rustix::process::Signal;
 
@@ -18,9 +19,6 @@ use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
 /// Besides its peers' lanes, about this many nodes call a node with news of leaders.
 const GOSSIP_CONNECTIONS: usize = 4;
-/// The most lanes that a node has, however many threads it takes.
-const MAX_LANES: usize = 6;
-
 /// About how many connections the clients of one zone keep to one node.
 const CLIENT_CONNECTIONS: usize = 16;
 

@@ -50,4 +50,4 @@ pub use charter::Origin;
 pub use framing::BadFrame;
 pub use inspect::{Inspection, inspect};
 pub use security::Security;
-pub use serve::{Error, Options, serve};
+pub use serve::{Error, MAX_LANES, Options, serve};

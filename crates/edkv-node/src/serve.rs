@@ -32,8 +32,9 @@ use crate::{clock, http, peers, placing, storage};
 
 /// Sending a put to one follower takes about a quarter of the time that answering it does.
 const SENDS_PER_ANSWER: usize = 4;
-/// Each lane has its own packets to each peer, so more than it takes to fill a disk would be waste.
-const MAX_LANES: usize = 6;
+/// The most lanes that a node runs. Each has its own connection and packets to each peer, so more than it takes to fill
+/// a disk would be waste.
+pub const MAX_LANES: usize = 6;
 /// How many peers' connections may wait for the thread that will read them.
 const MAX_UNATTENDED: usize = 256;
 /// How many connections may wait to be accepted.
