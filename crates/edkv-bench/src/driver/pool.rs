@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::connection::Command;
-use super::node::Node;
+use super::switchboard::Switchboard;
 use super::{Done, Miss};
 use crate::layout::Layout;
 use crate::load::Load;
@@ -46,8 +46,9 @@ pub(super) struct Pool {
     /// How long a call may wait for a connection, and then again for its answer. One limit for both would cut off
     /// calls that had only just been sent, and an overloaded server would be measured on accepting connections.
     patience: Duration,
-    nodes: RefCell<Vec<Rc<Node>>>,
-    /// For each shard, the position in `nodes` of the node to ask.
+    /// One for each node that has been heard of.
+    switchboards: RefCell<Vec<Rc<Switchboard>>>,
+    /// For each shard, the position in `switchboards` of the node to ask.
     routes: Vec<Cell<usize>>,
 }
 
@@ -62,16 +63,16 @@ impl Pool {
             layout: layout.clone(),
             connections_per_node: clients.connections.div_ceil(load.generators() * leaders.len()).max(1),
             patience: workload.timeout,
-            nodes: RefCell::default(),
+            switchboards: RefCell::default(),
             routes: vec![Cell::default(); layout.shards.len()],
         });
         for (route, shard) in pool.routes.iter().zip(&layout.shards) {
             route.set(pool.find_or_add(&shard.address));
         }
         for address in leaders {
-            let node = pool.node(pool.find_or_add(address));
+            let switchboard = pool.switchboard(pool.find_or_add(address));
             for _ in 0..pool.connections_per_node {
-                node.open_spare().await;
+                switchboard.open_spare().await;
             }
         }
         pool
@@ -84,30 +85,30 @@ impl Pool {
     }
 
     fn route(&self, call: Call) {
-        self.node(self.routes[usize::from(call.shard)].get()).accept(call);
+        self.switchboard(self.routes[usize::from(call.shard)].get()).accept(call);
     }
 
-    fn node(&self, position: usize) -> Rc<Node> {
-        self.nodes.borrow()[position].clone()
+    fn switchboard(&self, position: usize) -> Rc<Switchboard> {
+        self.switchboards.borrow()[position].clone()
     }
 
     fn find_or_add(self: &Rc<Self>, address: &str) -> usize {
-        let (mut nodes, address) = (self.nodes.borrow_mut(), self.layout.way_to(address));
-        nodes.iter().position(|node| node.address == address).unwrap_or_else(|| {
+        let (mut all, address) = (self.switchboards.borrow_mut(), self.layout.way_to(address));
+        all.iter().position(|known| known.address == address).unwrap_or_else(|| {
             for _ in 0..self.connections_per_node {
-                spawn_local(self.clone().caller(nodes.len()));
+                spawn_local(self.clone().caller(all.len()));
             }
-            nodes.push(Rc::new(Node::new(address, self.layout.credentials.clone())));
-            nodes.len() - 1
+            all.push(Rc::new(Switchboard::new(address, self.layout.credentials.clone())));
+            all.len() - 1
         })
     }
 
     /// Makes calls to the node at `position`, for ever.
     async fn caller(self: Rc<Self>, position: usize) {
-        let node = self.node(position);
+        let switchboard = self.switchboard(position);
         let mut deadline = pin!(sleep(self.patience));
         loop {
-            let call = node.next_call().await;
+            let call = switchboard.next_call().await;
             let now = Instant::now();
             if now - call.started > self.patience {
                 (call.done)(call.started, Err(Miss::refused("no free connection")));
@@ -118,7 +119,7 @@ impl Pool {
                 deadline.as_mut().reset((now + self.patience).into());
                 let replies = tokio::select! {
                     biased;
-                    replies = node.exchange(&call) => replies,
+                    replies = switchboard.exchange(&call) => replies,
                     () = &mut deadline => Err(Miss::unknown("timed out")),
                 };
                 self.conclude(position, call, replies);
@@ -153,7 +154,7 @@ impl Pool {
 
     /// Sends a failed node's shards to the next node, which will say who leads them.
     fn abandon(&self, failed: usize) {
-        let next = (failed + 1) % self.nodes.borrow().len();
+        let next = (failed + 1) % self.switchboards.borrow().len();
         for route in self.routes.iter().filter(|route| route.get() == failed) {
             route.set(next);
         }
