@@ -46,6 +46,10 @@ impl Router {
         self.dispatch_all(now);
         self.survey(now);
         self.busy = self.lines.iter().any(|line| !line.is_empty());
+        if !self.busy {
+            // No tick follows, so no survey would find that the doubts have ended.
+            self.survey_backoffs.fill(Backoff::default());
+        }
     }
 
     pub(crate) fn retry(&mut self, now: Instant) {
@@ -198,6 +202,20 @@ mod tests {
         let sent = refuse_for_a_second();
         assert_eq!(sent.matches("ED.GET").count(), 10);
         assert!((9..=11).contains(&sent.matches("ED.SHARDS").count()), "{sent}");
+    }
+
+    #[test]
+    fn a_client_that_has_been_idle_begins_the_next_outage_with_short_pauses() {
+        let mut now = Instant::now();
+        let mut router = with_a_get_for_each(1, now);
+        router.survey_backoffs[0].note_attempt(now);
+        now += IDLE_TIMEOUT;
+        // The get runs out of time too soon after a survey for there to be another, and then the ticks stop.
+        router.surveyed_at = Some(now);
+        router.tick(now);
+        assert!(!router.is_busy());
+        router.survey_backoffs[0].note_attempt(now);
+        assert!(router.survey_backoffs[0].is_over(now + SURVEY_INTERVAL));
     }
 
     #[test]
