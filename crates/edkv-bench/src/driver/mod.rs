@@ -48,6 +48,8 @@ impl DriverKind {
     pub(crate) fn generators_for(self, rate: f64, workload: &Workload) -> usize {
         let taking = |each: f64| (rate / each).ceil() as usize;
         let needed = match self {
+            // A durable put takes a task, and a connection for its shard alone, so few share a packet.
+            DriverKind::Client if workload.durable => taking(80_000.0),
             DriverKind::Client => taking(400_000.0).max(taking(80_000.0).min(SEVERAL_CLIENTS)),
             DriverKind::Plain => taking(38_000.0).max(taking(52_000.0 / workload.surge_factor())),
         };
