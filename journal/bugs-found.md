@@ -307,3 +307,10 @@ started, and the node could not listen. The check now binds without listening.
 
 Found by one failure of `restore::with_5_replicas`, which is unchanged. The cause is inferred: in a model with four threads starting processes, the old check blocked 120 of 3,000 ports and
 the new one none. Held by `a_probe_finds_a_listener_and_does_not_get_in_the_way_of_one`.
+
+## ed-raft: a follower with a stuck disk sent clients to a dead node
+
+A follower whose vote is waiting for its disk lets its time limit pass, and does not campaign. But campaigning was also what made it forget its candidate, or a leader that
+had fallen silent. So it went on naming that node to clients for as long as the disk was stuck. No answer was wrong. Now it forgets them when the limit passes.
+
+Found by reading. Held by `elections/a_voter_whose_disk_is_stuck_sends_nobody_to_the_dead` and `elections/a_voter_whose_disk_is_stuck_forgets_a_silent_leader`.

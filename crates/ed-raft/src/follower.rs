@@ -10,7 +10,7 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Follower {
     pub(crate) leader: Option<NodeId>,
-    /// Whom it has voted for, until that one leads or has had its time since the vote left. Clients are sent there to wait.
+    /// Whom it has voted for, until that one leads or has had its time. Clients are sent there to wait.
     pub(crate) leader_to_be: Option<NodeId>,
     /// The leader's. Another history may have a leader in the same term, and a blank replica listens to both.
     history: Option<History>,

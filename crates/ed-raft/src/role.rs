@@ -82,11 +82,7 @@ impl Role {
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(local) => self.abdicate(local, now),
             Self::Leader(_) => {}
-            // A new term would need yet another flush from each slow disk. So it waits on, and a candidate waits longer.
-            _ if now >= local.campaign_at && local.waits_for_disk() => {
-                local.interregnum.campaigns += u32::from(matches!(self, Self::Candidate(_)));
-                local.await_campaign(now);
-            }
+            _ if now >= local.campaign_at && local.waits_for_disk() => self.wait_for_disk(local, now),
             _ if now >= local.campaign_at => self.campaign(local, now, true),
             Self::Candidate(candidate) if now >= candidate.canvass_at => candidate.canvass(local, now),
             _ => {}
@@ -201,6 +197,16 @@ impl Role {
             None if release == Release::posthumous(local.term()) => local.campaign_at = now,
             None => local.campaign_after(now),
         }
+    }
+
+    /// Lets a time limit pass with no campaign, since a new term would need yet another flush from each slow disk. A
+    /// candidate waits longer next time. A follower forgets whom it was sending clients to, who may be dead.
+    fn wait_for_disk(&mut self, local: &mut Local, now: Time) {
+        match self {
+            Self::Candidate(_) => local.interregnum.campaigns += 1,
+            _ => self.stand_down(local, now),
+        }
+        local.await_campaign(now);
     }
 
     fn campaign(&mut self, local: &mut Local, now: Time, pre: bool) {
