@@ -5,8 +5,8 @@ use crate::leader::Leader;
 use crate::local::Local;
 use crate::role::Role;
 use crate::{
-    Barrier, Body, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, Message, NodeId, Offer, Passage,
-    Position, Receipt, Refusal, Release, Roster, Standing, Stored, Tail, Term, Time, Window, Write, WriteId,
+    Barrier, Body, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, LinkState, Message, NodeId, Offer,
+    Passage, Position, Receipt, Refusal, Release, Roster, Standing, Stored, Tail, Term, Time, Window, Write, WriteId,
 };
 
 /// One member of one group. The [crate's introduction](crate) says how to host it.
@@ -70,31 +70,18 @@ impl Replica {
         self.role.on_flushed(&mut self.local, now);
     }
 
-    /// Tells a leader which followers' links are congested. Until it is told otherwise, it sends those nothing that has
-    /// committed already, and wants no snapshot for them. A host that carries many groups on one link needs this, or
-    /// they would all catch a returning follower up at once, each with its own [`Config::in_flight_bytes`].
-    pub fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
+    /// Tells a leader the state of its link to each follower, which holds until it is told again. A host that carries many
+    /// groups on one link needs this, or they would all catch a returning follower up at once, each with its own
+    /// [`Config::in_flight_bytes`].
+    pub fn note_links(&mut self, link_to: impl Fn(NodeId) -> LinkState) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.note_congestion(is_congested);
+            leader.note_links(link_to);
         }
-    }
-
-    /// The followers that a host should not put off catching up: nothing has committed for a lease, and yet they answer
-    /// promptly. If none does, the trouble is this leader's own network, and a backlog would only add to it.
-    pub fn needed(&self, now: Time) -> Vec<NodeId> {
-        self.as_leader().map(|leader| leader.needed(&self.local, now)).unwrap_or_default()
     }
 
     /// Whether a voter has been answering this leader for a long time without catching up.
     pub fn has_straggler(&self, now: Time) -> bool {
         self.as_leader().is_ok_and(|leader| leader.has_straggler(&self.local, now))
-    }
-
-    /// Tells a leader which followers its host has so far kept waiting on purpose. That time makes none a straggler.
-    pub fn excuse(&mut self, is_excused: impl Fn(NodeId) -> bool) {
-        if let Role::Leader(leader) = &mut self.role {
-            leader.excuse(is_excused);
-        }
     }
 
     /// Shortens the age of a leader's window, or restores it. In an overload a full window is a queue that never

@@ -159,11 +159,7 @@ impl Lane {
         let collect = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
             round.longest_wait = round.longest_wait.max(waited);
-            let (links, needed) = (&self.links, shard.replica().needed(now.time));
-            shard.note_congestion(|peer| {
-                links.is_congested(peer) || (links.waits_its_turn(peer, now.time) && !needed.contains(&peer))
-            });
-            shard.excuse(|peer| links.waits_its_turn(peer, now.time));
+            shard.note_links(|peer| self.links.state(peer, now.time));
             shard.narrow_window(round.is_narrow);
             tended.due = shard.collect(now, may_transfer, &mut self.output);
             tended.has_straggler = shard.replica().has_straggler(now.time);

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use self::handover::Handover;
 pub use self::membership::{Change, ChangeError};
+pub use self::progress::LinkState;
 use self::progress::Progress;
 use crate::local::{Interregnum, Local};
 use crate::{

@@ -10,6 +10,17 @@ use crate::local::Local;
 use crate::log::Log;
 use crate::{Index, Phase, Position, Stamp, Standing, Time};
 
+/// What a host knows of its link to a follower. Either field puts off catching that follower up: it is sent nothing that
+/// has committed already, and no snapshot is wanted for it. New entries still go to one that is keeping up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct LinkState {
+    /// Much is waiting to be sent on it.
+    pub is_congested: bool,
+    /// The follower has just come back, and others are to be caught up first. That time makes it no straggler. It need
+    /// not wait if the group is stuck without it.
+    pub waits_its_turn: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Progress {
     /// What it last said of itself. Everything else here is about that incarnation.
@@ -28,8 +39,7 @@ pub(super) struct Progress {
     /// The last index and the size of each append that it has not yet flushed.
     in_flight: VecDeque<(Index, u64)>,
     in_flight_bytes: u64,
-    /// See [`Replica::note_congestion`](crate::Replica::note_congestion).
-    pub(super) congested: bool,
+    pub(super) link: LinkState,
     /// Answers to this round and earlier ones may come from an incarnation that has been replaced since.
     pub(super) met_in_round: u64,
     /// Complaints about this round and earlier ones have been dealt with.
@@ -60,7 +70,7 @@ impl Progress {
             sent,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
-            congested: false,
+            link: LinkState::default(),
             met_in_round,
             rewound_in_round: 0,
             behind_since: None,
@@ -73,25 +83,29 @@ impl Progress {
         self.followed != Stamp::default() && now - self.followed.sent < local.config.lease / 2
     }
 
-    /// Notes whether it is behind. One that is silent is not, since no room that was made for it would help.
+    /// Notes whether it is behind. One that is silent or waits its turn is not, since no room that was made for it
+    /// would help.
     pub(super) fn review(&mut self, local: &Local, now: Time) {
         let is_answering = self.answered.is_some_and(|stamp| now - stamp.sent < local.config.lease);
-        let is_behind = is_answering && self.sent < local.log.commit();
+        let is_behind = is_answering && self.sent < local.log.commit() && !self.link.waits_its_turn;
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-    }
-
-    pub(super) fn excuse(&mut self) {
-        self.behind_since = None;
     }
 
     pub(super) fn is_straggler(&self, local: &Local, now: Time) -> bool {
         self.behind_since.is_some_and(|since| now - since >= local.config.longest_behind())
     }
 
-    /// Whether the way is clear for a snapshot. A straggler has waited long enough for it to be quick as well.
+    /// Whether its link allows it to be caught up. If the group `is_stuck`, it goes out of turn, provided that it answers
+    /// promptly. If it does not, the trouble may be this leader's own network, and a backlog would only add to that.
+    pub(super) fn may_catch_up(&self, local: &Local, now: Time, is_stuck: bool) -> bool {
+        let is_needed = is_stuck && self.is_alive(local, now);
+        !self.link.is_congested && (!self.link.waits_its_turn || is_needed)
+    }
+
+    /// Whether it answers soon enough to be sent a snapshot. A straggler has waited too long for that to matter much.
     pub(super) fn can_take_snapshot(&self, local: &Local, now: Time) -> bool {
         let is_slow = self.is_straggler(local, now) && now - self.followed.sent < local.config.longest_behind();
-        !self.congested && (self.is_alive(local, now) || is_slow)
+        self.is_alive(local, now) || is_slow
     }
 
     /// Whether the next entries that it needs are no longer in memory.

@@ -1,7 +1,7 @@
 //! Sending the log, and drawing conclusions from the answers.
 
 use super::Leader;
-use super::progress::{Progress, Transfer};
+use super::progress::{LinkState, Progress, Transfer};
 use crate::local::Local;
 use crate::log::trim;
 use crate::{Answer, Append, Body, Entry, Header, Index, Message, NodeId, Offer, Outcome, Stamp, Time};
@@ -17,7 +17,7 @@ impl Leader {
         }
         let wanted = std::mem::take(&mut self.round_wanted);
         let stamp = Stamp { round: self.round + 1, sent: now };
-        let (floor, before) = (self.floor(local), out.len());
+        let (floor, is_stuck, before) = (self.floor(local), self.is_stuck(local, now), out.len());
 
         for (&id, progress) in &mut self.followers {
             let mut send = |after: Index, entries: Vec<Entry>| {
@@ -25,7 +25,8 @@ impl Leader {
                 let append = Append { stamp, previous, entries, commit: local.log.commit(), floor };
                 out.push(local.message(id, Body::Append(append)));
             };
-            let sent_entries = stream(local, id, progress, &mut send);
+            let may_send = progress.sent >= local.log.commit() || progress.may_catch_up(local, now, is_stuck);
+            let sent_entries = may_send && stream(local, id, progress, &mut send);
             progress.review(local, now);
             // Entries are answered only once they are flushed, and the lease must not depend on anybody's disk.
             if beat || (wanted && !sent_entries) {
@@ -59,19 +60,15 @@ impl Leader {
         }
     }
 
-    pub(crate) fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
-        self.followers.iter_mut().for_each(|(&id, progress)| progress.congested = is_congested(id));
+    pub(crate) fn note_links(&mut self, link_to: impl Fn(NodeId) -> LinkState) {
+        self.followers.iter_mut().for_each(|(&id, progress)| progress.link = link_to(id));
     }
 
-    pub(crate) fn needed(&self, local: &Local, now: Time) -> Vec<NodeId> {
+    /// Whether something has been waiting a whole lease to commit.
+    fn is_stuck(&self, local: &Local, now: Time) -> bool {
         let is_settling = local.log.ledger().last().term != local.term();
         let waited = if is_settling { now - self.elected_at } else { self.tail(local, now).age };
-        let prompt = self.followers.iter().filter(|(_, progress)| progress.is_alive(local, now));
-        prompt.filter(|_| waited >= local.config.lease).map(|(&id, _)| id).collect()
-    }
-
-    pub(crate) fn excuse(&mut self, is_excused: impl Fn(NodeId) -> bool) {
-        self.followers.iter_mut().filter(|&(&id, _)| is_excused(id)).for_each(|(_, progress)| progress.excuse());
+        waited >= local.config.lease
     }
 
     pub(crate) fn has_straggler(&self, local: &Local, now: Time) -> bool {
@@ -154,7 +151,9 @@ impl Leader {
 
     pub(crate) fn snapshot_wanted(&self, local: &Local, now: Time) -> Option<NodeId> {
         let wants = |progress: &Progress| progress.is_stranded(&local.log) && !progress.is_awaiting_snapshot();
-        self.followers.iter().find(|(_, it)| wants(it) && it.can_take_snapshot(local, now)).map(|(&id, _)| id)
+        let can_take =
+            |it: &Progress| it.may_catch_up(local, now, self.is_stuck(local, now)) && it.can_take_snapshot(local, now);
+        self.followers.iter().find(|(_, it)| wants(it) && can_take(it)).map(|(&id, _)| id)
     }
 
     pub(crate) fn offer_snapshot(&mut self, local: &Local, to: NodeId, bytes: u64) -> Option<Offer> {
@@ -175,9 +174,6 @@ impl Leader {
 
 /// Sends one follower as many entries as it has credit for. Returns whether there were any.
 fn stream(local: &Local, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Vec<Entry>)) -> bool {
-    if progress.congested && progress.sent < local.log.commit() {
-        return false;
-    }
     // A learner cannot campaign, so it must never hold the best log: an election that needs every vote would be stuck.
     let end = if local.log.roster().is_voter(id) { local.log.last().index } else { local.log.commit() };
     let start = progress.sent;

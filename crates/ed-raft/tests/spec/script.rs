@@ -9,7 +9,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use ed_raft::{Change, ChangeError, Index, NodeId, Receipt, Replica, RoleName, Stored, Time};
+use ed_raft::{Change, ChangeError, Index, LinkState, NodeId, Receipt, Replica, RoleName, Stored, Time};
 use goldenscript::{Command, Context, Runner};
 
 use crate::group::{Group, WaitingSync};
@@ -96,15 +96,14 @@ impl Group {
                 let lag = self.replica(id(host)).lag(id(member)).expect("the host leads that member");
                 self.story.push(format!("{member} is known to lack {lag} of the committed entries"));
             }
-            ["congest", members @ .., "at", host] => {
-                let is_congested = |member| ids(members).any(|congested| congested == member);
-                self.host(id(host)).call(|replica, _| replica.note_congestion(is_congested));
+            // These name all the followers that are so from now on.
+            [state @ ("congest" | "keep_waiting"), members @ .., "at", host] => {
+                *(if *state == "congest" { &mut self.congested } else { &mut self.waiting }) = ids(members).collect();
+                let Self { congested, waiting, hosts, .. } = self;
+                let link_to =
+                    |id| LinkState { is_congested: congested.contains(&id), waits_its_turn: waiting.contains(&id) };
+                hosts.get_mut(&id(host)).expect("the host exists").call(|replica, _| replica.note_links(link_to));
             }
-            ["needed", "at", host] => {
-                let needed = self.host(id(host)).call(|replica, now| replica.needed(now)).expect("the host is running");
-                self.story.extend(needed.into_iter().map(|member| format!("{} is needed", show::name(member))));
-            }
-            ["excuse", member, "at", host] => _ = self.host(id(host)).call(|it, _| it.excuse(|of| of == id(member))),
             ["stragglers", "at", host] => {
                 let has_one = self.host(id(host)).call(|replica, now| replica.has_straggler(now)) == Some(true);
                 self.story.push(format!("{host} has {} straggler", if has_one { "a" } else { "no" }));

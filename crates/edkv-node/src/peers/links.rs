@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Time};
+use ed_raft::{LinkState, NodeId, Time};
 use edkv_secure::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
@@ -68,12 +68,11 @@ impl Links {
         }
     }
 
-    pub(crate) fn is_congested(&self, peer: NodeId) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.queued.borrow().len() >= CONGESTED_BYTES)
-    }
-
-    pub(crate) fn waits_its_turn(&self, peer: NodeId, now: Time) -> bool {
-        self.links.get(&peer).is_some_and(|link| now < link.turn_at.get())
+    pub(crate) fn state(&self, peer: NodeId, now: Time) -> LinkState {
+        self.links.get(&peer).map_or_else(LinkState::default, |link| LinkState {
+            is_congested: link.queued.borrow().len() >= CONGESTED_BYTES,
+            waits_its_turn: now < link.turn_at.get(),
+        })
     }
 
     pub(crate) fn flush(&self) {

@@ -18,7 +18,7 @@ mod waiting;
 
 use std::task::Waker;
 
-use ed_raft::{Body, Entry, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
+use ed_raft::{Body, Entry, LinkState, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
 use edkv_store::{Store, validate};
 use serde::{Deserialize, Serialize};
 
@@ -202,14 +202,9 @@ impl Shard {
         }
     }
 
-    /// Says which peers have so much waiting for them that catching them up should wait. Call it before collecting.
-    pub fn note_congestion(&mut self, is_congested: impl Fn(NodeId) -> bool) {
-        self.replica.note_congestion(is_congested);
-    }
-
-    /// See [`Replica::excuse`].
-    pub fn excuse(&mut self, is_excused: impl Fn(NodeId) -> bool) {
-        self.replica.excuse(is_excused);
+    /// See [`Replica::note_links`]. Call it before collecting.
+    pub fn note_links(&mut self, link_to: impl Fn(NodeId) -> LinkState) {
+        self.replica.note_links(link_to);
     }
 
     /// See [`Replica::narrow_window`]. Call it before collecting.
