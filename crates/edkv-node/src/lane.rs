@@ -128,17 +128,16 @@ impl Lane {
     /// Collects from every shard that is due, and returns when the next one will be.
     fn round(&mut self) -> Time {
         let now = clock::now();
-        let mut shards = std::mem::take(&mut self.shards);
-        let transfers = shards.values().filter(|tended| tended.transferring).count();
+        let transfers = self.shards.values().filter(|tended| tended.transferring).count();
         let lanes = self.node.spread.lock().lanes();
         let is_narrow = now.time < *self.node.narrow_until.lock();
         let mut round = Round { now, lanes, transfers, longest_wait: Duration::ZERO, is_narrow };
-        // Stragglers go first, or the others' new writes would have congested their links in every round.
-        for is_first in [true, false] {
-            let is_next = |tended: &Tended| tended.due <= now.time && (tended.has_straggler || !is_first);
-            shards.retain(|&number, tended| !is_next(tended) || self.tend(number, tended, &mut round));
+        for (number, mut tended) in self.due_by(now.time) {
+            match self.tend(number, &mut tended, &mut round) {
+                true => self.shards.insert(number, tended),
+                false => self.shards.remove(&number),
+            };
         }
-        self.shards = shards;
         self.links.flush();
         if self.shards.values().any(|tended| tended.has_straggler) {
             *self.node.narrow_until.lock() = now.time + NARROW_FOR;
@@ -148,6 +147,14 @@ impl Lane {
         // Only now, so that a shard's records reach the log in order.
         self.leaving.drain(..).for_each(|(shard, lane)| self.node.pass_to_lane(shard, lane));
         self.shards.values().map(|tended| tended.due).fold(self.links.review(now.time), Time::min)
+    }
+
+    /// Stragglers go first, or the others' new writes would have congested their links in every round.
+    fn due_by(&self, now: Time) -> Vec<(u32, Tended)> {
+        let due = self.shards.iter().filter(|(_, tended)| tended.due <= now);
+        let mut due: Vec<_> = due.map(|(&number, &tended)| (number, tended)).collect();
+        due.sort_by_key(|(_, tended)| !tended.has_straggler);
+        due
     }
 
     /// Collects from one shard, and returns whether that is still this lane's.
