@@ -16,12 +16,12 @@ pub(crate) fn due(
     end: Position,
     budget: u64,
 ) -> Vec<Group> {
-    let turn = (budget / pins.len().max(1) as u64).max(1);
+    let step = (budget / pins.len().max(1) as u64).max(1);
     let mut queue: Vec<_> = pins.filter_map(|(pin, group)| Some((pin?, group))).collect();
     queue.sort_unstable();
     let must_go_now = |(ahead, &(pin, _)): (usize, &(Position, Group))| {
-        let turns_left = budget.saturating_sub(end.saturating_sub(pin)).div_ceil(turn);
-        (ahead + 1).saturating_sub(turns_left as usize)
+        let steps_left = budget.saturating_sub(end.saturating_sub(pin)).div_ceil(step);
+        (ahead + 1).saturating_sub(steps_left as usize)
     };
     let count = queue.iter().enumerate().map(must_go_now).max().unwrap_or(0);
     queue[..count].iter().map(|&(_, group)| group).collect()

@@ -17,7 +17,7 @@ use crate::crew;
 use crate::node::Node;
 use crate::session::Session;
 
-/// The most requests' worth that one connection runs before the others on its thread get a turn.
+/// The most requests' worth that one connection runs before it lets the others on its thread run.
 pub(crate) const READ_BYTES: usize = 32 << 10;
 /// A client that takes none of its replies for this long, or whose machine is silent for this long, is hung up on.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -29,7 +29,7 @@ pub(crate) async fn attend(node: Arc<Node>, stream: Stream, input: ReadBuffer) -
     sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
 
     let mut connection = Connection { stream, input, session: Session::new(&node), thread: None, at_end: false };
-    while poll_fn(|cx| connection.poll_turn(cx)).await? == Turn::Yield {
+    while poll_fn(|cx| connection.poll_stint(cx)).await? == Next::Yield {
         tokio::task::yield_now().await;
     }
     Ok(())
@@ -39,21 +39,22 @@ struct Connection<'a> {
     stream: Stream,
     input: ReadBuffer,
     session: Session<'a>,
-    /// The thread that gave it its last turn.
+    /// The thread that gave it its last stint.
     thread: Option<ThreadId>,
     /// Whether the client has sent all that it will. It may still be waiting for replies.
     at_end: bool,
 }
 
+/// What to do after a stint that ends with nothing to wait for.
 #[derive(PartialEq)]
-enum Turn {
+enum Next {
     Yield,
     Close,
 }
 
 impl Connection<'_> {
     /// Runs, writes and reads until each of the three has to wait.
-    fn poll_turn(&mut self, cx: &mut Context) -> Poll<io::Result<Turn>> {
+    fn poll_stint(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
         let thread = Some(std::thread::current().id());
         if std::mem::replace(&mut self.thread, thread) != thread {
             // With no descriptor to spare, the old thread goes on watching the socket. That is only slower.
@@ -68,10 +69,10 @@ impl Connection<'_> {
 
             let was_backed_up = self.session.is_backed_up();
             if self.poll_write(cx)?.is_ready() && !was_backed_up && self.session.is_finished(self.at_end) {
-                return Poll::Ready(Ok(Turn::Close));
+                return Poll::Ready(Ok(Next::Close));
             }
-            if has_had_enough || self.session.wants_turn() || (was_backed_up && !self.session.is_backed_up()) {
-                return Poll::Ready(Ok(Turn::Yield));
+            if has_had_enough || self.session.is_yielding() || (was_backed_up && !self.session.is_backed_up()) {
+                return Poll::Ready(Ok(Next::Yield));
             }
             if self.at_end || !self.session.wants_input() {
                 return Poll::Pending;

@@ -111,7 +111,7 @@ impl Inbox {
         self.timer.alarm()
     }
 
-    /// Sleeps until `due`, or until something else is. The thread's other tasks get a turn in any case.
+    /// Sleeps until `due`, or until something else is. The thread's other tasks get to run in any case.
     pub(crate) async fn sleep_until(&self, alarm: &Alarm, due: Time) {
         alarm.forget();
         let must_sleep = {

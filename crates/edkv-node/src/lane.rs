@@ -16,7 +16,7 @@ use edkv_log::Batch;
 
 use crate::clock;
 use crate::node::Node;
-use crate::peers::{Links, Turn};
+use crate::peers::{Hearing, Links};
 use crate::placing::Reign;
 use crate::shard::{FlushToken, Now, Output, Shard};
 use crate::spread::Spread;
@@ -89,7 +89,7 @@ impl Lane {
             lane.report_work(began);
             lane.read_inbox();
             let due = lane.round();
-            Turn::follow_round(clock::now().time - began);
+            Hearing::follow_round(clock::now().time - began);
             inbox.sleep_until(&alarm, due).await;
             lane.report_stall(due.max(began));
         }

@@ -179,7 +179,7 @@ impl Node {
         }
     }
 
-    /// Runs `visit` on each of this node's replicas in turn.
+    /// Runs `visit` on each of this node's replicas, one at a time.
     pub(crate) fn each_shard<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
         (0..self.cluster.shards).filter_map(move |shard| self.with_shard(shard, &mut visit))
     }

@@ -131,7 +131,7 @@ impl Store {
         Ok(())
     }
 
-    /// Says that `key` will soon be used. Do so for several keys, and then take turns to [`Self::prefetch`] them.
+    /// Says that `key` will soon be used. Do so for several keys, and then [`Self::prefetch`] each a step at a time.
     pub fn expect(&self, key: &[u8]) -> Prefetch {
         let mut prefetch = Prefetch::new(self.keyspace.table.key(key), WHOLE);
         self.prefetch(&mut prefetch);

@@ -5,15 +5,15 @@ use std::time::{Duration, Instant};
 
 /// A thread takes stock this often, while it has work.
 pub(super) const PERIOD: Duration = Duration::from_millis(10);
-/// A turn counts as work for this long at most. One that took longer was probably kept off its core.
-const LONGEST_TURN: Duration = Duration::from_millis(1);
-/// A connection whose turns come more often than this could as well have fewer, with larger batches in them.
+/// A stint counts as work for this long at most. One that took longer was probably kept off its core.
+const LONGEST_STINT: Duration = Duration::from_millis(1);
+/// A connection whose stints come more often than this could as well have fewer, with larger batches in them.
 const AMPLE_GAP: Duration = Duration::from_micros(250);
 /// But no batching makes the commands themselves cheaper, and a thread should spend at most this share on them.
 const MOST_RUNNING: f32 = 0.5;
 
 thread_local! {
-    /// The time that the turn under way has spent on commands.
+    /// The time that the stint under way has spent on commands.
     static RUNNING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -25,26 +25,26 @@ pub(crate) fn running<T>(run: impl FnOnce() -> T) -> T {
     result
 }
 
-/// One turn of one connection.
+/// One connection's use of its thread, from when it is polled until it has to wait or lets others run.
 #[derive(Clone, Copy)]
-pub(super) struct Turn {
+pub(super) struct Stint {
     pub(super) ended: Instant,
     worked: Duration,
     /// How much of a thread's time it is worth. A few connections that pipeline can keep one busy without needing to.
     needed: Duration,
 }
 
-impl Turn {
-    /// The one that has just ended on this thread, of a connection whose last turn ended at `previous`.
+impl Stint {
+    /// The one that has just ended on this thread, of a connection whose last stint ended at `previous`.
     pub(super) fn new(previous: Instant, began: Instant) -> Self {
         let ended = Instant::now();
-        let [worked, running] = [ended - began, RUNNING.take()].map(|time| time.min(LONGEST_TURN));
+        let [worked, running] = [ended - began, RUNNING.take()].map(|time| time.min(LONGEST_STINT));
         let if_batched = worked.mul_f32((ended - previous).div_duration_f32(AMPLE_GAP).min(1.0));
         Self { ended, worked, needed: if_batched.max(running.div_f32(MOST_RUNNING)) }
     }
 }
 
-/// Adds up the turns of one thread, or of one connection.
+/// Adds up the stints of one thread, or of one connection.
 pub(super) struct Meter {
     since: Instant,
     worked: Duration,
@@ -54,7 +54,7 @@ pub(super) struct Meter {
 /// What a [`Meter`] shows after a period.
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
-    /// The share of the time that went on turns. The event loop's own work is left out, so a thread that has no time to
+    /// The share of the time that went on stints. The event loop's own work is left out, so a thread that has no time to
     /// spare shows about 0.9.
     pub(super) share: f32,
     /// As much of that as was needed.
@@ -67,11 +67,11 @@ impl Meter {
     }
 
     /// Once a [`PERIOD`] or more has passed, gives a reading and starts again.
-    pub(super) fn count(&mut self, turn: Turn) -> Option<Reading> {
-        self.worked += turn.worked;
-        self.needed += turn.needed;
-        let span = turn.ended - self.since;
-        let Self { worked, needed, .. } = (span >= PERIOD).then(|| std::mem::replace(self, Self::new(turn.ended)))?;
+    pub(super) fn count(&mut self, stint: Stint) -> Option<Reading> {
+        self.worked += stint.worked;
+        self.needed += stint.needed;
+        let span = stint.ended - self.since;
+        let Self { worked, needed, .. } = (span >= PERIOD).then(|| std::mem::replace(self, Self::new(stint.ended)))?;
         let [share, need] = [worked, needed.min(worked)].map(|time| time.div_duration_f32(span));
         Some(Reading { share, need })
     }
@@ -99,7 +99,7 @@ impl Load {
         Self { latest: blend(self.latest, 1.5), usual: blend(self.usual, 20.0), at: now }
     }
 
-    /// A thread reports only when it has turns, so one that is overdue has been idle.
+    /// A thread reports only when it has stints, so one that is overdue has been idle.
     pub(super) fn as_of(self, now: Instant) -> Self {
         if now > self.at + 3 * PERIOD { self.followed_by(0.0, now) } else { self }
     }

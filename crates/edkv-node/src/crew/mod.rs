@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 pub(crate) use self::load::running;
-use self::load::{Load, Meter, Turn};
+use self::load::{Load, Meter, Stint};
 use self::rota::{Plan, Rota};
 use crate::threads::{self, Slice};
 
@@ -69,7 +69,7 @@ struct Thread {
     crew: Arc<Crew>,
     number: usize,
     meter: RefCell<Meter>,
-    /// The share of its time that goes on turns, needed or not.
+    /// The share of its time that goes on stints, needed or not.
     busy: Cell<Load>,
     plan: RefCell<Plan>,
     linger: Rc<Linger>,
@@ -88,7 +88,7 @@ impl Thread {
         }
     }
 
-    /// Gives a connection its turns, until it ends or goes to another thread.
+    /// Gives a connection its stints, until it ends or goes to another thread.
     async fn attend(self: Rc<Self>, mut connection: Connection) -> io::Result<()> {
         let mut previous = Instant::now();
         let mut meter = Meter::new(previous);
@@ -97,10 +97,10 @@ impl Thread {
             if let Poll::Ready(ended) = connection.as_mut().poll(cx) {
                 return Poll::Ready(ended.map(|()| None));
             }
-            let turn = Turn::new(previous, began);
-            previous = turn.ended;
-            self.count(turn);
-            let to = meter.count(turn).and_then(|reading| self.plan.borrow_mut().place(reading.need));
+            let stint = Stint::new(previous, began);
+            previous = stint.ended;
+            self.count(stint);
+            let to = meter.count(stint).and_then(|reading| self.plan.borrow_mut().place(reading.need));
             to.map_or(Poll::Pending, |to| Poll::Ready(Ok(Some(to))))
         });
         if let Some(to) = moved_to.await? {
@@ -109,8 +109,8 @@ impl Thread {
         Ok(())
     }
 
-    fn count(&self, turn @ Turn { ended, .. }: Turn) {
-        if let Some(reading) = self.meter.borrow_mut().count(turn) {
+    fn count(&self, stint @ Stint { ended, .. }: Stint) {
+        if let Some(reading) = self.meter.borrow_mut().count(stint) {
             self.busy.update(|busy| busy.followed_by(reading.share, ended));
             self.plan.replace(self.crew.rota.lock().report(self.number, reading.need, ended));
         }

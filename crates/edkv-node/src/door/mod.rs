@@ -1,8 +1,8 @@
 //! Accepting connections, and finding out whose they are.
 //!
 //! All of it happens on the node's first thread, which serves no put. A caller stays in a [`Lobby`] there until it has
-//! proved itself, and only then is passed to a client thread or a lane. So strangers, and TLS handshakes, never take a
-//! turn from either.
+//! proved itself, and only then is passed to a client thread or a lane. So strangers, and TLS handshakes, never take
+//! time from either.
 
 mod challenge;
 mod lobby;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ed_raft::NodeId;
 use edkv_secure::Stream;
 
-use super::{Frame, Turn};
+use super::{Frame, Hearing};
 use crate::buffer::ReadBuffer;
 use crate::clock;
 use crate::node::Node;
@@ -26,7 +26,7 @@ pub(crate) async fn listen_to(
     let mut unfinished = None;
     while input.fill(&mut stream).await? > 0 {
         let mut now = clock::now();
-        let mut turn = unfinished.unwrap_or_else(|| Turn::begin(now.time));
+        let mut hearing = unfinished.unwrap_or_else(|| Hearing::begin(now.time));
         while let Some((frame, size)) = Frame::decode(input.unread()).map_err(io::Error::other)? {
             input.consume(size);
             match frame {
@@ -45,14 +45,14 @@ pub(crate) async fn listen_to(
                 }
                 Frame::News(news) => news.tell(&*node),
             }
-            if turn.ends_with(size, || clock::now().time) {
+            if hearing.ends_with(size, || clock::now().time) {
                 tokio::task::yield_now().await;
                 now = clock::now();
-                turn = Turn::begin(now.time);
+                hearing = Hearing::begin(now.time);
             }
         }
         // After a full buffer, the next read will probably not wait.
-        unfinished = input.is_full().then_some(turn);
+        unfinished = input.is_full().then_some(hearing);
     }
     Ok(())
 }

@@ -107,7 +107,7 @@ impl Session<'_> {
             return Ok(());
         };
         match self.list_more(shard, args[1], &mut listing) {
-            Ok(()) => self.wants_turn = true,
+            Ok(()) => self.is_yielding = true,
             Err(Stop::Held) => {}
             Err(error) => return Err(error),
         }

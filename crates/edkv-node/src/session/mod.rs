@@ -58,7 +58,7 @@ pub(crate) struct Session<'a> {
     hold: Duration,
     is_held: bool,
     /// The held command waits for nothing but the other connections of its thread.
-    wants_turn: bool,
+    is_yielding: bool,
     transaction: Transaction,
     listing: Option<Box<Listing>>,
     salvage: Option<Box<Salvage>>,
@@ -97,7 +97,7 @@ impl<'a> Session<'a> {
             batch: Batch::default(),
             hold: DEFAULT_HOLD,
             is_held: false,
-            wants_turn: false,
+            is_yielding: false,
             transaction: Transaction::default(),
             listing: None,
             salvage: None,
@@ -114,7 +114,7 @@ impl<'a> Session<'a> {
     /// Answers the waits that are over, and runs the requests in `input`. Returns how much of it is finished with.
     pub(crate) fn run(&mut self, input: &[u8]) -> usize {
         if self.is_held || self.replies.has_waits() {
-            self.is_held &= !std::mem::take(&mut self.wants_turn);
+            self.is_held &= !std::mem::take(&mut self.is_yielding);
             self.answer_bell();
         }
         if input.is_empty() || !self.wants_input() {
@@ -150,8 +150,8 @@ impl<'a> Session<'a> {
     }
 
     /// Whether [`Self::run`] stopped only to let others run.
-    pub(crate) fn wants_turn(&self) -> bool {
-        self.wants_turn
+    pub(crate) fn is_yielding(&self) -> bool {
+        self.is_yielding
     }
 
     /// Whether so many replies are waiting, to be sent or for a verdict, that no more requests are run.
