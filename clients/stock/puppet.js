@@ -17,9 +17,16 @@ async function count(key) {
   return (await redis.multi().hIncrBy(key, "n", 1).expire(key, 600).exec())[0];
 }
 
+async function find(pattern) {
+  const masters = library === "ioredis" ? redis.nodes("master") : redis.masters.map((it) => redis.nodeClient(it));
+  const found = await Promise.all(masters.map(async (master) => (await master).keys(pattern)));
+  return new Set(found.flat()).size;
+}
+
 async function obey(order, key, ...rest) {
   if (order === "set") return redis.set(key, ...rest);
   if (order === "count") return count(key);
+  if (order === "find") return find(key);
   if (order === "bill") return `charged ${await durably(redis, key, () => readAloud(key))}`;
   return call(redis, order, key, ...rest);
 }

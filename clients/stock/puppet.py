@@ -14,6 +14,12 @@ def read_aloud(key):
     return value
 
 
+def owner(slot):
+    """The nodes that `CLUSTER SHARDS` gives for a slot, each as `role@host:port`."""
+    [shard] = [it for it in redis.cluster_shards() if any(first <= slot <= last for first, last in it["slots"])]
+    return " ".join("{role}@{endpoint}:{port}".format(**node) for node in shard["nodes"])
+
+
 def obey(order, key, *rest):
     match order:
         case "set":
@@ -22,6 +28,10 @@ def obey(order, key, *rest):
             return redis.pipeline(transaction=True).hincrby(key, "n", 1).expire(key, 600).execute()[0]
         case "bill":
             return "charged " + durably(redis, key, lambda: read_aloud(key))
+        case "find":
+            return len(set(redis.scan_iter(key)))
+        case "owner":
+            return owner(redis.keyslot(key))
         case _:
             return redis.execute_command(order, key, *rest)
 

@@ -1,13 +1,26 @@
 //! Where the shards are: in edkv's words (`ED.SHARDS`, `ED.NODES`), and in Redis Cluster's (`CLUSTER`).
+//!
+//! A node here leads some shards and follows others, but Redis gives a node one role, and its libraries count on that:
+//! they send a `SCAN` or a `FLUSHALL` to no node that they have seen called a replica. So every `CLUSTER` reply tells
+//! the same story. A node that leads any shard is a *master*, and only one that leads none is anybody's replica.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
+use std::ops::RangeInclusive;
 
 use edkv_cluster::{Node, Placement};
+use edkv_wire::resp::Writer;
 use edkv_wire::{NodeInfo, SLOTS, ShardInfo, slot, slots_of};
 
 use super::catalog::unknown_subcommand;
 use super::{Args, Session, Stop, bad_input};
+
+/// What Redis calls a shard: a master, all of its slots, and the replicas that stand behind it.
+struct Household<'p> {
+    master: &'p Node,
+    slots: Vec<RangeInclusive<u16>>,
+    replicas: Vec<&'p Node>,
+}
 
 impl Session<'_> {
     /// `ED.SHARDS [shard ...]`
@@ -45,11 +58,12 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// `CLUSTER SLOTS | NODES | INFO | KEYSLOT key | MYID`
+    /// `CLUSTER SLOTS | SHARDS | NODES | INFO | KEYSLOT key | MYID`
     pub(super) fn cluster(&mut self, args: Args) -> Result<(), Stop> {
         let placement = self.node.placement();
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
             (b"slots", []) => self.cluster_slots(&placement),
+            (b"shards", []) => self.cluster_shards(&placement),
             (b"nodes", []) => self.cluster_nodes(&placement),
             (b"info", []) => self.cluster_info(&placement),
             (b"keyslot", [key]) => self.out().int(slot(key).into()),
@@ -77,43 +91,74 @@ impl Session<'_> {
         (0..).zip(self.masters(&placement)).filter_map(is_me).collect()
     }
 
-    /// Followers serve nothing, but they are listed so that a client whose master has died has someone to ask.
+    /// Puts every node in one household. One that leads nothing joins the master of the first shard that it follows.
+    fn households<'p>(&self, placement: &'p Placement) -> Vec<Household<'p>> {
+        let masters = self.masters(placement);
+        let mut households = BTreeMap::new();
+        for (shard, &master) in (0..).zip(&masters) {
+            let empty = Household { master, slots: Vec::new(), replicas: Vec::new() };
+            households.entry(master.number).or_insert(empty).slots.push(slots_of(shard, self.node.cluster.shards));
+        }
+        for node in &placement.nodes {
+            if !households.contains_key(&node.number) {
+                let followed = placement.shards_on(node.number).next().unwrap_or(0);
+                households.entry(masters[followed as usize].number).and_modify(|it| it.replicas.push(node));
+            }
+        }
+        households.into_values().collect()
+    }
+
+    /// Followers serve nothing, but a client whose master has died needs someone to ask. So those that it would not
+    /// know as masters are listed as replicas.
     fn cluster_slots(&mut self, placement: &Placement) {
         let (masters, shards) = (self.masters(placement), self.node.cluster.shards);
+        let leading: BTreeSet<_> = masters.iter().map(|master| master.number).collect();
         let out = self.out();
         out.array(masters.len());
         for (shard, master) in (0..).zip(masters) {
-            let followers = placement.holders(shard).filter(|replica| replica.number != master.number);
-            let nodes: Vec<&Node> = std::iter::once(master).chain(followers).collect();
-            let slots = slots_of(shard, shards);
+            let replicas = placement.holders(shard).filter(|follower| !leading.contains(&follower.number));
+            let nodes: Vec<&Node> = std::iter::once(master).chain(replicas).collect();
             out.array(2 + nodes.len());
-            out.int((*slots.start()).into());
-            out.int((*slots.end()).into());
+            write_range(&slots_of(shard, shards), out);
             for node in nodes {
-                let (host, port) = node.client.rsplit_once(':').unwrap_or_default();
+                let (host, port) = host_and_port(node);
                 out.array(3);
-                out.bulk(host.trim_matches(['[', ']']));
-                out.int(port.parse().unwrap_or(0));
+                out.bulk(host);
+                out.int(port);
                 out.bulk(redis_id(node));
             }
         }
     }
 
-    /// Redis gives a node one role. Here one that leads any shard is a master, and one that leads none is a slave.
+    fn cluster_shards(&mut self, placement: &Placement) {
+        let households = self.households(placement);
+        let out = self.out();
+        out.array(households.len());
+        for Household { master, slots, replicas } in households {
+            out.map(2);
+            out.bulk("slots");
+            out.array(2 * slots.len());
+            slots.iter().for_each(|range| write_range(range, out));
+            out.bulk("nodes");
+            out.array(1 + replicas.len());
+            write_member(master, "master", out);
+            replicas.iter().for_each(|replica| write_member(replica, "replica", out));
+        }
+    }
+
     fn cluster_nodes(&mut self, placement: &Placement) {
-        let (masters, shards) = (self.masters(placement), self.node.cluster.shards);
-        let mut text = String::new();
-        for node in &placement.nodes {
-            let led: Vec<u32> = (0..shards).filter(|&shard| masters[shard as usize].number == node.number).collect();
-            let followed = placement.shards_on(node.number).next().unwrap_or(0);
-            let (role, master) =
-                if led.is_empty() { ("slave", redis_id(masters[followed as usize])) } else { ("master", "-".into()) };
+        let describe = |node: &Node, role: &str, master: &str| {
             let myself = if node.number == self.node.me.number { "myself," } else { "" };
-            let _ = write!(text, "{} {}@0 {myself}{role} {master} 0 0 1 connected", redis_id(node), node.client);
-            for slots in led.into_iter().map(|shard| slots_of(shard, shards)) {
-                let _ = write!(text, " {}-{}", slots.start(), slots.end());
+            format!("{} {}@0 {myself}{role} {master} 0 0 1 connected", redis_id(node), node.client)
+        };
+        let mut text = String::new();
+        for Household { master, slots, replicas } in self.households(placement) {
+            text += &describe(master, "master", "-");
+            for range in slots {
+                let _ = write!(text, " {}-{}", range.start(), range.end());
             }
             text.push('\n');
+            text.extend(replicas.iter().map(|replica| describe(replica, "slave", &redis_id(master)) + "\n"));
         }
         self.out().verbatim(&text);
     }
@@ -126,6 +171,32 @@ impl Session<'_> {
              cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{nodes}\r\ncluster_size:{shards}\r\n"
         ));
     }
+}
+
+fn write_range(slots: &RangeInclusive<u16>, out: &mut Writer) {
+    out.int((*slots.start()).into());
+    out.int((*slots.end()).into());
+}
+
+/// A node, in `CLUSTER SHARDS`. It has a log for each shard, and so no one offset. Whether it is up, we do not know.
+fn write_member(node: &Node, role: &str, out: &mut Writer) {
+    let (id, (host, port)) = (redis_id(node), host_and_port(node));
+    let words = [("id", id.as_str()), ("ip", host), ("endpoint", host), ("role", role), ("health", "online")];
+    let numbers = [("port", port), ("replication-offset", 0)];
+    out.map(words.len() + numbers.len());
+    for (name, word) in words {
+        out.bulk(name);
+        out.bulk(word);
+    }
+    for (name, number) in numbers {
+        out.bulk(name);
+        out.int(number);
+    }
+}
+
+fn host_and_port(node: &Node) -> (&str, i64) {
+    let (host, port) = node.client.rsplit_once(':').unwrap_or_default();
+    (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
 }
 
 /// Redis's clients expect a node's name to be forty hexadecimal digits.

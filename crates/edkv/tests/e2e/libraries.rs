@@ -7,6 +7,8 @@
 //! | `set key value` | the library's own `set` |
 //! | `count key` | adds 1 to a hash's field, in a `MULTI` |
 //! | `bill key` | the recipe: says `read VALUE` after each get, and then `charged VALUE` |
+//! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
+//! | `owner key` | redis-py only: the nodes that `CLUSTER SHARDS` gives for the key |
 //! | anything else | sends it as a command |
 
 #[path = "../../../../clients/stock/recipes/redis_rs.rs"]
@@ -18,29 +20,65 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Options, wait_for};
+use edkv_wire::key_for_shard;
 use redis::cluster_async::ClusterConnection;
 use redis::{AsyncCommands, RedisResult};
 
-use crate::support::{CLIENTS, Process, address, losing, start};
+use crate::support::{CLIENTS, Process, Records, Router, address, losing, small, start};
 
 #[test]
 fn redis_py_comes_through_a_handover_and_a_crash() -> Result<()> {
-    try_out(|cluster| Puppet::script(cluster, "python/python", &["stock/puppet.py"]))
+    try_out(Puppet::redis_py)
 }
 
 #[test]
 fn ioredis_comes_through_a_handover_and_a_crash() -> Result<()> {
-    try_out(|cluster| Puppet::script(cluster, "stock/node", &["stock/puppet.js", "ioredis"]))
+    try_out(Puppet::ioredis)
 }
 
 #[test]
 fn node_redis_comes_through_a_handover_and_a_crash() -> Result<()> {
-    try_out(|cluster| Puppet::script(cluster, "stock/node", &["stock/puppet.js", "node-redis"]))
+    try_out(Puppet::node_redis)
 }
 
 #[test]
 fn redis_rs_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::redis_rs)
+}
+
+/// Every node here leads some shards and follows the others. A library that took one for a replica would skip its keys.
+#[test]
+fn every_library_finds_the_keys_of_every_node() -> Result<()> {
+    let cluster = start(small())?;
+    Router::new(&cluster).save(&Records::small(0..100))?;
+    let libraries: [(_, fn(&Cluster) -> _); 4] = [
+        ("redis-py", Puppet::redis_py),
+        ("ioredis", Puppet::ioredis),
+        ("node-redis", Puppet::node_redis),
+        ("redis-rs", Puppet::redis_rs),
+    ];
+    libraries.into_iter().try_for_each(|(name, connect)| {
+        let mut puppet = connect(&cluster)?;
+        // ioredis learns of the nodes only when it is first given a command.
+        puppet
+            .expect("set driver:17 amsterdam", "OK")
+            .and_then(|()| puppet.expect("find record:*", "100"))
+            .context(name)
+    })
+}
+
+#[test]
+fn cluster_shards_gives_each_node_one_role() -> Result<()> {
+    // Zone a leads the even shards and zone b the odd ones. Node c0 leads none, and follows shard 0 first.
+    let cluster = start(Options { leader_zones: vec!["a".to_owned(), "b".to_owned()], ..small() })?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|node| address(&cluster, node));
+    let owners = [format!("master@{a0} replica@{c0}"), format!("master@{b0}")];
+    let (mut puppet, shards) = (Puppet::redis_py(&cluster)?, cluster.file().shards);
+    for (shard, owner) in (0..shards).zip(owners.iter().cycle()) {
+        let order = format!("owner {}", key_for_shard(shard, shards));
+        wait_for("every node to know the leader", || puppet.expect(&order, owner))?;
+    }
+    Ok(())
 }
 
 /// Once in the open, and once with a password and TLS.
@@ -118,6 +156,18 @@ impl Puppet {
         Self::new(move |stdin, stdout| Ok(Some(Process(command.stdin(stdin).stdout(stdout).spawn()?))))
     }
 
+    fn redis_py(cluster: &Cluster) -> Result<Self> {
+        Self::script(cluster, "python/python", &["stock/puppet.py"])
+    }
+
+    fn ioredis(cluster: &Cluster) -> Result<Self> {
+        Self::script(cluster, "stock/node", &["stock/puppet.js", "ioredis"])
+    }
+
+    fn node_redis(cluster: &Cluster) -> Result<Self> {
+        Self::script(cluster, "stock/node", &["stock/puppet.js", "node-redis"])
+    }
+
     fn redis_rs(cluster: &Cluster) -> Result<Self> {
         let password = cluster.secrets().map(|secrets| fs::read_to_string(&secrets.password_file)).transpose()?;
         let ca = cluster.secrets().map(|secrets| fs::read(secrets.authority.certificate())).transpose()?;
@@ -158,6 +208,7 @@ async fn obey(redis: &mut ClusterConnection, order: &str, answers: &mut PipeWrit
                 redis::pipe().atomic().hincr(key, "n", 1).expire(key, 600).ignore().query_async(redis).await?;
             Ok(count)
         }
+        ["find", pattern] => redis.keys(pattern).await.map(|keys: Vec<String>| keys.len().to_string()),
         ["bill", key] => {
             let read_aloud = async |redis: &mut ClusterConnection| {
                 let fare: String = redis.get(key).await?;
