@@ -113,7 +113,8 @@ pub(crate) fn cores() -> usize {
 /// A range is spread evenly over the pairs of zones in alphabetical order: a-b 4 ms, a-c 6 ms, b-c 8 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rtt {
-    shortest: Duration,
+    /// Between the two nearest zones.
+    pub shortest: Duration,
     longest: Duration,
 }
 

@@ -18,7 +18,10 @@ pub enum Error {
     #[error("the data directory is locked by another process: stop that one, or give this node its own directory")]
     Locked,
     /// The directory was made by another node.
-    #[error("the data directory belongs to {found}, not to {expected}: give this node its own directory")]
+    #[error(
+        "the data directory belongs to {found}, not to {expected}: give this node its own directory, or if this is \
+         it, the id and the cluster file that it was made with"
+    )]
     WrongOwner {
         /// Whom the directory names.
         found: Owner,

@@ -161,7 +161,9 @@ pub(crate) async fn call_the_roll(node: Arc<Node>) {
             let founded_here = placement.groups().filter(|(_, placed)| placed.founders.contains(&node.me.number));
             return founded_here.for_each(|(group, _)| _ = node.with_shard(group, Shard::allow_founding));
         }
-        if !std::mem::take(&mut is_first_round) {
+        if std::mem::take(&mut is_first_round) {
+            tracing::info!("this node has empty replicas; a new cluster serves once all of its nodes have started");
+        } else {
             tokio::time::sleep(ROLL_PAUSE).await;
         }
         let others = placement.nodes.iter().filter(|other| other.number != node.me.number);

@@ -41,6 +41,7 @@ enum Command {
     /// Inject faults under load, and check what the clients saw against each promise
     Torture(torture::Args),
     /// Store a value, and print its receipt
+    #[command(alias = "set")]
     Put(keys::PutArgs),
     /// Print a value
     Get(keys::Args),

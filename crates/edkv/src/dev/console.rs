@@ -87,8 +87,8 @@ pub(super) fn open(dir: &Path, announce: impl FnOnce()) -> Result<Receiver<Reque
 
 /// Has the `edkv dev` that runs in `dir` perform `action`.
 pub(super) fn send(dir: &Path, action: &Action) -> Result<String> {
-    let stream = at_socket(dir, |socket| UnixStream::connect(socket)).with_context(|| {
-        format!("no `edkv dev` is running in {}; start one, or name its directory with --data", dir.display())
+    let stream = at_socket(dir, |socket| UnixStream::connect(socket)).map_err(|error| {
+        anyhow!("no `edkv dev` is running in {} ({error}); start one, or name its directory with --data", dir.display())
     })?;
     serde_json::to_writer(&stream, action)?;
     stream.shutdown(Shutdown::Write)?;

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use edkv_cluster::Timing;
 use edkv_lab::{Cluster, Node, Options, Rtt, State, Threads};
 
@@ -70,6 +70,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
 fn run_cluster(args: Args) -> Result<()> {
     let Args { shards, replicas, nodes_per_zone, rtt, lease, leader_zones, threads, port, data, action: _ } = args;
+    ensure!(rtt.shortest < lease, "no leader could renew its lease over a round trip of {rtt}; give a longer --lease");
     let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
     let threads = threads.map_or(Threads::FairShare, Threads::Each);
     let timing = Timing { lease, heartbeat: Timing::default().heartbeat.min(lease / HEARTBEATS_PER_SHORT_LEASE) };
@@ -93,6 +94,9 @@ fn run_cluster(args: Args) -> Result<()> {
 
 fn welcome(cluster: &Cluster) -> String {
     let Options { shards, replicas, rtt, .. } = cluster.options();
+    // After `cargo run`, no other terminal knows where this program is.
+    let program = env::current_exe().unwrap_or_default();
+    let programs = program.parent().unwrap_or(&program).display();
     let first = cluster.nodes()[0].addresses().client;
     // One node of each zone, so that the command line still finds the cluster when any of them has been killed.
     let zones = cluster.nodes().chunk_by(|one, next| one.zone() == next.zone());
@@ -101,10 +105,11 @@ fn welcome(cluster: &Cluster) -> String {
         "ready: {shards} shards of {replicas} replicas, zones {rtt} apart, clients at {first}
 
 Try, in another terminal:
-    redis-cli -c -p {port} set driver:17 52.37,4.90
-    redis-cli -c -p {port} ed.sync driver:17
+    export PATH=\"{programs}:$PATH\"
     export EDKV_ADDR={addresses}
+    edkv put driver:17 52.37,4.90
     edkv status
+    redis-cli -c -p {port} get driver:17
 
 Break it from here, or from there with `edkv dev` in front:
     leader driver:17    which node leads that key?

@@ -36,11 +36,7 @@ impl From<Error> for Failure {
                 (Exit::BadInput, "Nothing changed. Give the cluster's other password with --password-file.")
             }
             Error::Rejected(reply) => return Self::bad_input(&reply.to_string()),
-            Error::Connect(_) => (
-                Exit::Unavailable,
-                "Give the client address of a running node with --addr or EDKV_ADDR, or of several with commas, or start \
-                 a cluster with `edkv dev`.\nA cluster that is closed to strangers needs --password-file, and perhaps --tls-ca.",
-            ),
+            Error::Connect(why) => (Exit::Unavailable, how_to_connect(why)),
             Error::Unavailable { .. } => {
                 (Exit::Unavailable, "It is safe to try again. `edkv status` shows what the shard lacks.")
             }
@@ -56,6 +52,22 @@ impl From<Error> for Failure {
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
         Self::new(Exit::Failed, &format!("{error:#}"), "")
+    }
+}
+
+/// What to try, from what the seeds said. One that answered tells more than others that are down.
+fn how_to_connect(why: &str) -> &'static str {
+    if why.contains("NOAUTH") {
+        "This cluster has a password. Give it with --password-file, or in EDKV_PASSWORD."
+    } else if why.contains("WRONGPASS") {
+        "That is neither of this cluster's passwords. Check --password-file and EDKV_PASSWORD."
+    } else if why.contains("certificate") {
+        "--tls-ca must be the authority that signed the node's certificate, and --addr a host that it names."
+    } else if why.contains("malformed reply") {
+        "If the node speaks TLS, add --tls-ca. If not, that is no client address: it may be the one for peers or HTTP."
+    } else {
+        "Give the client address of a running node with --addr or EDKV_ADDR, or of several with commas, or start a \
+         cluster with `edkv dev`."
     }
 }
 

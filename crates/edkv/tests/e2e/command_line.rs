@@ -40,7 +40,7 @@ fn a_key_is_put_synced_read_and_deleted() -> Result<()> {
     assert_eq!(json(&cluster, "del trip --durable", 0)?["deleted"], true);
     assert_eq!(json(&cluster, "get trip", 3)?["value"], Value::Null);
     edkv(&cluster, "del trip", 3)?;
-    edkv(&cluster, "put balance -5", 0)?;
+    edkv(&cluster, "set balance -5", 0)?;
     assert_eq!(edkv(&cluster, "get balance", 0)?.stdout, "-5");
 
     assert!(edkv(&cluster, "sync trip", 2)?.stderr.contains("malformed receipt"));

@@ -172,6 +172,12 @@ fn it_runs_a_cluster_with_more_connections_than_one_process_may_hold() -> Result
 }
 
 #[test]
+fn zones_that_are_too_far_apart_for_the_lease_are_refused() -> Result<()> {
+    assert!(complaint(&mut Site::new()?.dev("--rtt 300ms"))?.contains("--lease"));
+    Ok(())
+}
+
+#[test]
 fn a_port_in_use_is_named() -> Result<()> {
     let site = Site::new()?;
     let squatter = TcpListener::bind((Ipv4Addr::LOCALHOST, site.port + 1))?;

@@ -176,6 +176,14 @@ fn the_command_line_takes_a_password_and_an_authority() -> Result<()> {
     assert!(edkv(&["status"], &secrets.admin_password_file)?.0);
     assert!(edkv(&["get", "k"], &secrets.admin_password_file)?.1.contains("NOPERM"));
     assert!(edkv(&["get", "k"], cluster.file_path())?.1.contains("WRONGPASS"));
+
+    let stranger = || {
+        let mut command = Command::new(EDKV);
+        command.args(["status", "--addr", &address(&cluster, "b0")]);
+        command
+    };
+    assert!(complaint(&mut stranger())?.contains("add --tls-ca"));
+    assert!(complaint(stranger().arg("--tls-ca").arg(secrets.authority.certificate()))?.contains("has a password"));
     Ok(())
 }
 
