@@ -26,6 +26,7 @@ If you read only three, read [Bugs found](bugs-found.md), [When to send and flus
 
 - [Where strangers wait](where-strangers-wait.md): passwords and TLS, off the path of a put.
 - [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
+- [One role for a node](one-role-for-a-node.md): why a true `CLUSTER SLOTS` hid two thirds of the keys.
 - [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): heartbeats that waited behind entries.
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): so that overload erases no put.
 - [Catching up in an overload](catching-up-in-an-overload.md): finishing old writes before taking new ones.

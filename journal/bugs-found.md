@@ -314,3 +314,10 @@ A follower whose vote is waiting for its disk lets its time limit pass, and does
 had fallen silent. So it went on naming that node to clients for as long as the disk was stuck. No answer was wrong. Now it forgets them when the limit passes.
 
 Found by reading. Held by `elections/a_voter_whose_disk_is_stuck_sends_nobody_to_the_dead` and `elections/a_voter_whose_disk_is_stuck_forgets_a_silent_leader`.
+
+## node: redis-py scanned and flushed one node of three, and reported success
+
+`CLUSTER SLOTS` listed each shard's followers as replicas. redis-py gives a node the role in which it first meets it, so it knew one master.
+[Now a node has one role](one-role-for-a-node.md).
+
+Found by writing a first application from the manual. Held by `every_library_finds_the_keys_of_every_node`.

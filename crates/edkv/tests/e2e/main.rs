@@ -10,6 +10,7 @@ mod command_line;
 mod dev;
 mod disk;
 mod executor;
+mod first_cluster;
 mod impostors;
 mod keyspace;
 mod libraries;

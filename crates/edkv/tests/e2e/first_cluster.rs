@@ -1,0 +1,41 @@
+//! The commands of docs/first-cluster.md, pasted into a shell.
+
+use std::process::{Command, Stdio};
+
+use anyhow::{Result, ensure};
+use tempfile::TempDir;
+
+use crate::dev::Site;
+use crate::support::EDKV;
+
+const PAGE: &str = include_str!("../../../../docs/first-cluster.md");
+
+/// Fails at the first command that does, leaves no node behind, and has the patience that a busy machine needs.
+const PRELUDE: &str = r#"
+exec 2>&1
+set -ex
+trap 'status=$?; set +e; kill -9 $(jobs -p); [ $status = 0 ] || tail *.log; exit $status' EXIT
+edkv() {
+    if [ "$1" = serve ]; then exec "$EDKV" "$@" --witness "$WITNESS" --threads 1; fi
+    "$EDKV" "$@" --timeout 60s
+}
+"#;
+
+#[test]
+fn every_step_succeeds() -> Result<()> {
+    let (site, witness) = (Site::new()?, TempDir::new_in("/dev/shm")?);
+    let blocks = PAGE.split("```sh").skip(1).filter_map(|rest| rest.split("```").next());
+    // A long lease, so that a busy machine causes no failover.
+    let mut script = blocks.collect::<String>().replace("200ms", "1500ms");
+    for offset in [0, 100, 200].into_iter().flat_map(|block| block..block + 4) {
+        script = script.replace(&format!(":{}", 7000 + offset), &format!(":{}", site.port + offset));
+    }
+
+    let mut shell = Command::new("timeout");
+    shell.args(["300", "bash", "-c", &(PRELUDE.to_owned() + &script)]).current_dir(site.dir.path());
+    let output = shell.env("EDKV", EDKV).env("WITNESS", witness.path()).stdin(Stdio::null()).output()?;
+    let transcript = String::from_utf8_lossy(&output.stdout);
+    ensure!(output.status.success(), "it ended with {}:\n{transcript}", output.status);
+    assert!(transcript.lines().any(|line| line.starts_with("booked")), "the key did not come back:\n{transcript}");
+    Ok(())
+}
