@@ -36,7 +36,7 @@ pub(crate) struct Scenario {
     /// Packets in a hundred that are lost, that are repeated, and that come very late.
     pub(crate) loss: u32,
     pub(crate) repeats: u32,
-    pub(crate) stragglers: u32,
+    pub(crate) late_packets: u32,
     /// The longest that a flush usually takes.
     pub(crate) flush: Duration,
     /// Inputs in a hundred after which a host waits for more before it collects its output.
@@ -75,7 +75,7 @@ impl Scenario {
             reorders: rng.bool(),
             loss: rng.pick(&[0, 0, 0, 1, 5, 25]),
             repeats: rng.pick(&[0, 0, 2, 20]),
-            stragglers: rng.pick(&[0, 0, 1, 10]),
+            late_packets: rng.pick(&[0, 0, 1, 10]),
             flush: rng.scaled(lease / 8, 6),
             batching: rng.pick(&[0, 0, 20, 80]),
             late_threads: rng.pick(&[0, 0, 0, 2, 20]),

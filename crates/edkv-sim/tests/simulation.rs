@@ -20,23 +20,24 @@ fn pass(target: Target, first: u64, seeds: u64) -> Tally {
     sweep.tally
 }
 
+fn must_reach(target: Target, count: Count) -> bool {
+    use Count::*;
+    let is_of_cluster = matches!(count, Orders | Removals | FaultsAmidMoves);
+    let is_of_salvage = matches!(count, Backups | Restores | Recoveries | Supersessions);
+    match target {
+        Target::Raft => !is_of_cluster && !is_of_salvage && !matches!(count, Moves | Deletions),
+        Target::Node => !is_of_cluster && !is_of_salvage,
+        Target::Salvage => is_of_salvage || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
+        Target::Cluster => is_of_cluster || matches!(count, Moves | Puts | Syncs | Gets),
+    }
+}
+
 #[test]
 fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
     for (target, seeds) in TARGETS {
         let tally = pass(target, 0, seeds);
         for &(count, words) in Count::ALL {
-            let is_expected = match count {
-                Count::Orders | Count::Removals | Count::FaultsAmidMoves => target == Target::Cluster,
-                Count::Moves | Count::Puts | Count::Syncs | Count::Gets if target == Target::Cluster => true,
-                _ if target == Target::Cluster => false,
-                Count::Moves | Count::Deletions => target == Target::Node,
-                Count::Backups | Count::Restores | Count::Recoveries | Count::Supersessions => {
-                    target == Target::Salvage
-                }
-                Count::Puts | Count::PutsLost | Count::Syncs | Count::Crashes | Count::Disasters => true,
-                _ => target != Target::Salvage,
-            };
-            assert!(tally.get(count) > 0 || !is_expected, "{target:?} reached no {words}");
+            assert!(tally.get(count) > 0 || !must_reach(target, count), "{target:?} reached no {words}");
         }
     }
 }

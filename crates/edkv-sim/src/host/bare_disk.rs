@@ -80,12 +80,12 @@ impl BareDisk {
 }
 
 impl Disk for BareDisk {
-    fn back_up(&self) -> Self {
+    fn copy(&self) -> Self {
         Self { contents: self.contents.clone(), witness: None }
     }
 
-    fn restore(&mut self, backup: Self) {
-        self.contents = backup.contents;
+    fn swap_for(&mut self, other: Self) {
+        self.contents = other.contents;
     }
 
     fn damage(&mut self, _: bool, rng: &mut Rng) {

@@ -11,7 +11,7 @@ use std::fmt::Display;
 pub(crate) use bare::Bare;
 pub(crate) use commands::{call, chunks_of, values_in};
 use ed_raft::{Change, Message, NodeId, Replica, Time};
-use edkv_node::shard::Target;
+use edkv_node::shard::{Now, Target};
 use fastrand::Rng;
 pub(crate) use node::Node;
 pub(crate) use node_disk::NodeDisk;
@@ -83,10 +83,10 @@ pub(crate) trait Host: Sized {
 
 /// A machine's disk together with its witness. The default is a new machine's.
 pub(crate) trait Disk: Default {
-    /// A copy of the disk. No backup holds the witness.
-    fn back_up(&self) -> Self;
-    /// Swaps the disk for a backup or a blank one. The witness stays.
-    fn restore(&mut self, backup: Self);
+    /// A copy of the disk. No copy holds the witness.
+    fn copy(&self) -> Self;
+    /// Swaps the disk for an old copy or a blank one. The witness stays.
+    fn swap_for(&mut self, other: Self);
     /// Spoils some of the disk. Unless `must_show`, it may come to look like an older one.
     fn damage(&mut self, must_show: bool, rng: &mut Rng);
     /// Loses the witness, and whatever was not flushed.
@@ -110,4 +110,11 @@ pub(crate) struct Io<P> {
     pub(crate) tally: Tally,
     pub(crate) packets: Vec<(NodeId, P)>,
     pub(crate) replies: Vec<(Ticket, Reply)>,
+}
+
+impl<P> Io<P> {
+    /// Both clocks, as a node's shard is given them.
+    pub(crate) fn clocks(&self) -> Now {
+        Now { time: self.now, unix_ms: self.now_ms }
+    }
 }

@@ -82,7 +82,7 @@ impl Host for Node {
                 config: scenario.config.clone(),
                 boot: Boot { seed: io.rng.u64(..), ..boot },
             };
-            let shard = Shard::recover(start, Some(&recovered), || now(io)).expect("a shard recovers from its log");
+            let shard = Shard::recover(start, Some(&recovered), || io.clocks()).expect("a shard recovers from its log");
             (shard, Connection::default())
         };
         Self {
@@ -118,7 +118,7 @@ impl Host for Node {
         let shard = &mut self.shards[number].0;
         let is_part = matches!(letter, Letter::Part { .. });
         let committed = shard.replica().ledger().last();
-        shard.receive(now(io), from, letter);
+        shard.receive(io.clocks(), from, letter);
         if is_part && shard.replica().ledger().last() > committed {
             io.tally.count(Count::Snapshots);
         }
@@ -129,7 +129,7 @@ impl Host for Node {
         let to_wire = |receipt| to_wire(ticket.shard, receipt);
         let question = match request {
             Request::Run(steps) => {
-                return match connection.run(shard, now(io), steps) {
+                return match connection.run(shard, io.clocks(), steps) {
                     Ok((results, receipt)) => io.replies.push((ticket, Reply::Ran(results, from_wire(receipt)))),
                     Err(Refusal::WindowFull) => io.tally.count(Count::WindowRefusals),
                     Err(_) => {}
@@ -155,7 +155,7 @@ impl Host for Node {
     }
 
     fn change(&mut self, shard: usize, change: Change, io: &mut Io<Packet>) -> bool {
-        self.shards[shard].0.change(now(io), change).is_ok()
+        self.shards[shard].0.change(io.clocks(), change).is_ok()
     }
 
     fn aim(&mut self, number: usize, target: Target, io: &mut Io<Packet>) {
@@ -169,7 +169,7 @@ impl Host for Node {
         if shard.is_gone() && target.members.iter().chain(&target.leaving).any(|&id| id == node) {
             let boot = Boot { seed: io.rng.u64(..), ..self.boot };
             let start = Start { shard: shard.number(), node, founders: Vec::new(), config, boot };
-            *shard = Shard::recover(start, None, || now(io)).expect("there is nothing to misread");
+            *shard = Shard::recover(start, None, || io.clocks()).expect("there is nothing to misread");
             *connection = Connection::default();
         }
         shard.set_home(target.members[0]);
@@ -186,7 +186,7 @@ impl Host for Node {
 
     fn work_express(&mut self, io: &mut Io<Packet>) {
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
-            io.packets.extend(shard.pulse(now(io)).into_iter().map(|(to, letter)| (to, Packet(number, letter))));
+            io.packets.extend(shard.pulse(io.clocks()).into_iter().map(|(to, letter)| (to, Packet(number, letter))));
         }
     }
 
@@ -194,7 +194,7 @@ impl Host for Node {
         self.deadline = Time::NEVER;
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
             shard.narrow_window(shard.replica().has_straggler(io.now));
-            self.deadline = self.deadline.min(shard.collect(now(io), true, &mut self.output));
+            self.deadline = self.deadline.min(shard.collect(io.clocks(), true, &mut self.output));
             let send = |to, letter| io.packets.push((to, Packet(number, letter)));
             let token = self.output.deliver(shard.number(), &mut self.batch, send);
             self.collected.extend(token.map(|token| (number, token)));
@@ -226,7 +226,7 @@ impl Host for Node {
     }
 
     fn flushed(&mut self, io: &mut Io<Packet>) {
-        self.on_disk.drain(..).for_each(|(number, token)| self.shards[number].0.flushed(now(io), token));
+        self.on_disk.drain(..).for_each(|(number, token)| self.shards[number].0.flushed(io.clocks(), token));
     }
 
     fn replica(&self, shard: usize) -> &Replica {
@@ -245,7 +245,7 @@ impl Node {
 
     fn ask(&mut self, mut waiter: Waiter, io: &mut Io<Packet>) {
         let shard = &mut self.shards[waiter.ticket.shard].0;
-        let now = Now { time: io.now.max(waiter.since), ..now(io) };
+        let now = Now { time: io.now.max(waiter.since), ..io.clocks() };
         let awaited = match shard.ask(now, &mut waiter.wait) {
             Ok(Some(verdict)) => return io.replies.push((waiter.ticket, reply(verdict, waiter.is_sync))),
             Ok(None) => Awaited::Verdict(waiter.wait),
@@ -275,10 +275,6 @@ impl Wake for Alarm {
     fn wake(self: Arc<Self>) {
         self.0.store(true, Relaxed);
     }
-}
-
-fn now(io: &Io<Packet>) -> Now {
-    Now { time: io.now, unix_ms: io.now_ms }
 }
 
 fn reply(verdict: Verdict, is_sync: bool) -> Reply {

@@ -40,12 +40,12 @@ impl NodeDisk {
 }
 
 impl Disk for NodeDisk {
-    fn back_up(&self) -> Self {
+    fn copy(&self) -> Self {
         Self { data: self.data.copy(), tmpfs: MemDisk::new() }
     }
 
-    fn restore(&mut self, backup: Self) {
-        self.data = backup.data;
+    fn swap_for(&mut self, other: Self) {
+        self.data = other.data;
     }
 
     fn damage(&mut self, must_show: bool, rng: &mut Rng) {

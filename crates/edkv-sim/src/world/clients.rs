@@ -2,7 +2,7 @@
 
 use ed_raft::{NodeId, Receipt, Time};
 
-use super::machine::Input;
+use super::inputs::Input;
 use super::{Event, Moment, Words, World, trace};
 use crate::check::{Answer, Call, Invariants, Rule};
 use crate::dice::Dice;

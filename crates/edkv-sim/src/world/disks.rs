@@ -22,10 +22,11 @@ pub(super) enum DataLoss {
 }
 
 impl<H: Host> World<H> {
-    pub(super) fn back_up(&mut self, id: NodeId) {
+    /// Keeps the copy that [`Fault::OldDisk`] will put back.
+    pub(super) fn copy_disk(&mut self, id: NodeId) {
         if self.scenario.has(Fault::OldDisk) {
-            let machine = self.machine(id);
-            machine.backup = Some(machine.disk.back_up());
+            let machine = &mut self.machines[id];
+            machine.old_disk = Some(machine.disk.copy());
         }
     }
 
@@ -35,7 +36,7 @@ impl<H: Host> World<H> {
 
     fn may_lose_data(&self, id: NodeId) -> bool {
         let others =
-            self.scenario.machines().zip(&self.machines).filter(|(other, it)| *other != id && it.loss.is_some());
+            self.scenario.machines().zip(self.machines.iter()).filter(|(other, it)| *other != id && it.loss.is_some());
         2 * (others.count() as u32 + 1) < self.scenario.fewest_voters && !self.had_disaster
     }
 
@@ -53,18 +54,18 @@ impl<H: Host> World<H> {
         trace!(self, "  n{id} loses data: {fault:?}");
         self.crash(id);
         self.forget_moves(id);
-        let (machine, io) = (&mut self.machines[id.0 as usize], &mut self.io);
-        let (count, loss) = match (fault, &machine.backup) {
+        let (machine, io) = (&mut self.machines[id], &mut self.io);
+        let (count, loss) = match (fault, &machine.old_disk) {
             (Fault::DamagedDisk, _) => {
                 machine.disk.damage(must_show, &mut io.rng);
                 (Count::DamagedDisks, if must_show { DataLoss::Evident } else { DataLoss::Hidden })
             }
-            (Fault::OldDisk, Some(backup)) => {
-                machine.disk.restore(backup.back_up());
+            (Fault::OldDisk, Some(old)) => {
+                machine.disk.swap_for(old.copy());
                 (Count::OldDisks, DataLoss::Hidden)
             }
             _ => {
-                machine.disk.restore(H::Disk::default());
+                machine.disk.swap_for(H::Disk::default());
                 (Count::EmptyDisks, DataLoss::Evident)
             }
         };
@@ -89,7 +90,7 @@ impl<H: Host> World<H> {
         };
         trace!(self, "  n{id} is {}", if loss == DataLoss::Stray { "the old machine again" } else { "a new machine" });
         self.io.tally.count(count);
-        let machine = self.machine(id);
+        let machine = &mut self.machines[id];
         machine.loss = Some(loss);
         let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
         self.replaced = (loss == DataLoss::Evident && !self.scenario.moves).then_some((id, leaving));
@@ -115,7 +116,7 @@ impl<H: Host> World<H> {
         if self.had_disaster || has_hidden_loss || self.scenario.machines != self.scenario.founders {
             return;
         }
-        let is_intact = |id: &NodeId| self.machines[id.0 as usize].loss.is_none();
+        let is_intact = |&id: &NodeId| self.machines[id].loss.is_none();
         let mut intact: Vec<NodeId> = self.scenario.machines().filter(is_intact).collect();
         self.io.rng.shuffle(&mut intact);
         let committed = |id| self.replica(id, shard).map(|replica| replica.ledger().last());

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ed_raft::{Change, NodeId, Time};
 
 use super::clock::{Clock, HONEST_RATES, WILD_RATES};
-use super::machine::Input;
+use super::inputs::Input;
 use super::{Event, World, trace};
 use crate::Count;
 use crate::dice::Dice;
@@ -49,6 +49,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
+    /// A seed weighs them in this order, so another order would change what every seed means.
     #[rustfmt::skip]
     pub(crate) const ALL: [Self; 20] = [
         Self::Isolate, Self::Split, Self::Fray, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
@@ -71,8 +72,8 @@ impl<H: Host> World<H> {
             Fault::Isolate | Fault::Split | Fault::Fray | Fault::Stall => self.partition(fault, id, until),
             Fault::Pause if self.io.rng.bool() => self.pause(id, until),
             Fault::Pause => self.pause_before_sending = Some((id, span)),
-            Fault::Backlog => self.machine(id).behind_until = until,
-            Fault::SlowDisk => self.machine(id).slow_until = until,
+            Fault::Backlog => self.machines[id].behind_until = until,
+            Fault::SlowDisk => self.machines[id].slow_until = until,
             Fault::Drift => self.drift(id),
             Fault::Stop => {
                 self.feed(id, Input::Retire);
@@ -145,7 +146,7 @@ impl<H: Host> World<H> {
     pub(super) fn set_clock(&mut self, id: NodeId, rate: u64, jump: Duration) {
         trace!(self, "  n{id}'s clock jumps {jump:.1?} and runs at {rate}/1000");
         let now = self.agenda.now;
-        let clock = &mut self.machine(id).clock;
+        let clock = &mut self.machines[id].clock;
         *clock = Clock::new(now, clock.read(now) + jump, rate);
         self.wake_by(id, now);
     }
@@ -162,7 +163,7 @@ impl<H: Host> World<H> {
     pub(super) fn reboot(&mut self, id: NodeId) {
         self.io.tally.count(Count::Reboots);
         self.crash(id);
-        self.machines[id.0 as usize].disk.lose_power(&mut self.io.rng);
+        self.machines[id].disk.lose_power(&mut self.io.rng);
         self.reset_clock(id);
     }
 

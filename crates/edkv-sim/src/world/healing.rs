@@ -6,7 +6,7 @@ use std::time::Duration;
 use ed_raft::{NodeId, Time};
 
 use super::clock::TRUE_RATE;
-use super::machine::Input;
+use super::inputs::Input;
 use super::{Words, World, trace};
 use crate::Count;
 use crate::check::Rule;
@@ -102,7 +102,7 @@ impl<H: Host> World<H> {
     /// Any member could be the next to lead, so none may hide a lost put or lack a surviving one.
     fn compare_members(&mut self, shard: usize) {
         let members = self.shards[shard].invariants.durable().roster().members().iter();
-        let state_of = |id: NodeId| Some(self.machines[id.0 as usize].process.as_mut()?.host.committed(shard));
+        let state_of = |id: NodeId| Some(self.machines[id].process.as_mut()?.host.committed(shard));
         let states: Vec<_> = members.map(|member| member.id).filter_map(state_of).collect();
         self.violations.require(states.iter().all(|state| *state == states[0]), Rule::History, || {
             format!("the members of shard {shard} have committed the same log, but hold {states:?}")

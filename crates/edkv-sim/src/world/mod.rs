@@ -9,9 +9,11 @@ mod clock;
 mod disks;
 mod faults;
 mod healing;
+mod inputs;
 mod machine;
 mod moves;
 mod network;
+mod per_machine;
 mod salvage;
 mod watch;
 mod words;
@@ -24,11 +26,12 @@ use fastrand::Rng;
 
 use self::agenda::Agenda;
 use self::clients::ShardRecord;
-use self::clock::{Clock, TRUE_RATE};
 pub(crate) use self::faults::Fault;
-use self::machine::{Input, Machine};
+use self::inputs::Input;
+use self::machine::Machine;
 use self::moves::Placements;
 use self::network::Link;
+use self::per_machine::PerMachine;
 pub(crate) use self::watch::Moment;
 pub(crate) use self::words::Words;
 use crate::check::{Transcript, Violation, Violations, check_promises};
@@ -55,7 +58,7 @@ pub(crate) struct World<H: Host> {
     scenario: Scenario,
     agenda: Agenda<Event<H::Packet>>,
     io: Io<H::Packet>,
-    machines: Vec<Machine<H>>,
+    machines: PerMachine<Machine<H>>,
     links: Vec<Link>,
     shards: Vec<ShardRecord>,
     placements: Vec<Placements>,
@@ -105,10 +108,7 @@ impl<H: Host> World<H> {
         Self {
             agenda: Agenda::new(),
             io: Io { now: Time::ZERO, now_ms: 0, rng, tally: Tally::default(), packets, replies },
-            machines: scenario
-                .machines()
-                .map(|_| Machine::new(Clock::new(Time::ZERO, Time::ZERO, TRUE_RATE)))
-                .collect(),
+            machines: PerMachine::new(scenario.machines, Machine::new),
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
             shards: (0..scenario.shards).map(|_| ShardRecord::default()).collect(),
             placements: (0..scenario.shards)
@@ -193,7 +193,7 @@ impl<H: Host> World<H> {
             Event::Fault(victim) => self.strike(victim),
             Event::RandomFault => {
                 let (id, gap) = (self.any_machine(), self.io.rng.up_to(self.scenario.fault_gap));
-                self.back_up(id);
+                self.copy_disk(id);
                 self.strike(None);
                 self.agenda.plan(self.agenda.now + gap, Event::RandomFault);
             }
@@ -206,11 +206,11 @@ impl<H: Host> World<H> {
     }
 
     fn replica(&self, id: NodeId, shard: usize) -> Option<&Replica> {
-        Some(self.machines[id.0 as usize].process.as_ref()?.host.replica(shard))
+        Some(self.machines[id].process.as_ref()?.host.replica(shard))
     }
 
     fn is_paused(&self, id: NodeId) -> bool {
-        self.machines[id.0 as usize].process.as_ref().is_some_and(|process| self.agenda.now < process.paused_until)
+        self.machines[id].process.as_ref().is_some_and(|process| self.agenda.now < process.paused_until)
     }
 
     fn any_machine(&mut self) -> NodeId {

@@ -6,7 +6,8 @@
 use ed_raft::NodeId;
 use edkv_node::shard::Target;
 
-use super::machine::Input;
+use super::inputs::Input;
+use super::per_machine::PerMachine;
 use super::{Event, World, trace};
 use crate::Count;
 use crate::check::Rule;
@@ -18,18 +19,18 @@ pub(super) struct Placements {
     /// Each is at the position of its revision.
     targets: Vec<Target>,
     /// For each machine, the revision that is on its disk.
-    heard: Vec<usize>,
+    heard: PerMachine<usize>,
 }
 
 impl Placements {
     pub(super) fn founding(founders: impl Iterator<Item = NodeId>, machines: u32) -> Self {
         let first = Target { members: founders.collect(), ..Target::default() };
-        Self { targets: vec![first], heard: vec![0; machines as usize] }
+        Self { targets: vec![first], heard: PerMachine::new(machines, || 0) }
     }
 
     /// Whether a machine has yet to hear that a move has finished.
     pub(super) fn allow_founding(&self, id: NodeId) -> bool {
-        self.targets[1..=self.heard[id.0 as usize]].iter().all(|target| !target.leaving.is_empty())
+        self.targets[1..=self.heard[id]].iter().all(|target| !target.leaving.is_empty())
     }
 
     fn latest(&self) -> &Target {
@@ -65,7 +66,7 @@ impl<H: Host> World<H> {
             }
             for id in self.scenario.machines() {
                 let Placements { targets, heard } = &self.placements[shard];
-                let (known, latest) = (heard[id.0 as usize], targets.len() - 1);
+                let (known, latest) = (heard[id], targets.len() - 1);
                 if !self.unlucky(60) {
                     let news = if self.unlucky(30) { latest.min(known + 1) } else { latest };
                     self.feed(id, Input::Aim(shard, news));
@@ -78,9 +79,9 @@ impl<H: Host> World<H> {
     /// A machine saves a revision, unless it has a later one, and acts on what it has saved.
     pub(super) fn aim(&mut self, id: NodeId, shard: usize, revision: usize) {
         let Placements { targets, heard } = &mut self.placements[shard];
-        let heard = &mut heard[id.0 as usize];
+        let heard = &mut heard[id];
         *heard = revision.max(*heard);
-        if let Some(process) = &mut self.machines[id.0 as usize].process {
+        if let Some(process) = &mut self.machines[id].process {
             process.host.aim(shard, targets[*heard].clone(), &mut self.io);
         }
     }
@@ -88,7 +89,7 @@ impl<H: Host> World<H> {
     /// A machine that loses data may be left with any older placement, and most likely with the cluster file's.
     pub(super) fn forget_moves(&mut self, id: NodeId) {
         for Placements { heard, .. } in self.placements.iter_mut().filter(|_| self.scenario.moves) {
-            let heard = &mut heard[id.0 as usize];
+            let heard = &mut heard[id];
             *heard = if self.io.rng.bool() { 0 } else { self.io.rng.u32(..=*heard as u32) as usize };
         }
     }

@@ -2,7 +2,7 @@
 
 use ed_raft::{NodeId, Time};
 
-use super::machine::Input;
+use super::inputs::Input;
 use super::{Event, World};
 use crate::dice::Dice;
 use crate::host::Host;
@@ -51,7 +51,7 @@ impl<H: Host> World<H> {
 
     fn dispatch(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
         let mut arrives = sent + self.io.rng.scaled(self.scenario.latency, 1);
-        if self.unlucky(self.scenario.stragglers) {
+        if self.unlucky(self.scenario.late_packets) {
             arrives = arrives + self.io.rng.scaled(self.scenario.config.lease * 8, 5);
         } else if self.is_healed || !self.scenario.reorders {
             let link = self.link(from, to);

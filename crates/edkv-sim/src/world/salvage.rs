@@ -108,7 +108,7 @@ impl World<Node> {
         let Some((old, last)) = self.replica(id, 0).map(|it| (it.ledger().history(), it.last())) else { return };
         let Some(history) = self.operate(id, |shard, now| shard.refound(now, operator.after(now))) else { return };
         self.io.tally.count(Count::Recoveries);
-        let values = self.machine(id).process.as_mut().expect("it has just answered").host.committed(0);
+        let values = self.machines[id].process.as_mut().expect("it has just answered").host.committed(0);
         old.into_iter().for_each(|old| self.check_copy(old, last, &values));
         self.note_origin(operator, id, history, values);
     }
@@ -130,8 +130,8 @@ impl World<Node> {
             return None;
         }
         self.read_clock(id);
-        let now = Now { time: self.io.now, unix_ms: self.io.now_ms };
-        let outcome = act(self.machine(id).process.as_mut()?.host.shard(0), now);
+        let now = self.io.clocks();
+        let outcome = act(self.machines[id].process.as_mut()?.host.shard(0), now);
         self.wake_by(id, self.agenda.now + Duration::from_nanos(1));
         outcome
     }

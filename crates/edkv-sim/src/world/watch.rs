@@ -92,14 +92,14 @@ impl<H: Host> World<H> {
                 self.watch_serving(id, shard);
             }
         }
-        if self.machine(id).loss.is_some() && self.is_proved(id) {
+        if self.machines[id].loss.is_some() && self.is_proved(id) {
             trace!(self, "n{id} is proved again");
-            self.machine(id).loss = None;
+            self.machines[id].loss = None;
         }
     }
 
     fn watch_replica(&mut self, id: NodeId, shard: usize) -> Option<Moment> {
-        let process = self.machines[id.0 as usize].process.as_mut()?;
+        let process = self.machines[id].process.as_mut()?;
         let (replica, invariants) = (process.host.replica(shard), &mut self.shards[shard].invariants);
         let seen = Seen::of(replica, process.host.has_deleted(shard));
         let before = std::mem::replace(&mut process.seen[shard], seen);
@@ -165,8 +165,8 @@ impl<H: Host> World<H> {
     /// Perhaps plans a few faults for the next moments.
     pub(super) fn ambush(&mut self, id: NodeId, moment: Moment) {
         if matches!(moment, Moment::Voted | Moment::Campaigned) && self.io.rng.percent(80) {
-            // The vote is not on the disk yet, so this backup is the most treacherous there can be.
-            self.back_up(id);
+            // The vote is not on the disk yet, so this copy of it is the most treacherous there can be.
+            self.copy_disk(id);
         }
         let chance = self.scenario.ambushes[moment as usize];
         // Confirmations are far commoner than the other moments.
@@ -184,7 +184,7 @@ impl<H: Host> World<H> {
                 at = at + self.io.rng.scaled(step * 2, 3);
             }
             // The last machine to be heard is the other party to the moment: the deciding voter, say.
-            let other = self.machine(id).last_heard;
+            let other = self.machines[id].last_heard;
             let victim = self.io.rng.pick(&[Some(id), Some(id), other, None]);
             self.agenda.plan(at, Event::Fault(victim));
         }

@@ -1,0 +1,182 @@
+//! The way in which inputs reach a machine's process, and what it does after each.
+//!
+//! A real node has several threads, and each reads the clock before it takes a shard's lock. So here an input is first
+//! *taken*, with a reading of the clock, and then *handed in*. Now and then others overtake it in between.
+
+use std::time::Duration;
+
+use ed_raft::{Change, NodeId, Time};
+
+use super::machine::Machine;
+use super::{Event, World, trace};
+use crate::Count;
+use crate::dice::Dice;
+use crate::host::{Host, Ticket};
+use crate::model::Request;
+
+pub(super) enum Input<P> {
+    Packet(NodeId, P),
+    Request(usize, Request),
+    /// A request that has been taken, and written down.
+    Call(Ticket),
+    /// An input that was taken a while ago, and what the clock read then.
+    Late(Time, Box<Self>),
+    HandOver(usize, NodeId),
+    Change(usize, Change),
+    /// A revision of a shard's placement.
+    Aim(usize, usize),
+    Retire,
+    Wake,
+    Flush,
+    Flushed,
+}
+
+impl<H: Host> World<H> {
+    pub(super) fn on_input(&mut self, id: NodeId, life: u32, input: Input<H::Packet>) {
+        if self.machines[id].life == life {
+            self.feed(id, input);
+        }
+    }
+
+    /// Gives a machine's process an input, as soon as it is not paused.
+    pub(super) fn feed(&mut self, id: NodeId, input: Input<H::Packet>) {
+        let now = self.agenda.now;
+        let Some(process) = &mut self.machines[id].process else { return };
+        if now < process.paused_until {
+            // What piled up during a pause is met in any order.
+            let at = Time(process.paused_until.0 + self.io.rng.u64(..4));
+            return self.plan_input(at, id, input);
+        }
+        let is_wake = matches!(input, Input::Wake);
+        if is_wake {
+            if now < process.wakes_at {
+                return;
+            }
+            process.wakes_at = Time::NEVER;
+        }
+        let Some(input) = self.take(id, input) else { return };
+        self.hand_in(id, input);
+        if !is_wake && self.io.rng.percent(self.scenario.batching) {
+            let delay = self.io.rng.scaled(self.scenario.latency, 3);
+            self.wake_by(id, now + delay);
+        } else {
+            self.work(id);
+        }
+        self.watch(id);
+        self.record_replies(id);
+        self.send_packets(id);
+    }
+
+    /// Sets the time that `input` comes with. Returns it, unless its thread must now wait for a core.
+    fn take(&mut self, id: NodeId, input: Input<H::Packet>) -> Option<Input<H::Packet>> {
+        self.read_clock(id);
+        let input = match input {
+            Input::Late(reading, input) => {
+                trace!(self, "n{id}'s thread goes on, with a time that is {:.1?} old", self.io.now - reading);
+                self.io.now = reading;
+                return Some(*input);
+            }
+            Input::Request(shard, request) => Input::Call(self.note_call(id, shard, request)),
+            Input::Packet(..) | Input::Wake | Input::Flushed => input,
+            _ => return Some(input),
+        };
+        if !self.unlucky(self.scenario.late_threads) {
+            return Some(input);
+        }
+        let goes_on = self.agenda.now + self.io.rng.scaled(self.scenario.config.lease * 2, 7);
+        self.plan_input(goes_on, id, Input::Late(self.io.now, Box::new(input)));
+        None
+    }
+
+    fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
+        let Machine { process: Some(process), disk, last_heard, .. } = &mut self.machines[id] else {
+            return;
+        };
+        let (host, io) = (&mut process.host, &mut self.io);
+        if io.now < std::mem::replace(&mut process.last_told, io.now) {
+            io.tally.count(Count::StaleTimes);
+        }
+        match input {
+            Input::Packet(from, packet) => {
+                trace!(self, "n{id} hears n{from}: {packet}");
+                *last_heard = Some(from);
+                host.receive(from, packet, io);
+            }
+            Input::Call(ticket) => host.request(ticket, &self.shards[ticket.shard].calls[ticket.number].request, io),
+            Input::HandOver(shard, successor) => host.hand_over(shard, successor, io),
+            Input::Aim(shard, revision) => self.aim(id, shard, revision),
+            Input::Retire => host.retire(io),
+            Input::Change(shard, change) if host.change(shard, change, io) => {
+                trace!(self, "n{id} begins to change shard {shard}: {change:?}");
+                io.tally.count(Count::Changes);
+                if let Change::Add(member) = change
+                    && self.replica(member, shard).is_some_and(|it| it.ledger().history().is_some())
+                {
+                    self.io.tally.count(Count::Rejoins);
+                }
+            }
+            Input::Flush => {
+                trace!(self, "n{id} flushes");
+                host.flush(disk, io);
+                let done = self.agenda.now + self.disk_delay(id) / 4;
+                self.plan_input(done, id, Input::Flushed);
+            }
+            Input::Flushed => {
+                host.flushed(io);
+                process.is_flushing = false;
+            }
+            Input::Change(..) | Input::Wake => {}
+            Input::Request(..) | Input::Late(..) => unreachable!("taking an input unwraps these"),
+        }
+    }
+
+    fn work(&mut self, id: NodeId) {
+        let Machine { process: Some(process), clock, behind_until, .. } = &mut self.machines[id] else {
+            return;
+        };
+        if self.agenda.now < *behind_until {
+            process.host.work_express(&mut self.io);
+            return self.wake_by(id, self.agenda.now + self.scenario.config.lease / 4);
+        }
+        process.host.work(&mut self.io);
+        let deadline = clock.reaches(process.host.deadline());
+        if process.host.has_writes() && !std::mem::replace(&mut process.is_flushing, true) {
+            let done = self.agenda.now + self.disk_delay(id);
+            self.plan_input(done, id, Input::Flush);
+        }
+        self.wake_by(id, deadline);
+    }
+
+    /// Now and then a process pauses between deciding and sending, so what it says arrives long after it was true.
+    fn send_packets(&mut self, id: NodeId) {
+        let mut leaves = self.agenda.now;
+        if let Some((_, span)) = self.pause_before_sending.take_if(|(who, _)| *who == id && !self.io.packets.is_empty())
+        {
+            leaves = leaves + span;
+            self.pause(id, leaves);
+        }
+        let mut packets = std::mem::take(&mut self.io.packets);
+        packets.drain(..).for_each(|(to, packet)| self.send(id, to, packet, leaves));
+        self.io.packets = packets;
+    }
+
+    fn disk_delay(&mut self, id: NodeId) -> Duration {
+        match self.agenda.now < self.machines[id].slow_until {
+            true => self.io.rng.scaled(self.scenario.config.lease * 3, 3),
+            false => self.io.rng.scaled(self.scenario.flush, 2),
+        }
+    }
+
+    pub(super) fn wake_by(&mut self, id: NodeId, at: Time) {
+        let at = at.max(self.agenda.now);
+        if let Some(process) = self.machines[id].process.as_mut().filter(|process| at < process.wakes_at) {
+            process.wakes_at = at;
+            self.plan_input(at, id, Input::Wake);
+        }
+    }
+
+    pub(super) fn plan_input(&mut self, at: Time, id: NodeId, input: Input<H::Packet>) {
+        let life = self.machines[id].life;
+        self.agenda.plan(at, Event::Input { id, life, input });
+    }
+}
