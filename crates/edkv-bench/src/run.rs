@@ -1,5 +1,6 @@
 //! One run, from starting the servers to the report.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, process, thread};
 
@@ -29,7 +30,7 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     progress.set_message("starting");
     // To answer a request costs the floor about as much as to send it costs a generator.
     let floor_threads = options.driver_for(target).generators_for(options.workload.steady_rate(), &options.workload);
-    // Where the servers share out the cores, they share all of them, whether or not some are then reserved.
+    // The order matters: the servers get their threads, the generators their cores, and the servers start on the rest.
     let lab = options.setup.start.then(|| options.setup.lab_options(target, floor_threads)).transpose()?;
     let reservation = options.clients.generators.filter(|_| options.clients.pin).map(Reservation::new).transpose()?;
     let servers = lab.map(|lab| Servers::start(lab, target, options.setup.redis_masters)).transpose()?;
@@ -42,10 +43,25 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     progress.set_message("writing every key once");
     load.preload()?;
 
+    let report = measure(options, &load, cluster, &progress)?;
+    progress.finish_and_clear();
+    if let Some(cluster) = cluster.filter(|_| report.event != Some(Event::Kill)) {
+        cluster.check_none_exited()?;
+    }
+    Ok(report)
+}
+
+/// Sends the load from other threads, and strikes with the event from one more, while this one watches.
+fn measure(
+    options: &Options,
+    load: &Arc<Load>,
+    cluster: Option<&Cluster>,
+    progress: &ProgressBar,
+) -> anyhow::Result<Report> {
     progress.set_message("warming up");
     let start = Instant::now() + options.clients.begin_at.map_or(Ok(HEAD_START), time_until)?;
     let began = start + options.workload.warm_up_time();
-    let mut report = Report::new(options, &load);
+    let mut report = Report::new(options, load);
     thread::scope(|scope| {
         let sending = scope.spawn(|| load.send(start));
         let event = report.event.zip(cluster).map(|(event, cluster)| {
@@ -55,16 +71,12 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
                 event.strike(cluster)
             })
         });
-        watch(&mut report, &load, cluster, began, &progress);
+        watch(&mut report, load, cluster, began, progress);
         if let Some(event) = event {
             report.ready_after = event.join().expect("the event panicked")?;
         }
         sending.join().expect("the load panicked")
     })?;
-    progress.finish_and_clear();
-    if let Some(cluster) = cluster.filter(|_| report.event != Some(Event::Kill)) {
-        cluster.check_none_exited()?;
-    }
     load.collect(&mut report.tally);
     report.longest_gaps = load.longest_gaps().collect();
     Ok(report)

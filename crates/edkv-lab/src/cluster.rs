@@ -175,10 +175,9 @@ impl Cluster {
 
     /// Fails with the reason why the cluster is not ready at this moment, if it is not.
     pub fn check_ready(&self) -> Result<()> {
-        let (placement, mut leaders) = (self.settled_placement()?, HashMap::new());
+        let (placement, mut leaders) = (self.placement_at_rest()?, HashMap::new());
         for node in placement.nodes.iter().map(|node| self.node(&node.id)) {
-            let (status, reason) = node.http_get("/ready")?;
-            ensure!(status == 200, "{} is {}", node.id(), reason.trim());
+            node.check_ready()?;
             let status = node.status()?;
             let groups = status.replicas.iter().chain(&status.registry);
             leaders.extend(groups.filter(|replica| replica.serving).map(|replica| (replica.shard, node)));
@@ -227,11 +226,11 @@ impl Cluster {
         self.rig.relay.network().round_trip(place, other)
     }
 
-    /// What a client in `zone` should dial instead of each node's client address.
+    /// The *detours* of a client in `zone`: what it should dial instead of each node's client address.
     ///
     /// Its own zone's nodes are reached directly. The way to the others leads through the relay, where the client is
     /// the host `clients-<zone>`. So cutting off the zone cuts off its clients too.
-    pub fn client_routes(&self, zone: &str) -> Result<HashMap<SocketAddr, SocketAddr>> {
+    pub fn client_detours(&self, zone: &str) -> Result<HashMap<SocketAddr, SocketAddr>> {
         let clients = format!("clients-{zone}");
         self.change_network(|network| network.add_host(&clients, zone));
         let way_to = |node: &Node| {

@@ -71,7 +71,7 @@ impl Cluster {
     }
 
     /// The placement, unless a move is under way or about to begin.
-    pub(crate) fn settled_placement(&self) -> Result<Placement> {
+    pub(crate) fn placement_at_rest(&self) -> Result<Placement> {
         let placement = self.current_placement()?;
         if let Some((group, placed)) = placement.groups().find(|(_, placed)| placed.is_moving()) {
             bail!("shard {group} is moving: {placed:?}");

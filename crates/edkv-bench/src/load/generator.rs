@@ -12,8 +12,8 @@ use tokio::time::sleep;
 
 use super::Load;
 use super::keys::Key;
-use super::ledger::{OpenGet, OpenPut, Wrong};
 use super::value::Stamp;
+use super::versions::{OpenGet, OpenPut, Wrong};
 use super::workload::Op;
 use crate::driver::{Driver, Miss};
 use crate::report::Tally;
@@ -68,7 +68,7 @@ impl Generator {
 
     /// Reports a value that no loss explains, since it is about to be overwritten.
     async fn is_intact(&self, key: &Key) -> bool {
-        let get = key.ledger.lock().begin_get();
+        let get = key.versions.lock().begin_get();
         let verdict = self.driver.get(key).await.map(|value| self.judge(key, get, value));
         if let Ok(Err(wrong @ (Wrong::Invented(_) | Wrong::Foreign))) = verdict {
             self.report(key, wrong);
@@ -101,23 +101,23 @@ impl Generator {
         Self::end_put(key, put, self.driver.put(key, value, durable).await)
     }
 
-    /// Enters a put in its key's ledger, and makes its value.
+    /// Enters a put among its key's versions, and makes its value.
     pub(super) fn begin_put(&self, key: &Key) -> (OpenPut, Vec<u8>) {
-        let put = key.ledger.lock().begin_put();
+        let put = key.versions.lock().begin_put();
         (put, Stamp { run: self.load.run, key: key.number, version: put.version }.encode(key.large))
     }
 
     pub(super) fn end_put(key: &Key, put: OpenPut, outcome: Result<(), Miss>) -> Result<(), Miss> {
         match &outcome {
-            Ok(()) => key.ledger.lock().acknowledged(put),
-            Err(miss) if !miss.may_apply => key.ledger.lock().close(put),
+            Ok(()) => key.versions.lock().acknowledged(put),
+            Err(miss) if !miss.may_apply => key.versions.lock().close(put),
             Err(_) => {}
         }
         outcome
     }
 
     async fn get(&self, key: &Key, reply: impl Future<Output = Result<Option<Vec<u8>>, Miss>>) -> Result<(), Miss> {
-        let get = key.ledger.lock().begin_get();
+        let get = key.versions.lock().begin_get();
         self.end_get(key, get, reply.await?);
         Ok(())
     }
@@ -140,7 +140,7 @@ impl Generator {
         }
         let stamp = Stamp::decode(&value.ok_or(Wrong::Unwritten)?, key.large);
         match stamp.filter(|stamp| stamp.key == key.number) {
-            Some(stamp) if stamp.run == self.load.run => key.ledger.lock().judge(get, stamp.version),
+            Some(stamp) if stamp.run == self.load.run => key.versions.lock().judge(get, stamp.version),
             Some(_) => Err(Wrong::Unwritten),
             None => Err(Wrong::Foreign),
         }

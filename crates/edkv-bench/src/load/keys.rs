@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::Clients;
-use super::ledger::Ledger;
+use super::versions::Versions;
 use super::workload::{Hot, Workload};
 use crate::layout::Layout;
 
@@ -51,7 +51,7 @@ pub(crate) struct Key {
     pub(crate) shard: u16,
     pub(crate) large: bool,
     pub(crate) cross_zone: bool,
-    pub(crate) ledger: Mutex<Ledger>,
+    pub(crate) versions: Mutex<Versions>,
 }
 
 impl Key {
@@ -84,7 +84,7 @@ impl Keys {
             let shard = layout.shard_of(&name(number, large));
             let zones = clients.zone.as_ref().zip(layout.shards[shard].home_zone.as_ref());
             let cross_zone = zones.is_some_and(|(ours, home)| ours != home);
-            Key { number, shard: shard as u16, large, cross_zone, ledger: Mutex::default() }
+            Key { number, shard: shard as u16, large, cross_zone, versions: Mutex::default() }
         };
         let mut all: Vec<Key> = match workload.hot {
             None => (0..workload.keys).map(|number| key(number, false)).collect(),

@@ -1,19 +1,19 @@
 //! Sending a workload, and checking what comes back.
 //!
 //! A few threads, each a [`Generator`] with its own event loop and connections, send equal shares of the traffic.
-//! They share only the keys' [ledgers](ledger), so that any thread can take any key and a hot one has them all.
+//! They share only the keys' [`versions`], so that any thread can take any key and a hot one has them all.
 
 mod arrivals;
 mod gaps;
 mod generator;
 mod keys;
-mod ledger;
 mod open_loop;
 mod pacer;
 mod prompt;
 mod queues;
 mod schedule;
 pub(crate) mod value;
+mod versions;
 mod workload;
 
 use std::collections::BTreeSet;

@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::iter;
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Context;
 use std::time::{Duration, Instant};
 
 use tokio::task::coop::unconstrained;
@@ -44,55 +45,77 @@ struct Ended {
     outcome: Result<(), Miss>,
 }
 
+struct OpenLoop {
+    generator: Rc<Generator>,
+    /// When the warm-up begins.
+    start: Instant,
+    /// The prompt calls in flight, in a queue for each shard.
+    queues: Queues<Sent>,
+}
+
 /// Sends this thread's share of the traffic, whose warm-up begins at `start`, and waits for the last answer.
 pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Result<()> {
-    let load = &*generator.load;
+    let load = generator.load.clone();
     let pacer = Pacer::new(load.rate / (load.generators() as f64) < load.driver.restless_rate())?;
-    let mut schedule = Schedule::new(load, generator.index);
-    let mut queues = Queues::new(load.layout.shards.len());
-    // Each task, and each call on a plain connection, holds one reference to the generator.
-    let in_flight = |queues: &Queues<_>| queues.len() + Rc::strong_count(&generator) - 1;
+    let mut schedule = Schedule::new(&load, generator.index);
+    let mut open_loop = OpenLoop { generator, start, queues: Queues::new(load.layout.shards.len()) };
     let mut next_turn = schedule.next_due();
     while let Some(turn) = next_turn {
         let mut pause = pin!(pacer.wait_until(start + turn));
-        let collect = poll_fn(|context| {
-            // No answer can come during a sweep, since this is the thread that would read it.
-            let now = start.elapsed();
-            queues.sweep(|&mut Sent { request, started_at, ref mut prompt }| {
-                let outcome = prompt.poll(&generator, &load.keys.all[request.key], context);
-                outcome.map(|outcome| record(&generator, Ended { request, started_at, outcome }, now))
-            });
+        let between_turns = poll_fn(|context| {
+            open_loop.collect_answers(context);
             pause.as_mut().poll(context)
         });
-        unconstrained(collect).await?;
+        unconstrained(between_turns).await?;
 
         let now = start.elapsed();
         for request in iter::from_fn(|| schedule.take_due(now)).take(MAX_STARTS_PER_TURN) {
-            let key = &load.keys.all[request.key];
-            let refuse = |reason| {
-                record(&generator, Ended { request, started_at: now, outcome: Err(Miss::refused(reason)) }, now)
-            };
-            if now - request.due > load.workload.timeout {
-                refuse("the generator fell behind");
-            } else if in_flight(&queues) >= MAX_IN_FLIGHT {
-                refuse("too many in flight");
-            } else if let Some(prompt) = Prompt::send(&generator, request.op, key) {
-                queues.push(key.shard.into(), Sent { request, started_at: now, prompt });
-            } else if let Driver::Plain(plain) = &generator.driver
-                && !matches!(request.op, Op::Sync | Op::BurstSync)
-            {
-                send_plainly(&generator, plain, request, start);
-            } else {
-                spawn_local(perform(generator.clone(), request, start));
-            }
+            open_loop.send(request, now);
         }
         next_turn = match schedule.next_due() {
             Some(overdue) if overdue <= now => Some(now),
             Some(due) => Some(due.max(now + load.clients.turn)),
-            None => (in_flight(&queues) > 0).then_some(now + CLOSING_TURN),
+            None => (open_loop.in_flight() > 0).then_some(now + CLOSING_TURN),
         };
     }
     Ok(())
+}
+
+impl OpenLoop {
+    fn in_flight(&self) -> usize {
+        // Each task, and each call on a plain connection, holds one reference to the generator.
+        self.queues.len() + Rc::strong_count(&self.generator) - 1
+    }
+
+    fn collect_answers(&mut self, context: &mut Context) {
+        // No answer can come during a sweep, since this is the thread that would read it.
+        let (generator, now) = (&self.generator, self.start.elapsed());
+        self.queues.sweep(|&mut Sent { request, started_at, ref mut prompt }| {
+            let outcome = prompt.poll(generator, &generator.load.keys.all[request.key], context);
+            outcome.map(|outcome| record(generator, Ended { request, started_at, outcome }, now))
+        });
+    }
+
+    /// Starts a request in the cheapest way that its kind and the driver allow.
+    fn send(&mut self, request: Request, now: Duration) {
+        let generator = &self.generator;
+        let key = &generator.load.keys.all[request.key];
+        let refuse =
+            |reason| record(generator, Ended { request, started_at: now, outcome: Err(Miss::refused(reason)) }, now);
+        if now - request.due > generator.load.workload.timeout {
+            refuse("the generator fell behind");
+        } else if self.in_flight() >= MAX_IN_FLIGHT {
+            refuse("too many in flight");
+        } else if let Some(prompt) = Prompt::send(generator, request.op, key) {
+            self.queues.push(key.shard.into(), Sent { request, started_at: now, prompt });
+        } else if let Driver::Plain(plain) = &generator.driver
+            && !matches!(request.op, Op::Sync | Op::BurstSync)
+        {
+            send_plainly(generator, plain, request, self.start);
+        } else {
+            spawn_local(perform(generator.clone(), request, self.start));
+        }
+    }
 }
 
 /// Starts a put or a get on a plain connection. Whichever task reads the answer checks and records it.
@@ -107,7 +130,7 @@ fn send_plainly(generator: &Rc<Generator>, plain: &Plain, request: Request, star
             end(&this, started, Generator::end_put(&this.load.keys.all[request.key], put, outcome));
         });
     } else {
-        let get = key.ledger.lock().begin_get();
+        let get = key.versions.lock().begin_get();
         plain.get(key, move |started, value: Result<_, _>| {
             end(&this, started, value.map(|value| this.end_get(&this.load.keys.all[request.key], get, value)));
         });

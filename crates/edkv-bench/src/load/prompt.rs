@@ -7,7 +7,7 @@ use edkv_client::{Answer, Pending};
 
 use super::generator::Generator;
 use super::keys::Key;
-use super::ledger::{OpenGet, OpenPut};
+use super::versions::{OpenGet, OpenPut};
 use super::workload::Op;
 use crate::driver::{Driver, Miss};
 
@@ -27,7 +27,7 @@ impl Prompt {
                 Some(Self::Put(put, client.writers.put(key.name(), value)))
             }
             Op::Get | Op::LargeGet => {
-                let get = key.ledger.lock().begin_get();
+                let get = key.versions.lock().begin_get();
                 Some(Self::Get(get, client.writers.get(key.name())))
             }
             _ => None,

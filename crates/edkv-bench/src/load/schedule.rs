@@ -1,6 +1,6 @@
 //! One generator's requests, drawn a little ahead of their time.
 //!
-//! Millions of keys fit in no cache, and waiting for one key's ledger takes longer than all the rest of a request. But
+//! Millions of keys fit in no cache, and waiting for one key's versions takes longer than all the rest of a request. But
 //! an open loop knows its future. So requests are drawn many at a time, and their keys are then read in a loop that
 //! does nothing else, in which the processor fetches them side by side.
 

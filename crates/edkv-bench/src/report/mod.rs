@@ -32,7 +32,7 @@ pub struct Report {
     pub workload: Workload,
     /// What befell a node on the way.
     pub event: Option<Event>,
-    /// If that node was started again, how long it took from then until `/ready`.
+    /// How long that took to be over: for a node to be ready again, or for a drain or a backup to end.
     pub ready_after: Option<Duration>,
     /// How many threads sent the load.
     pub generators: usize,
@@ -41,7 +41,7 @@ pub struct Report {
     /// The cores' worth of time for which a hypervisor kept this machine waiting. Much above zero, it sets the tail.
     pub stolen_cores: f64,
     /// The cost of the servers about once a second, if the benchmark started them.
-    pub usage: Vec<Usage>,
+    pub usage: Vec<Sample>,
     /// For each shard, the longest time that it answered nothing.
     pub longest_gaps: BTreeMap<u16, Duration>,
     /// What the clients saw.
@@ -50,7 +50,7 @@ pub struct Report {
 
 /// What all the servers together have used at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Usage {
+pub struct Sample {
     /// Seconds since the measurement began.
     pub at: f64,
     /// How many processes are running.

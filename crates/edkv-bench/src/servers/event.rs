@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use edkv_cluster::Order;
-use edkv_lab::{Cluster, Node, wait_for};
+use edkv_lab::{Cluster, Node};
 use serde::{Deserialize, Serialize};
 
 /// A fault, or a piece of planned work.
@@ -33,27 +33,41 @@ impl Event {
         matches!(self, Event::Kill | Event::Cut | Event::Restart)
     }
 
-    /// Makes it happen. If the cluster is to be ready again afterwards, returns how long that took.
+    /// Makes it happen. Unless it is for good, returns how long it took to be over.
     pub(crate) fn strike(self, cluster: &Cluster) -> anyhow::Result<Option<Duration>> {
-        let node = if self == Event::Wipe { follower(cluster)? } else { cluster.home_node(0) };
+        let leader = cluster.home_node(0);
         match self {
-            Event::Cut => cluster.change_network(|network| network.cut_off(&[node.id()])),
-            Event::Handover => node.stop()?,
-            Event::Kill | Event::Restart | Event::Wipe => node.kill_sparing_executor(),
-            Event::Drain | Event::Backup => {}
+            Event::Kill => {
+                leader.kill_sparing_executor();
+                Ok(None)
+            }
+            Event::Cut => {
+                cluster.change_network(|network| network.cut_off(&[leader.id()]));
+                Ok(None)
+            }
+            Event::Handover => {
+                leader.stop()?;
+                timed(|| start(leader))
+            }
+            Event::Restart => {
+                leader.kill_sparing_executor();
+                timed(|| start(leader))
+            }
+            Event::Wipe => {
+                let follower = follower(cluster)?;
+                follower.kill_sparing_executor();
+                follower.wipe_disk()?;
+                timed(|| start(follower))
+            }
+            Event::Drain => timed(|| drain(cluster, leader)),
+            Event::Backup => timed(|| back_up(cluster)),
         }
-        if self == Event::Wipe {
-            node.wipe_disk()?;
-        }
-        let began = Instant::now();
-        match self {
-            Event::Kill | Event::Cut => return Ok(None),
-            Event::Wipe | Event::Handover | Event::Restart => start(node)?,
-            Event::Drain => drain(cluster, node)?,
-            Event::Backup => back_up(cluster)?,
-        }
-        Ok(Some(began.elapsed()))
     }
+}
+
+fn timed(work: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<Option<Duration>> {
+    let began = Instant::now();
+    work().map(|()| Some(began.elapsed()))
 }
 
 fn follower(cluster: &Cluster) -> anyhow::Result<&Node> {
@@ -64,11 +78,7 @@ fn follower(cluster: &Cluster) -> anyhow::Result<&Node> {
 
 fn start(node: &Node) -> anyhow::Result<()> {
     node.start()?;
-    wait_for(&format!("{} to be ready", node.id()), || {
-        let (status, reason) = node.http_get("/ready")?;
-        ensure!(status == 200, "{reason}");
-        Ok(())
-    })
+    node.wait_ready()
 }
 
 fn drain(cluster: &Cluster, node: &Node) -> anyhow::Result<()> {

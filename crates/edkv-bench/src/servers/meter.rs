@@ -6,7 +6,7 @@ use std::time::Instant;
 use edkv_lab::{Cluster, Node};
 
 use crate::Target;
-use crate::report::Usage;
+use crate::report::Sample;
 
 /// Each is `edkv_<name>_total` in a node's metrics.
 const COUNTERS: [&str; 3] = ["flushes", "peer_packets", "elections"];
@@ -19,8 +19,8 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    pub(crate) fn sample(&mut self, cluster: &Cluster, target: Target, began: Instant) -> Usage {
-        let mut total = Usage { at: began.elapsed().as_secs_f64(), ..Usage::default() };
+    pub(crate) fn sample(&mut self, cluster: &Cluster, target: Target, began: Instant) -> Sample {
+        let mut total = Sample { at: began.elapsed().as_secs_f64(), ..Sample::default() };
         let running: Vec<_> = cluster.members().into_iter().filter_map(|node| Some((node, node.pid()?))).collect();
         // The kernel's accounts come first, all at nearly the same moment. The rest may be slow.
         for (pid, usage) in running.iter().filter_map(|&(node, pid)| Some((pid, node.usage().ok()?))) {
@@ -43,15 +43,9 @@ impl Meter {
     }
 
     fn scrape(&mut self, node: &Node, pid: u32) {
-        let Ok((200, metrics)) = node.http_get("/metrics") else { return };
-        let found = COUNTERS.into_iter().filter_map(|name| Some(((pid, name), counter(&metrics, name)?)));
+        let Ok(metrics) = node.metrics() else { return };
+        let count = |name| metrics.get(&format!("edkv_{name}_total"));
+        let found = COUNTERS.into_iter().filter_map(|name| Some(((pid, name), count(name)?)));
         self.counters.extend(found);
     }
-}
-
-/// The sum of a counter over all its labels, in Prometheus's text format.
-fn counter(metrics: &str, name: &str) -> Option<f64> {
-    let name = format!("edkv_{name}_total");
-    let lines = metrics.lines().filter(|line| line.split(['{', ' ']).next() == Some(&name));
-    lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|sum, count| sum + count)
 }

@@ -95,7 +95,7 @@ impl Servers {
         let Some(zone) = zone else { return Ok(self.layout.clone()) };
         let zones = self.cluster.file().zones();
         ensure!(zones.contains(&zone), "there is no zone {zone}, only {}", zones.join(", "));
-        Ok(Layout { detours: self.cluster.client_routes(zone)?, ..self.layout.clone() })
+        Ok(Layout { detours: self.cluster.client_detours(zone)?, ..self.layout.clone() })
     }
 }
 
@@ -116,6 +116,7 @@ impl Setup {
             secure: self.secure && target == Target::Edkv,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
         };
+        // A fair share is fixed now, of all the cores, though the generators may go on to reserve some.
         options.threads = options.threads_per_node().map_or(options.threads, Threads::Each);
         if options.leader_zones.is_empty() {
             let follower_zones = usize::from(self.event == Some(Event::Wipe));

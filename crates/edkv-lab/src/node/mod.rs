@@ -1,6 +1,7 @@
 //! One node of a lab cluster: starting it, and the faults that strike its process.
 
 mod disk;
+mod metrics;
 mod observe;
 mod slow;
 
@@ -19,6 +20,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 pub use self::disk::DiskFile;
+pub use self::metrics::Metrics;
 pub use self::observe::Usage;
 pub use self::slow::Slowness;
 use self::slow::Throttle;

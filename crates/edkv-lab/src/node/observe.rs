@@ -11,9 +11,9 @@ use edkv_wire::status::NodeStatus;
 use rustix::param::{clock_ticks_per_second, page_size};
 use serde::de::DeserializeOwned;
 
-use super::{Node, State};
+use super::{Metrics, Node, State};
 use crate::connection::http_get;
-use crate::{Connection, PATIENCE};
+use crate::{Connection, PATIENCE, wait_for};
 
 /// How long a question may take. A waiter that gets no answer in this time asks again.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,6 +78,30 @@ impl Node {
     pub fn http_get(&self, path: &str) -> Result<(u16, String)> {
         self.ensure_can_answer()?;
         http_get(self.addresses.http, path, PROBE_TIMEOUT)
+    }
+
+    /// Fails with the reason that its `/ready` gives, if it is not ready at this moment.
+    pub fn check_ready(&self) -> Result<()> {
+        let (status, reason) = self.http_get("/ready")?;
+        ensure!(status == 200, "{} is {}", self.id, reason.trim());
+        Ok(())
+    }
+
+    /// Waits until it is ready.
+    pub fn wait_ready(&self) -> Result<()> {
+        wait_for(&format!("{} to be ready", self.id), || self.check_ready())
+    }
+
+    /// Its metrics.
+    pub fn metrics(&self) -> Result<Metrics> {
+        let (status, text) = self.http_get("/metrics")?;
+        ensure!(status == 200, "{} answered /metrics with {status}", self.id);
+        Ok(Metrics(text))
+    }
+
+    /// One of them, as [`Metrics::get`] finds it.
+    pub fn metric(&self, wanted: &str) -> Result<f64> {
+        self.metrics()?.get(wanted).with_context(|| format!("{} reports no {wanted}", self.id))
     }
 
     /// What its present process has cost.

@@ -70,7 +70,7 @@ impl Workload {
 }
 
 /// Where the clients of each zone dial, for each client address that they cannot dial as it stands.
-pub type Routes = Vec<HashMap<String, String>>;
+pub type Detours = Vec<HashMap<String, String>>;
 
 /// Clients at work. Dropping it stops them.
 pub struct Load {
@@ -82,7 +82,7 @@ pub struct Load {
 struct Shared {
     file: ClusterFile,
     placement: Placement,
-    routes: Routes,
+    detours: Detours,
     credentials: Credentials,
     workload: Workload,
     keys: Keys,
@@ -110,7 +110,7 @@ impl Load {
     pub fn start(
         file: &ClusterFile,
         shards: Range<u32>,
-        routes: Routes,
+        detours: Detours,
         credentials: Credentials,
         workload: Workload,
     ) -> Self {
@@ -120,7 +120,7 @@ impl Load {
             board: Board::new(file.shards),
             file: file.clone(),
             placement,
-            routes,
+            detours,
             credentials,
             workload,
             began: Instant::now(),
@@ -224,8 +224,8 @@ impl Shared {
 
     /// A new client in `zone`. It waits for a cluster that is down.
     async fn connect(&self, zone: usize) -> Result<Client> {
-        let routes = self.routes.get(zone).cloned().unwrap_or_default();
-        let dial = Arc::new(move |address: &str| routes.get(address).map_or(address, String::as_str).to_owned());
+        let detours = self.detours.get(zone).cloned().unwrap_or_default();
+        let dial = Arc::new(move |address: &str| detours.get(address).map_or(address, String::as_str).to_owned());
         let seeds: Vec<String> = self.file.nodes.iter().map(|node| dial(&node.client)).collect();
         let options = edkv_client::Options { dial, credentials: self.credentials.clone(), ..Default::default() };
         let deadline = Instant::now() + self.workload.patience;

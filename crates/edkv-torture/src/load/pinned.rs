@@ -48,7 +48,7 @@ struct Pinned {
     held: Vec<u32>,
     at_home: Vec<u32>,
     /// How many times as long as usual its gaps are.
-    slowness: u32,
+    stretch: u32,
     /// The node's latest answer about each shard: where the next sync starts.
     latest: RefCell<HashMap<u32, Answered>>,
 }
@@ -60,7 +60,7 @@ pub(super) fn start(desk: &Rc<Desk>) {
     let held_by = |node: &Node| Vec::from_iter(placement.shards_on(node.number).filter(|&shard| keys.is_busy(shard)));
     let of_zone = placement.nodes.iter().filter(|node| node.zone == zone);
     let nodes: Vec<_> = of_zone.map(|node| (node, held_by(node))).filter(|(_, held)| !held.is_empty()).collect();
-    let slowness = nodes.len().div_ceil(NODES_AT_FULL_RATE) as u32;
+    let stretch = nodes.len().div_ceil(NODES_AT_FULL_RATE) as u32;
     for (node, held) in nodes {
         let pinned = Rc::new(Pinned {
             desk: desk.clone(),
@@ -68,7 +68,7 @@ pub(super) fn start(desk: &Rc<Desk>) {
             address: node.client.clone(),
             at_home: held.iter().copied().filter(|&shard| placement.home_node(shard) == node).collect(),
             held,
-            slowness,
+            stretch,
             latest: RefCell::default(),
         });
         spawn_local(pinned.clone().keep_calling(Calls::Prompt));
@@ -94,7 +94,7 @@ impl Pinned {
         let (mut inbox, mut outbox, mut is_flushed) = (Vec::new(), Vec::new(), true);
         let mut greetings = self.greet(&mut outbox);
         let gap = if matches!(calls, Calls::Prompt) { PROMPT_GAP } else { WAITING_GAP };
-        let mut ticks = interval(gap * self.slowness);
+        let mut ticks = interval(gap * self.stretch);
 
         while !shared.is_stopped() {
             tokio::select! {

@@ -1,8 +1,8 @@
 //! Scripts that change the cluster under load: first as an operator would wish, and then with crashes in the middle.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use edkv_cluster::Order;
-use edkv_lab::{Cluster, Node, wait_for};
+use edkv_lab::{Cluster, Node, wait_for, wait_until};
 
 use super::aim::MAX_REPEATS;
 use super::{Setup, Stage, expect, processes};
@@ -27,20 +27,20 @@ pub(super) fn drain(stage: &mut Stage) -> Result<()> {
     let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
     let elsewhere = || elections(&cluster.nodes()[1..]);
     let before = elsewhere()?;
-    if stage.lease > stage.beat {
+    if stage.lease > stage.spell {
         // A new replica counts only after a lease, so with a long one the moves had better go side by side.
         cluster.order(&Order::Pace(u32::MAX))?;
     }
 
     let new = cluster.add_node(old.zone())?;
-    settle(stage, format!("{} is added", new.id()))?;
+    await_order(stage, format!("{} is added", new.id()))?;
     cluster.order(&Order::Drain(old.id().to_owned()))?;
-    settle(stage, format!("{} is drained", old.id()))?;
+    await_order(stage, format!("{} is drained", old.id()))?;
     old.restart()?;
     cluster.order(&Order::Undrain(old.id().to_owned()))?;
-    settle(stage, format!("{} has been restarted, and fills again", old.id()))?;
+    await_order(stage, format!("{} has been restarted, and fills again", old.id()))?;
     cluster.order(&Order::Remove(new.id().to_owned()))?;
-    settle(stage, format!("{} is removed", new.id()))?;
+    await_order(stage, format!("{} is removed", new.id()))?;
 
     let won = elsewhere()? - before;
     stage.expect(move |_| Line::new("Leaders stay in their zone", won == 0, format!("other zones won {won} terms")));
@@ -73,11 +73,11 @@ pub(super) fn interrupted(stage: &mut Stage) -> Result<()> {
     shift(old, new)?;
     await_moves(cluster)?;
     cluster.kill_all();
-    stage.hold("The power fails during a drain".to_owned(), Stranded::Everybody, stage.beat)?;
+    stage.hold("The power fails during a drain".to_owned(), Stranded::Everybody, stage.spell)?;
     cluster.members().into_iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
     cluster.order(&Order::Pace(4))?;
     cluster.order(&Order::Remove(old.id().to_owned()))?;
-    settle(stage, format!("{} is removed", old.id()))
+    await_order(stage, format!("{} is removed", old.id()))
 }
 
 /// A node dies for good. Its replacement crashes too, and then the old machine comes back after all.
@@ -86,10 +86,7 @@ pub(super) fn replace(stage: &mut Stage) -> Result<()> {
     let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
     let trapped = stage.cut_off_and_kill(old, stage.lease / 2)?;
     // Healing may deliver what the dead node had sent, and before a failover that would save the puts that it took.
-    wait_for("a failover", || {
-        ensure!(stage.load.board().has_left_behind(&trapped), "no other leader has taken a put");
-        Ok(())
-    })?;
+    wait_until("another leader to take a put", || Ok(stage.load.board().has_left_behind(&trapped)))?;
     cluster.heal();
     let new = cluster.start_spare(old.zone())?;
     cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
@@ -120,10 +117,10 @@ pub(super) fn home(stage: &mut Stage) -> Result<()> {
         stage.cut_off(&[old]);
         stage.hold_cut_off(old, stage.lease / 2)?;
         stage.kill(old)?;
-        stage.fail_over_and_recover(old, &how)?;
+        stage.fail_over_and_revive(old, &how)?;
 
         stage.cut_off_and_kill(new, stage.lease / 2)?;
-        stage.fail_over_and_recover(new, &how)?;
+        stage.fail_over_and_revive(new, &how)?;
     }
     Ok(())
 }
@@ -140,27 +137,22 @@ fn crash_amid_moves(stage: &mut Stage, node: &Node, how: &str, harm: fn(&Node) -
     stage.hold(format!("{} is cut off", node.id()), Stranded::Nobody, stage.lease / 2)?;
     stage.kill(node)?;
     harm(node)?;
-    stage.hold(format!("{} {how}", node.id()), Stranded::Nobody, stage.beat)?;
+    stage.hold(format!("{} {how}", node.id()), Stranded::Nobody, stage.spell)?;
     let has_trapped_puts = stage.load.board().has_left_behind(&trapped);
     stage.cluster.heal();
     node.start()?;
     // Until then it counts as a failure, and the next would be one too many.
-    wait_for(&format!("{} to be ready", node.id()), || {
-        let (status, why) = node.http_get("/ready")?;
-        ensure!(status == 200, "{why}");
-        Ok(has_trapped_puts)
-    })
+    node.wait_ready().map(|()| has_trapped_puts)
 }
 
 fn await_moves(cluster: &Cluster) -> Result<()> {
-    wait_for("a move to be under way", || {
-        ensure!(cluster.current_placement()?.groups().any(|(_, placed)| placed.is_moving()), "none is");
-        Ok(())
+    wait_until("a move to be under way", || {
+        Ok(cluster.current_placement()?.groups().any(|(_, placed)| placed.is_moving()))
     })
 }
 
-/// Waits until the last order has been carried out, and then for a beat.
-fn settle(stage: &mut Stage, what: String) -> Result<()> {
+/// Waits until the last order has been carried out, and then for a spell.
+fn await_order(stage: &mut Stage, what: String) -> Result<()> {
     let cluster = stage.cluster;
     stage.note(what, Stranded::Nobody, || cluster.wait_ready())?;
     stage.heal()
@@ -168,10 +160,5 @@ fn settle(stage: &mut Stage, what: String) -> Result<()> {
 
 /// How many terms these nodes have won since they started.
 fn elections(nodes: &[Node]) -> Result<u64> {
-    let won = |node: &Node| -> Result<u64> {
-        let (_, metrics) = node.http_get("/metrics")?;
-        let count = metrics.lines().find_map(|line| line.strip_prefix("edkv_elections_total "));
-        Ok(count.context("it does not count its elections")?.parse()?)
-    };
-    nodes.iter().map(won).sum()
+    nodes.iter().map(|node| Ok(node.metric("edkv_elections_total")? as u64)).sum()
 }

@@ -23,7 +23,7 @@ pub(super) fn old(stage: &mut Stage) -> Result<()> {
         let victim = round.victim(stage);
         stage.kill(victim)?;
         stage.note(format!("{}'s disk is copied", victim.id()), Stranded::Nobody, || victim.save_disk())?;
-        stage.recover()?;
+        stage.revive()?;
     }
     twice(stage, "has an old copy of its disk", |stage, node, round| {
         stage.kill(node)?;
@@ -66,7 +66,7 @@ impl Round {
 fn twice(stage: &mut Stage, how: &str, spoil: impl Fn(&Stage, &Node, Round) -> Result<()>) -> Result<()> {
     let victim = Round::Alone.victim(stage);
     spoil(stage, victim, Round::Alone)?;
-    stage.fail_over_and_recover(victim, how)?;
+    stage.fail_over_and_revive(victim, how)?;
 
     let nodes: Vec<&Node> = stage.nodes().iter().collect();
     let (holders, victim, laggards) =
@@ -82,6 +82,6 @@ fn twice(stage: &mut Stage, how: &str, spoil: impl Fn(&Stage, &Node, Round) -> R
     });
     victim.start()?;
     let what = format!("{} {how}. The only other full copies are out of reach: {}", victim.id(), names(holders));
-    stage.hold(what, stage.pinned_to(holders), stage.lease * 4 + stage.beat * 3)?;
+    stage.hold(what, stage.pinned_to(holders), stage.lease * 4 + stage.spell * 3)?;
     stage.heal()
 }

@@ -73,7 +73,7 @@ pub struct Setup {
     /// The load.
     pub workload: Workload,
     /// How long the cluster is left to work between faults, and the unit of how long faults last.
-    pub beat: Duration,
+    pub spell: Duration,
     /// Whether other work may stall the nodes for a second or so. Scenarios that expect *no* failover or backpressure
     /// then lengthen the lease and the window, so that only their own faults can cause one.
     pub busy_machine: bool,
@@ -86,14 +86,14 @@ impl Setup {
         // A report quotes the last lines of a node that dies, and a backtrace would push the reason out of them.
         let env = vec![("RUST_BACKTRACE".to_owned(), "0".to_owned())];
         let cluster = edkv_lab::Options { replicas, rtt, env, ..edkv_lab::Options::new(server) };
-        Self { cluster, workload: Workload::FULL, beat: Duration::from_millis(1500), busy_machine: false }
+        Self { cluster, workload: Workload::FULL, spell: Duration::from_millis(1500), busy_machine: false }
     }
 
     /// The same faults in less time, under a load that two shared cores can carry.
     pub fn short(server: impl Into<PathBuf>, replicas: usize) -> Self {
         let cluster =
             edkv_lab::Options { shards: 16, threads: Threads::Each(2), ..Self::full(server, replicas).cluster };
-        Self { cluster, workload: Workload::LIGHT, beat: Duration::from_millis(400), busy_machine: true }
+        Self { cluster, workload: Workload::LIGHT, spell: Duration::from_millis(400), busy_machine: true }
     }
 }
 

@@ -33,7 +33,7 @@ pub(super) fn slow(stage: &mut Stage) -> Result<()> {
     let trickle = Congestion { bytes_per_second: Some(64 << 10), ..delay };
 
     laggard.slow(Slowness { congestion: trickle, ..Slowness::default() })?;
-    let span = stage.hold(format!("{} is slow", laggard.id()), Stranded::Nobody, (stage.beat * 16).max(age * 3))?;
+    let span = stage.hold(format!("{} is slow", laggard.id()), Stranded::Nobody, (stage.spell * 16).max(age * 3))?;
     stage.expect(expect::no_backpressure(span));
     let excess = leader.usage()?.rss_bytes.saturating_sub(healthy.usage()?.rss_bytes);
     let basis = format!("{} MiB above a healthy follower's, of {} allowed", excess >> 20, LEADER_ALLOWANCE >> 20);
@@ -48,7 +48,7 @@ pub(super) fn slow(stage: &mut Stage) -> Result<()> {
     let span = stage.hold(
         format!("{} too: a slow majority", names(&more)),
         Stranded::Nobody,
-        (stage.beat * 2).max(age * 3),
+        (stage.spell * 2).max(age * 3),
     )?;
     stage.expect(expect::backpressure(span));
 
@@ -56,12 +56,11 @@ pub(super) fn slow(stage: &mut Stage) -> Result<()> {
     stage.cut_off_and_kill(leader, age)?;
     congest(Congestion::default());
     laggard.resume();
-    stage.fail_over_and_recover(leader, "is killed")
+    stage.fail_over_and_revive(leader, "is killed")
 }
 
 pub(super) fn partitions(stage: &mut Stage) -> Result<()> {
     let nodes = stage.nodes();
-    let others = |node: &Node| -> Vec<&Node> { nodes.iter().filter(|other| other.id() != node.id()).collect() };
     let (mute, deaf, bridge) = (&nodes[0], &nodes[1], &nodes[2]);
     let cluster = stage.cluster;
     stage.expect(expect::faults_bite);
@@ -69,12 +68,12 @@ pub(super) fn partitions(stage: &mut Stage) -> Result<()> {
     let what = format!("{} hears, but is not heard", mute.id());
     stage.trap_puts(
         mute,
-        |_| others(mute).into_iter().for_each(|other| silence(cluster, mute, other)),
+        |stage| silence(cluster, &[mute], &stage.all_but(&[mute])),
         |stage| stage.hold_through_failover(what.clone(), stage.pinned_to(&[mute]), &[mute]),
     )?;
     stage.heal()?;
 
-    others(deaf).into_iter().for_each(|other| silence(cluster, other, deaf));
+    silence(cluster, &stage.all_but(&[deaf]), &[deaf]);
     stage.hold_through_failover(
         format!("{} is heard, but does not hear", deaf.id()),
         stage.pinned_to(&[deaf]),
@@ -86,19 +85,22 @@ pub(super) fn partitions(stage: &mut Stage) -> Result<()> {
     stage.hold_through_failover(format!("{} cannot reach each other", names(&[mute, deaf])), Stranded::Nobody, &[])?;
     stage.heal()?;
 
-    for from in others(bridge) {
-        others(bridge).into_iter().for_each(|to| silence(cluster, from, to));
-    }
+    let spokes = stage.all_but(&[bridge]);
+    silence(cluster, &spokes, &spokes);
     stage.hold(
         format!("Every node reaches {} only", bridge.id()),
         Stranded::Nobody,
-        stage.lease * 2 + stage.beat * 2,
+        stage.lease * 2 + stage.spell * 2,
     )?;
     stage.heal()
 }
 
-fn silence(cluster: &Cluster, from: &Node, to: &Node) {
-    cluster.change_network(|network| network.cut_one_way(from.id(), to.id()));
+fn silence(cluster: &Cluster, senders: &[&Node], receivers: &[&Node]) {
+    for from in senders {
+        for to in receivers {
+            cluster.change_network(|network| network.cut_one_way(from.id(), to.id()));
+        }
+    }
 }
 
 pub(super) fn zone_cut(stage: &mut Stage) -> Result<()> {
@@ -117,7 +119,7 @@ pub(super) fn zone_cut(stage: &mut Stage) -> Result<()> {
 
 pub(super) fn no_majority(stage: &mut Stage) -> Result<()> {
     let nodes: Vec<&Node> = stage.nodes().iter().collect();
-    let outage = stage.cluster.file().window.age + stage.lease + stage.beat * 2;
+    let outage = stage.cluster.file().window.age + stage.lease + stage.spell * 2;
 
     nodes.chunks(stage.minority()).for_each(|side| stage.cut_off(side));
     stage.hold("The cluster is split into minorities".to_owned(), Stranded::Everybody, outage)?;
@@ -126,5 +128,5 @@ pub(super) fn no_majority(stage: &mut Stage) -> Result<()> {
     let majority = &nodes[stage.minority()..];
     majority.iter().try_for_each(|node| stage.kill(node))?;
     stage.hold(format!("{} are killed", names(majority)), Stranded::Everybody, outage)?;
-    stage.recover()
+    stage.revive()
 }

@@ -25,7 +25,7 @@ pub(super) fn sigterm(stage: &mut Stage) -> Result<()> {
     stage.expect(expect::no_sync_fails);
     for node in stage.nodes() {
         stage.note(format!("{} is sent SIGTERM, and hands over", node.id()), Stranded::Nobody, || node.stop())?;
-        stage.fail_over_and_recover(node, "is down")?;
+        stage.fail_over_and_revive(node, "is down")?;
     }
     Ok(())
 }
@@ -35,10 +35,10 @@ pub(super) fn kill(stage: &mut Stage) -> Result<()> {
     for node in stage.nodes() {
         stage.kill(node)?;
         stage.hold(format!("{} is killed, and started again at once", node.id()), Stranded::Nobody, Duration::ZERO)?;
-        stage.recover()?;
+        stage.revive()?;
 
         stage.cut_off_and_kill(node, LAST_MOMENTS)?;
-        stage.fail_over_and_recover(node, "is killed")?;
+        stage.fail_over_and_revive(node, "is killed")?;
     }
     Ok(())
 }
@@ -63,22 +63,22 @@ pub(super) fn will(stage: &mut Stage) -> Result<()> {
 
 /// Returns how many elections the others began early, because of this node's wills.
 fn kill_thrice(stage: &mut Stage, node: &Node) -> Result<u64> {
-    let others = stage.nodes().iter().filter(|other| other.id() != node.id());
-    let used_at = |other: &Node| Ok(other.status()?.replicas.iter().map(|replica| replica.wills_used).sum::<u64>());
-    let wills_used = || others.clone().map(used_at).sum::<Result<u64>>();
+    let others = stage.all_but(&[node]);
+    let used_at = |other: &&Node| Ok(other.status()?.replicas.iter().map(|replica| replica.wills_used).sum::<u64>());
+    let wills_used = || others.iter().map(used_at).sum::<Result<u64>>();
     let before = wills_used()?;
 
     stage.kill_by(node, Node::kill_sparing_executor)?;
-    stage.fail_over_and_recover(node, "is killed, and its will is sent")?;
+    stage.fail_over_and_revive(node, "is killed, and its will is sent")?;
 
     stage.kill_by(node, Node::kill_sparing_executor)?;
     stage.hold(format!("{} is killed, and races its will", node.id()), Stranded::Nobody, Duration::ZERO)?;
-    stage.recover()?;
+    stage.revive()?;
 
     node.pause();
     stage.hold(format!("{} is paused for its lease", node.id()), Stranded::Nobody, stage.lease)?;
     stage.kill_by(node, Node::kill_sparing_executor)?;
-    stage.fail_over_and_recover(node, "is killed, and its will comes late")?;
+    stage.fail_over_and_revive(node, "is killed, and its will comes late")?;
     Ok(wills_used()? - before)
 }
 
@@ -88,7 +88,7 @@ pub(super) fn divergent_tail(stage: &mut Stage) -> Result<()> {
     stage.expect(expect::faults_bite);
     for node in stage.nodes() {
         stage.cut_off_and_kill(node, stage.lease)?;
-        stage.fail_over_and_recover(node, "is killed, with a tail on its disk")?;
+        stage.fail_over_and_revive(node, "is killed, with a tail on its disk")?;
     }
     Ok(())
 }
@@ -123,21 +123,21 @@ pub(super) fn kill_all(stage: &mut Stage) -> Result<()> {
     let kill_everyone = |stage: &mut Stage, what: &str| {
         stage.cluster.check_none_exited()?;
         stage.cluster.kill_all();
-        stage.hold(what.to_owned(), Stranded::Everybody, stage.beat)
+        stage.hold(what.to_owned(), Stranded::Everybody, stage.spell)
     };
     kill_everyone(stage, "Every node is killed")?;
-    stage.recover()?;
+    stage.revive()?;
 
     kill_everyone(stage, "Every node is killed, and loses its witness as in a reboot")?;
     stage.nodes().iter().try_for_each(Node::forget_witness)?;
-    stage.recover()?;
+    stage.revive()?;
 
     // A kill spares what was written to a file, so puts are lost only if their leader is not there to be elected.
     for node in &stage.nodes()[..2] {
         stage.cut_off_for(node, stage.lease / 2)?;
         kill_everyone(stage, "Every node is killed")?;
-        stage.nodes().iter().filter(|other| other.id() != node.id()).try_for_each(Node::start)?;
-        stage.fail_over_and_recover(node, "is the last to return")?;
+        stage.all_but(&[node]).into_iter().try_for_each(Node::start)?;
+        stage.fail_over_and_revive(node, "is the last to return")?;
     }
     Ok(())
 }
@@ -155,7 +155,7 @@ pub(super) fn billing(stage: &mut Stage) -> Result<()> {
     for _ in 0..MAX_REPEATS {
         for node in stage.nodes() {
             trapped.push(stage.cut_off_and_kill(node, stage.lease / 2)?);
-            stage.fail_over_and_recover(node, "is killed, after billing has read what only it holds")?;
+            stage.fail_over_and_revive(node, "is killed, after billing has read what only it holds")?;
         }
         if trapped.iter().any(|puts| stage.load.board().has_synced_late(puts)) {
             break;

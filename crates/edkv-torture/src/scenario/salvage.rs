@@ -7,7 +7,7 @@ use std::process::{Child, Stdio};
 use std::thread::sleep;
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Cluster, Node, Options, wait_for};
+use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
 use edkv_wire::resp::Reply;
 use edkv_wire::{Receipt, key_for_shard};
 
@@ -20,17 +20,16 @@ pub(super) fn backup(stage: &mut Stage) -> Result<()> {
     let cluster = stage.cluster;
     let early = Pledges::make(cluster, "early")?;
     let crawling = Tool::start(cluster, &["backup", "abandoned", "--rate=1B"])?;
-    stage.hold("A backup is under way, and is then killed".to_owned(), Stranded::Nobody, stage.beat)?;
+    stage.hold("A backup is under way, and is then killed".to_owned(), Stranded::Nobody, stage.spell)?;
     drop(crawling);
     ensure!(!cluster.dir().join("abandoned").exists(), "half of a backup passes for a whole one");
 
     let (tool, victim) = (Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?, &stage.nodes()[1]);
-    wait_for("the backup to begin", || {
-        ensure!(["whole", "whole.partial"].iter().any(|name| cluster.dir().join(name).exists()), "it has not");
-        Ok(())
+    wait_until("the backup to begin", || {
+        Ok(["whole", "whole.partial"].iter().any(|name| cluster.dir().join(name).exists()))
     })?;
     stage.kill(victim)?;
-    stage.fail_over_and_recover(victim, "is killed as the backup reads from it")?;
+    stage.fail_over_and_revive(victim, "is killed as the backup reads from it")?;
     tool.finish()?;
 
     let other = Cluster::start(Options { dir: None, ..cluster.options().clone() })?;
@@ -97,7 +96,7 @@ fn interrupt(stage: &Stage, args: &[&str], victims: &[&Node]) -> Result<()> {
         replicas.filter_map(|replica| replica.refounded_in).max()
     };
     let (before, tool) = (latest(), Tool::start(stage.cluster, args)?);
-    wait_for("a new history", || (latest() > before).then_some(()).context("there is none"))?;
+    wait_until("a new history", || Ok(latest() > before))?;
     sleep(stage.lease.mul_f64(4.0 * fastrand::f64().powi(3)));
     victims.iter().try_for_each(|node| stage.kill(node))?;
     drop(tool);
@@ -108,7 +107,7 @@ fn interrupt(stage: &Stage, args: &[&str], victims: &[&Node]) -> Result<()> {
 /// The new history must keep every promise from its first moment, while old replicas return and a leader dies.
 fn go_on(stage: &mut Stage, early: &Pledges, late: &Pledges) -> Result<()> {
     stage.start_afresh()?;
-    stage.hold("The new history serves".to_owned(), Stranded::Nobody, stage.beat)?;
+    stage.hold("The new history serves".to_owned(), Stranded::Nobody, stage.spell)?;
     stage.nodes().iter().try_for_each(Node::start)?;
     let (nodes, mut confirmed) = (stage.nodes(), 0);
     stage.note("Any node that was down returns".to_owned(), Stranded::Nobody, || {
@@ -117,12 +116,12 @@ fn go_on(stage: &mut Stage, early: &Pledges, late: &Pledges) -> Result<()> {
         }
         Ok(())
     })?;
-    stage.recover()?;
+    stage.revive()?;
     stage.expect(move |_| Line::new("No node confirms an old receipt", confirmed == 0, format!("{confirmed} were")));
 
     let first = &stage.nodes()[0];
     stage.cut_off_and_kill(first, stage.lease / 2)?;
-    stage.fail_over_and_recover(first, "is killed")?;
+    stage.fail_over_and_revive(first, "is killed")?;
     early.expect_kept(stage, stage.cluster, true, "What the source held is there")?;
     late.expect_kept(stage, stage.cluster, false, "What it lacked does not reappear")
 }

@@ -17,7 +17,8 @@ type Expectation = Box<dyn FnOnce(&Report) -> Line>;
 
 pub(super) struct Stage<'a> {
     pub(super) cluster: &'a Cluster,
-    pub(super) beat: Duration,
+    /// As in [`Setup`].
+    pub(super) spell: Duration,
     pub(super) lease: Duration,
     workload: Workload,
     pub(super) load: Load,
@@ -29,7 +30,7 @@ impl<'a> Stage<'a> {
     pub(super) fn set(cluster: &'a Cluster, setup: &Setup) -> Result<Self> {
         Ok(Self {
             cluster,
-            beat: setup.beat,
+            spell: setup.spell,
             lease: setup.cluster.timing.lease,
             workload: setup.workload,
             load: start_load(cluster, setup.workload)?,
@@ -39,7 +40,7 @@ impl<'a> Stage<'a> {
     }
 
     pub(super) fn play(mut self, script: fn(&mut Stage) -> Result<()>, title: String) -> Result<Report> {
-        thread::sleep(self.beat);
+        thread::sleep(self.spell);
         let played = script(&mut self);
         let record = Record { faults: self.faults, ..self.load.finish(title)? };
         let trouble = played.and_then(|()| self.cluster.check_none_exited()).err().map(|error| format!("{error:#}"));
@@ -70,6 +71,10 @@ impl<'a> Stage<'a> {
         self.cluster.nodes()
     }
 
+    pub(super) fn all_but(&self, these: &[&Node]) -> Vec<&'a Node> {
+        self.nodes().iter().filter(|node| !ids(these).contains(&node.id())).collect()
+    }
+
     /// The number of nodes that may fail.
     pub(super) fn minority(&self) -> usize {
         self.nodes().len() / 2
@@ -97,10 +102,10 @@ impl<'a> Stage<'a> {
         })
     }
 
-    /// Leaves a fault in force until the nodes that are not `away` serve every shard, and then for a beat.
+    /// Leaves a fault in force until the nodes that are not `away` serve every shard, and then for a spell.
     pub(super) fn hold_through_failover(&mut self, what: String, stranded: Stranded, away: &[&Node]) -> Result<()> {
-        let others: Vec<&Node> = self.nodes().iter().filter(|node| !ids(away).contains(&node.id())).collect();
-        let (shards, beat) = (self.cluster.file().shards as usize, self.beat);
+        let others = self.all_but(away);
+        let (shards, spell) = (self.cluster.file().shards as usize, self.spell);
         let serving = |node: &&Node| Ok(node.serving()?.len());
         let hold = || {
             wait_for("the other nodes to serve every shard", || {
@@ -108,7 +113,7 @@ impl<'a> Stage<'a> {
                 ensure!(served >= shards, "they serve {served} of {shards}");
                 Ok(())
             })?;
-            thread::sleep(beat);
+            thread::sleep(spell);
             Ok(())
         };
         self.note(what, stranded, hold).map(drop)
@@ -132,19 +137,19 @@ impl<'a> Stage<'a> {
     }
 
     /// Leaves a node that is down so until the others have taken over, and then brings it back.
-    pub(super) fn fail_over_and_recover(&mut self, node: &Node, how: &str) -> Result<()> {
+    pub(super) fn fail_over_and_revive(&mut self, node: &Node, how: &str) -> Result<()> {
         self.hold_through_failover(format!("{} {how}", node.id()), Stranded::Nobody, &[node])?;
-        self.recover()
+        self.revive()
     }
 
-    /// Ends every cut, starts every node that is down, and lets the cluster work for a beat once it is ready.
-    pub(super) fn recover(&self) -> Result<()> {
+    /// Ends every cut, starts every node that is down, and lets the cluster work for a spell once it is ready.
+    pub(super) fn revive(&self) -> Result<()> {
         self.cluster.heal();
         self.nodes().iter().try_for_each(Node::start)?;
         self.wait_until_ready()
     }
 
-    /// Like [`Stage::recover`], but starts no node: it is for a fault that should have ended none.
+    /// Like [`Stage::revive`], but starts no node: it is for a fault that should have ended none.
     pub(super) fn heal(&self) -> Result<()> {
         self.cluster.heal();
         self.wait_until_ready()
@@ -152,7 +157,7 @@ impl<'a> Stage<'a> {
 
     fn wait_until_ready(&self) -> Result<()> {
         self.cluster.wait_ready()?;
-        thread::sleep(self.beat);
+        thread::sleep(self.spell);
         self.cluster.check_none_exited()
     }
 
@@ -179,12 +184,12 @@ impl<'a> Stage<'a> {
 }
 
 fn start_load(cluster: &Cluster, workload: Workload) -> Result<Load> {
-    let routes_of = |zone| {
-        let routes = cluster.client_routes(zone)?;
-        Ok(routes.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
+    let detours_of = |zone| {
+        let detours = cluster.client_detours(zone)?;
+        Ok(detours.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
     };
-    let routes = cluster.file().zones().into_iter().map(routes_of).collect::<Result<_>>()?;
-    Ok(Load::start(cluster.file(), 0..cluster.file().shards, routes, cluster.credentials(), workload))
+    let detours = cluster.file().zones().into_iter().map(detours_of).collect::<Result<_>>()?;
+    Ok(Load::start(cluster.file(), 0..cluster.file().shards, detours, cluster.credentials(), workload))
 }
 
 pub(super) fn ids<'n>(nodes: &[&'n Node]) -> Vec<&'n str> {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 /// The versions of one key. They count from 1.
 #[derive(Default)]
-pub(crate) struct Ledger {
+pub(crate) struct Versions {
     newest_sent: u32,
     oldest_unburied: u32,
     /// The puts that may yet be applied, oldest first.
@@ -42,7 +42,7 @@ pub(crate) enum Wrong {
     Foreign,
 }
 
-impl Ledger {
+impl Versions {
     pub(crate) fn begin_put(&mut self) -> OpenPut {
         self.newest_sent += 1;
         self.open.push(self.newest_sent);
@@ -78,35 +78,35 @@ impl Ledger {
 mod tests {
     use super::*;
 
-    fn allowed(ledger: &Ledger) -> Vec<u32> {
-        (1..10).filter(|&version| ledger.judge(ledger.begin_get(), version).is_ok()).collect()
+    fn allowed(versions: &Versions) -> Vec<u32> {
+        (1..10).filter(|&version| versions.judge(versions.begin_get(), version).is_ok()).collect()
     }
 
     #[test]
     fn an_acknowledged_put_buries_those_answered_before_it_was_sent() {
-        let mut ledger = Ledger::default();
-        let first = ledger.begin_put();
-        ledger.acknowledged(first);
-        let (second, third) = (ledger.begin_put(), ledger.begin_put());
-        assert_eq!(allowed(&ledger), [1, 2, 3]);
-        let early_get = ledger.begin_get();
+        let mut versions = Versions::default();
+        let first = versions.begin_put();
+        versions.acknowledged(first);
+        let (second, third) = (versions.begin_put(), versions.begin_put());
+        assert_eq!(allowed(&versions), [1, 2, 3]);
+        let early_get = versions.begin_get();
 
-        ledger.acknowledged(second);
-        let fourth = ledger.begin_put();
-        ledger.acknowledged(third);
-        assert_eq!(allowed(&ledger), [2, 3, 4], "2 and 3 were in flight together");
-        ledger.acknowledged(fourth);
-        assert_eq!(allowed(&ledger), [3, 4], "a key that is never at rest still moves on");
-        assert_eq!(ledger.judge(early_get, 1), Ok(()));
+        versions.acknowledged(second);
+        let fourth = versions.begin_put();
+        versions.acknowledged(third);
+        assert_eq!(allowed(&versions), [2, 3, 4], "2 and 3 were in flight together");
+        versions.acknowledged(fourth);
+        assert_eq!(allowed(&versions), [3, 4], "a key that is never at rest still moves on");
+        assert_eq!(versions.judge(early_get, 1), Ok(()));
     }
 
     #[test]
     fn a_put_of_unknown_outcome_may_land_after_later_ones() {
-        let mut ledger = Ledger::default();
-        let (_unknown, second) = (ledger.begin_put(), ledger.begin_put());
-        ledger.acknowledged(second);
-        let third = ledger.begin_put();
-        ledger.acknowledged(third);
-        assert!(allowed(&ledger).contains(&1));
+        let mut versions = Versions::default();
+        let (_unknown, second) = (versions.begin_put(), versions.begin_put());
+        versions.acknowledged(second);
+        let third = versions.begin_put();
+        versions.acknowledged(third);
+        assert!(allowed(&versions).contains(&1));
     }
 }
