@@ -80,9 +80,7 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
     let start_all = || cluster.nodes().iter().try_for_each(|node| node.start());
     let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
 
-    let mut load = Command::new(EDKV);
-    load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
-    let mut load = load.arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
+    let mut load = light_load(&cluster, &record).spawn()?;
     start_all()?;
     wait_for_keys(&cluster)?;
 
@@ -102,12 +100,18 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
     Ok(())
 }
 
-/// Runs a light `edkv torture load`, with some more `flags`, until it has written keys.
+/// An `edkv torture load` that goes on until it is terminated.
+fn light_load(cluster: &Cluster, record: &Path) -> Command {
+    let mut load = Command::new(EDKV);
+    load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(record);
+    load.arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null());
+    load
+}
+
+/// Runs that, with some more `flags`, until it has written keys.
 fn record_a_load(cluster: &Cluster, flags: impl FnOnce(&mut Command) -> &mut Command) -> anyhow::Result<Record> {
     let record = cluster.dir().join("run.record");
-    let mut load = Command::new(EDKV);
-    load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(&record);
-    let load = flags(&mut load).arg("--cluster").arg(cluster.file_path()).stdout(Stdio::null()).spawn()?;
+    let load = flags(&mut light_load(cluster, &record)).spawn()?;
     let written = wait_for_keys(cluster);
     terminate(&load)?;
     written?;

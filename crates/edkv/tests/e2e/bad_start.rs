@@ -5,9 +5,9 @@ use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use edkv_cluster::ClusterFile;
-use edkv_lab::{Cluster, wait_for};
+use edkv_lab::Cluster;
 
 use crate::support::{EDKV, Process, Records, Router, complaint, single, small, start, wait_until};
 
@@ -16,7 +16,7 @@ const ANY_PORTS: [&str; 6] =
     ["--listen-client", "127.0.0.1:0", "--listen-peer", "127.0.0.1:0", "--listen-http", "127.0.0.1:0"];
 
 /// `edkv serve` with `text` for a cluster file, and with its witness in the directory of `cluster`.
-fn serve(cluster: &Cluster, text: &str, node: &str, data: &Path) -> Result<Command> {
+fn serve_with(cluster: &Cluster, text: &str, node: &str, data: &Path) -> Result<Command> {
     let file = cluster.dir().join("other.toml");
     fs::write(&file, text)?;
     let mut command = Command::new(EDKV);
@@ -33,7 +33,7 @@ fn assert_says(complaint: &str, expected: &str) {
 fn a_wrong_cluster_file_is_refused_by_the_name_of_the_field() -> Result<()> {
     let cluster = Cluster::prepare(small())?;
     let (text, data) = (cluster.file().to_toml(), cluster.node("a0").data_dir());
-    let refusal = |text: &str, node| complaint(&mut serve(&cluster, text, node, &data)?);
+    let refusal = |text: &str, node| complaint(&mut serve_with(&cluster, text, node, &data)?);
     assert_says(&refusal(&text.replace("replicas = 3", "replicas = 4"), "a0")?, "`replicas`");
     assert_says(&refusal(&text.replace("lease", "leash"), "a0")?, "`leash`");
     assert_says(&refusal(&text, "z9")?, "z9");
@@ -67,7 +67,7 @@ fn a_data_directory_takes_one_process_of_one_node_of_one_cluster() -> Result<()>
     let (owner, mut router, records) = (cluster.node("a0"), Router::new(&cluster), Records::small(0..100));
     router.save(&records)?;
     let refusal = |file: &ClusterFile, node| {
-        complaint(serve(&cluster, &file.to_toml(), node, &owner.data_dir())?.args(ANY_PORTS))
+        complaint(serve_with(&cluster, &file.to_toml(), node, &owner.data_dir())?.args(ANY_PORTS))
     };
 
     assert_says(&refusal(cluster.file(), "a0")?, "locked");
@@ -88,12 +88,9 @@ fn a_peer_from_another_cluster_is_refused_by_name() -> Result<()> {
     let marks = router.mark_all()?;
 
     let foreign = ClusterFile { name: "falcon".to_owned(), ..cluster.file().clone() };
-    let mut command = serve(&cluster, &foreign.to_toml(), "b0", &cluster.dir().join("impostor"))?;
+    let mut command = serve_with(&cluster, &foreign.to_toml(), "b0", &cluster.dir().join("impostor"))?;
     let _impostor = Process(command.args(ANY_PORTS).stderr(Stdio::null()).spawn()?);
-    wait_for("a0 to complain", || {
-        ensure!(cluster.node("a0").log().contains("falcon"), "its log does not name the other cluster");
-        Ok(())
-    })?;
+    wait_until("a0 to name the other cluster", || Ok(cluster.node("a0").log().contains("falcon")))?;
 
     router.save(&records)?;
     router.sync_from(&marks)?;

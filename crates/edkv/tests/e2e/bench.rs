@@ -4,8 +4,6 @@ use std::collections::HashMap;
 use std::fs;
 use std::process::Command;
 
-use edkv_lab::Options;
-
 use crate::support::{EDKV, small, start};
 
 const GENTLE: &str = "--keys 2000 --puts 1000 --duration 2s --warm-up 0s --timeout 60s --connections 12";
@@ -46,7 +44,7 @@ fn a_restart_costs_requests_and_clients_elsewhere_pay_the_round_trip() {
 
 #[test]
 fn parts_of_a_run_add_up_to_the_whole() {
-    let cluster = start(Options { leader_zones: Vec::new(), ..small() }).unwrap();
+    let cluster = start(small()).unwrap();
     let address = cluster.node("a0").addresses().client;
     let run_part = |zone| {
         let file = cluster.dir().join(format!("{zone}.json"));

@@ -6,16 +6,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use edkv_cluster::{NodeEntry, Order};
-use edkv_lab::{Cluster, DiskFile, Node, Options};
+use edkv_lab::{Cluster, DiskFile, Node};
 
-use crate::support::{Records, Router, small, start, wait_until};
+use crate::support::{Records, Router, led_by_a0, start, wait_until};
 
 /// Far more than it takes a log to reclaim its first segment.
 const MAX_VERSIONS: usize = 32;
 
 /// Writes until the logs have moved on, with the victim away or not, then does `harm` to its disk and starts it.
 fn is_rebuilt(away: Away, harm: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let cluster = start(led_by_a0())?;
     let (victim, mut router) = (cluster.node("a0"), Router::new(&cluster));
     let (early, late) = (Records::small(1000..1200), Records::small(2000..2200));
     router.save(&early)?;
@@ -82,7 +82,7 @@ fn a_node_of_a_large_cluster_waits_its_turn() -> Result<()> {
     const NODES: u32 = 120;
     const LEAST_WAIT: Duration = Duration::from_millis(700);
 
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let cluster = start(led_by_a0())?;
     // In a zone that is no shard's home, they are given nothing to do, and need never start.
     for number in 3..NODES {
         let address = |port| format!("127.1.{}.{}:{port}", number / 256, number % 256);

@@ -9,7 +9,7 @@ use edkv_cluster::{Order, Placement};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
-use crate::support::{EDKV, Records, Router, is_refusal, single, small, start, wait_until};
+use crate::support::{EDKV, Records, Router, is_refusal, led_by_a0, single, small, start, wait_until};
 
 fn growing() -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
@@ -155,7 +155,7 @@ fn progress_is_not_taken_from_a_node_that_has_missed_the_last_order() -> Result<
 
 #[test]
 fn shards_serve_fail_over_and_restart_while_the_registry_is_down() -> Result<()> {
-    let cluster = start(Options { nodes_per_zone: 2, leader_zones: vec!["a".to_owned()], ..small() })?;
+    let cluster = start(Options { nodes_per_zone: 2, ..led_by_a0() })?;
     cluster.order(&Order::Pace(3))?;
     let keepers: Vec<&Node> = cluster.replicas(cluster.placement().registry_number()).collect();
     let shard = (0..6).find(|&shard| cluster.replicas(shard).all(|node| keepers.iter().all(|it| it.id() != node.id())));

@@ -7,11 +7,11 @@ mod billing;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use edkv_client::{Client, Error, Fate, Options, Put, Reply};
-use edkv_lab::{Cluster, PATIENCE, wait_for};
+use edkv_lab::{Cluster, PATIENCE};
 
-use crate::support::{address, ready_to_lose, small, start};
+use crate::support::{address, ready_to_lose, small, start, wait_until};
 
 /// No timeout of this client is ever what ends a call.
 async fn connect(cluster: &Cluster) -> Result<Client> {
@@ -49,8 +49,7 @@ async fn through_handovers_pipelined_writes_are_applied_once_and_in_order() -> R
 
     let restarts = thread::spawn(move || {
         for node in cluster.nodes() {
-            node.stop()?;
-            node.start()?;
+            node.restart()?;
             cluster.wait_ready()?;
         }
         anyhow::Ok(cluster)
@@ -116,10 +115,7 @@ async fn billing_charges_exactly_the_trips_that_survive_a_crash() -> Result<()> 
         let entries = || anyhow::Ok(cluster.node("a0").status()?.replicas.iter().map(|it| it.last_index).sum::<u64>());
         let wait_for_puts = |count: u64| {
             let before = entries()?;
-            wait_for("trips to finish", || {
-                ensure!(entries()? >= before + count, "too few have");
-                Ok(())
-            })
+            wait_until("trips to finish", || Ok(entries()? >= before + count))
         };
         wait_for_puts(50)?;
         cluster.change_network(|network| network.cut_off(&["a0"]));

@@ -1,10 +1,10 @@
 //! Disks that grow, fill up, tear a write, or rot.
 
 use anyhow::Result;
-use edkv_lab::{DiskFile, Options};
+use edkv_lab::DiskFile;
 use edkv_wire::resp::Reply;
 
-use crate::support::{Records, Router, receipt, single, small, start};
+use crate::support::{Records, Router, led_by_a0, receipt, single, start};
 
 #[test]
 fn disk_use_is_bounded_and_a_restart_reads_the_checkpoints() -> Result<()> {
@@ -44,7 +44,7 @@ fn a_write_torn_by_a_full_disk_is_not_confirmed_and_is_repaired() -> Result<()> 
 
 #[test]
 fn a_follower_with_a_full_disk_completes_no_majority() -> Result<()> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let cluster = start(led_by_a0())?;
     let (mut router, records) = (Router::new(&cluster), Records::small(0..200));
     router.save(&records)?;
     cluster.node("c0").kill();
@@ -62,7 +62,7 @@ fn a_follower_with_a_full_disk_completes_no_majority() -> Result<()> {
 
 #[test]
 fn a_damaged_log_is_never_served_and_is_rebuilt_from_peers() -> Result<()> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let cluster = start(led_by_a0())?;
     let (victim, mut router, records) = (cluster.node("a0"), Router::new(&cluster), Records::small(0..2000));
     router.save(&records)?;
     for (fraction, is_reboot) in [(0.5, false), (0.0, false), (0.5, true)] {

@@ -8,8 +8,7 @@ use edkv_secure::{Acceptor, Authorities, Connector, Identity};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::strangers::serve;
-use crate::support::{Records, Router, complaint, single, small, start, wait_until};
+use crate::support::{Records, Router, complaint, serve, single, small, start, wait_until};
 
 fn identity(issued: &Issued) -> Result<Identity> {
     Ok(Identity::load(&issued.certificate, &issued.key)?)

@@ -3,26 +3,18 @@
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use edkv_cluster::{Timing, Window};
-use edkv_lab::{Node, Options, wait_for};
+use edkv_lab::{Node, Options};
 use edkv_wire::key_for_shard;
 
-use crate::support::{Router, is_lost, is_refusal, receipt, small, start};
+use crate::support::{Router, is_lost, is_refusal, led_by_a0, receipt, small, start, wait_until};
 
 const MONITORING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
 
-fn metric(node: &Node, sample: &str) -> Result<f64> {
-    let (_, text) = node.http_get("/metrics")?;
-    let value = text.lines().find_map(|line| line.strip_prefix(sample)?.strip_prefix(' '));
-    Ok(value.with_context(|| format!("there is no {sample} in:\n{text}"))?.parse()?)
-}
-
 fn wait_until_positive(nodes: &[&Node], sample: &str) -> Result<()> {
-    wait_for(sample, || {
-        ensure!(nodes.iter().any(|node| metric(node, sample).is_ok_and(|value| value > 0.0)), "it is not above 0");
-        Ok(())
-    })
+    let is_positive = |node: &&Node| node.metric(sample).is_ok_and(|value| value > 0.0);
+    wait_until(&format!("{sample} to be above 0"), || Ok(nodes.iter().any(is_positive)))
 }
 
 #[test]
@@ -36,13 +28,13 @@ fn promtool_accepts_the_alert_rules_and_each_fires_when_it_should() -> Result<()
 
 #[test]
 fn every_metric_in_the_alert_rules_exists() -> Result<()> {
-    let (_, metrics) = start(small())?.home_node(0).http_get("/metrics")?;
+    let metrics = start(small())?.home_node(0).metrics()?;
     let rules = std::fs::read_to_string(format!("{MONITORING}/alerts.yml"))?;
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("edkv_")) {
-        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name} is not reported");
+        assert!(metrics.get(name).is_some(), "{name} is not reported");
     }
-    assert!(metrics.contains(r#"edkv_sync_wait_seconds_bucket{le="0.02"}"#));
+    assert!(metrics.get(r#"edkv_sync_wait_seconds_bucket{le="0.02"}"#).is_some());
     Ok(())
 }
 
@@ -51,32 +43,32 @@ fn a_full_window_and_a_lagging_follower_show() -> Result<()> {
     // The lease must outlast the filling of the window.
     let timing = Timing { lease: Duration::from_secs(4), ..small().timing };
     let window = Window { entries: 10, age: Duration::from_secs(600), ..Window::default() };
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], timing, window, ..small() })?;
+    let cluster = start(Options { timing, window, ..led_by_a0() })?;
     let (leader, key) = (cluster.node("a0"), key_for_shard(0, 6));
     let mut client = leader.connect()?;
     cluster.node("c0").kill();
     let put = receipt(&client.call(&["ED.SET", &key, "here"])?)?;
     receipt(&client.call(&["ED.SYNC", &key, &put, "TIMEOUT", "60000"])?)?;
-    assert_eq!(metric(leader, "edkv_sync_wait_seconds_count")?, 1.0);
-    assert!(metric(leader, "edkv_flush_seconds_sum")? > 0.0);
-    assert!(metric(leader, r#"edkv_shard_follower_lag_entries{shard="0",follower="c0"}"#)? >= 1.0);
-    assert_eq!(metric(leader, r#"edkv_shard_follower_lag_entries{shard="0",follower="b0"}"#)?, 0.0);
-    assert_eq!(metric(leader, r#"edkv_shard_backpressure_total{shard="0"}"#)?, 0.0);
+    assert_eq!(leader.metric("edkv_sync_wait_seconds_count")?, 1.0);
+    assert!(leader.metric("edkv_flush_seconds_sum")? > 0.0);
+    assert!(leader.metric(r#"edkv_shard_follower_lag_entries{shard="0",follower="c0"}"#)? >= 1.0);
+    assert_eq!(leader.metric(r#"edkv_shard_follower_lag_entries{shard="0",follower="b0"}"#)?, 0.0);
+    assert_eq!(leader.metric(r#"edkv_shard_backpressure_total{shard="0"}"#)?, 0.0);
 
     cluster.node("b0").kill();
     while !is_refusal(&client.call(&["SET", &key, "there"])?) {}
-    assert_eq!(metric(leader, r#"edkv_shard_window_entries{shard="0"}"#)?, 10.0);
-    assert_eq!(metric(leader, r#"edkv_shard_window_fill_ratio{shard="0"}"#)?, 1.0);
-    assert!(metric(leader, r#"edkv_shard_window_age_seconds{shard="0"}"#)? > 0.0);
-    assert!(metric(leader, r#"edkv_shard_backpressure_total{shard="0"}"#)? >= 1.0);
+    assert_eq!(leader.metric(r#"edkv_shard_window_entries{shard="0"}"#)?, 10.0);
+    assert_eq!(leader.metric(r#"edkv_shard_window_fill_ratio{shard="0"}"#)?, 1.0);
+    assert!(leader.metric(r#"edkv_shard_window_age_seconds{shard="0"}"#)? > 0.0);
+    assert!(leader.metric(r#"edkv_shard_backpressure_total{shard="0"}"#)? >= 1.0);
     Ok(())
 }
 
 #[test]
 fn a_failover_shows_as_a_cut_and_a_leader_away_from_home() -> Result<()> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let cluster = start(led_by_a0())?;
     let (others, away) = ([cluster.node("b0"), cluster.node("c0")], r#"edkv_shard_away_from_home{shard="0"}"#);
-    assert_eq!(metric(cluster.node("a0"), away)?, 0.0);
+    assert_eq!(cluster.node("a0").metric(away)?, 0.0);
 
     cluster.node("a0").kill();
     assert!(is_lost(&Router::new(&cluster).call(&["ED.SYNC", &key_for_shard(0, 6)])?));

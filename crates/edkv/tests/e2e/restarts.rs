@@ -9,7 +9,7 @@ use edkv_lab::{Congestion, Node, Options, Slowness, wait_for};
 use edkv_wire::key_for_shard;
 use edkv_wire::resp::Reply;
 
-use crate::support::{Records, Router, bulk, is_lost, is_refusal, ok, receipt, small, start};
+use crate::support::{Records, Router, bulk, is_lost, is_refusal, led_by_a0, ok, receipt, small, start};
 
 #[test]
 fn synced_data_survives_the_death_and_then_the_reboot_of_every_node() -> Result<()> {
@@ -110,7 +110,7 @@ fn a_leader_that_wakes_after_its_lease_gives_no_stale_answer() -> Result<()> {
 
 #[test]
 fn a_slow_follower_holds_up_no_sync_and_later_catches_up() -> Result<()> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let cluster = start(led_by_a0())?;
     let (mut router, records) = (Router::new(&cluster), Records::large(0));
     // At this rate the records would take hours to reach it.
     let congestion = Congestion { bytes_per_second: Some(2000), ..Congestion::default() };
@@ -127,14 +127,14 @@ fn a_slow_follower_holds_up_no_sync_and_later_catches_up() -> Result<()> {
 
 #[test]
 fn stopping_every_node_at_once_cuts_no_epoch() -> Result<()> {
-    stop_and_sync(Options { leader_zones: vec!["a".to_owned()], ..small() }, &[&[0, 1, 2]], &[1, 2])
+    stop_and_sync(led_by_a0(), &[&[0, 1, 2]], &[1, 2])
 }
 
 /// The followers have nothing to hand over. And the leader stays down, so only what it told them can show that its epochs
 /// ended whole.
 #[test]
 fn stopping_the_followers_before_their_leader_cuts_no_epoch() -> Result<()> {
-    stop_and_sync(Options { leader_zones: vec!["a".to_owned()], ..small() }, &[&[1, 2], &[0]], &[1, 2])
+    stop_and_sync(led_by_a0(), &[&[1, 2], &[0]], &[1, 2])
 }
 
 /// Of those that come back, only the last was there when the majority ended.

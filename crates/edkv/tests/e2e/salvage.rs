@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, DiskFile, Options, wait_for};
@@ -11,13 +11,11 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use serde_json::Value;
 
-use crate::support::{EDKV, Records, Router, address, bulk, is_lost, ok, ready_to_lose, receipt, single, small, start};
+use crate::support::{Records, Router, bulk, is_lost, led_by_a0, ok, ready_to_lose, receipt, single, small, start};
 
 /// Runs `edkv` with `answer` on its stdin, and returns all that it printed. It must end with exit code `code`.
 fn edkv(cluster: &Cluster, args: &[&str], answer: &str, code: i32) -> Result<String> {
-    let seeds: Vec<_> = cluster.nodes().iter().map(|node| address(cluster, node.id())).collect();
-    let mut command = Command::new(EDKV);
-    command.env("EDKV_ADDR", seeds.join(",")).current_dir(cluster.dir()).args(args);
+    let mut command = cluster.tool(args)?;
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     // This fails if it has ended without asking.
     let _ = writeln!(child.stdin.take().context("it was asked for")?, "{answer}");
@@ -89,7 +87,7 @@ fn a_shard_that_lost_two_disks_goes_on_from_the_third_once_the_operator_agrees()
 
 #[test]
 fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set_aside() -> Result<()> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..small() })?;
+    let cluster = start(led_by_a0())?;
     let (mut router, [a0, b0, c0]) = (Router::new(&cluster), ["a0", "b0", "c0"].map(|id| cluster.node(id)));
     router.save(&Records::small(0..50))?;
     c0.kill();

@@ -15,7 +15,7 @@ use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 
-use crate::support::{Router, bulk, is_lost, receipt, small, start, wait_until};
+use crate::support::{Router, bulk, is_lost, led_by_a0, receipt, small, start, wait_until};
 
 const KEY: &str = "trip";
 
@@ -57,8 +57,8 @@ fn stall_lanes(node: &Node) -> Result<Vec<Held>> {
 }
 
 /// A cluster in which `a0` leads every shard, with two lanes, and in which [`KEY`] is durably "old".
-fn led_by_a0() -> Result<Cluster> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], threads: Threads::Each(4), ..small() })?;
+fn with_two_lanes() -> Result<Cluster> {
+    let cluster = start(Options { threads: Threads::Each(4), ..led_by_a0() })?;
     receipt(&Router::new(&cluster).call(&["ED.SET", KEY, "old", "DURABLE"])?)?;
     Ok(cluster)
 }
@@ -72,7 +72,7 @@ fn leases(count: u32) -> Duration {
 }
 
 fn rides_out_a_stall_of(nodes: &[&str]) -> Result<()> {
-    let cluster = led_by_a0()?;
+    let cluster = with_two_lanes()?;
     let mut router = Router::new(&cluster);
     let epochs = |marks: Vec<(String, String)>| -> Result<Vec<_>> {
         marks.iter().map(|(_, mark)| Ok(mark.parse::<Receipt>()?.epoch)).collect()
@@ -105,7 +105,7 @@ fn followers_whose_lanes_stall_for_five_leases_keep_their_leader() -> Result<()>
 
 #[test]
 fn a_leader_whose_lanes_stay_stalled_is_replaced_after_ten_leases() -> Result<()> {
-    let cluster = led_by_a0()?;
+    let cluster = with_two_lanes()?;
     let began = Instant::now();
     let held = stall_lanes(cluster.node("a0"))?;
     let put = put_new(&cluster)?;

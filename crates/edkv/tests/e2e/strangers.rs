@@ -11,13 +11,15 @@ use edkv_secure::{Authorities, Connector, Credentials, Password};
 use edkv_wire::resp::Reply;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::support::{EDKV, Process, address, bulk, complaint, ok, single, small, start, wait_until};
+use crate::support::{
+    EDKV, Process, address, bulk, complaint, ok, serve, serve_listening, single, small, start, wait_until,
+};
 
 /// A node with the passwords `sesame` for data and `root-key` for administration, and no TLS.
 fn with_passwords() -> Result<Cluster> {
     let env = [("EDKV_PASSWORD", "sesame"), ("EDKV_ADMIN_PASSWORD", "root-key"), ("EDKV_LOG", "trace")];
     let cluster = Cluster::start(Options { env: env.map(|(k, v)| (k.into(), v.into())).into(), ..single() })?;
-    wait_until("it to be ready", || Ok(cluster.node("a0").http_get("/ready")?.0 == 200))?;
+    cluster.node("a0").wait_ready()?;
     Ok(cluster)
 }
 
@@ -208,21 +210,4 @@ fn a_node_does_not_listen_beyond_loopback_in_the_open_unless_it_is_told_to() -> 
         wait_for("it to start", || Ok(TcpStream::connect(cluster.node("a0").addresses().http)?))?;
     }
     Ok(())
-}
-
-/// `edkv serve` in the place of `a0`, with no secrets.
-pub(crate) fn serve(cluster: &Cluster) -> Command {
-    serve_listening(cluster, &[])
-}
-
-/// The same, with each of these `--listen-*` flags set to every interface.
-fn serve_listening(cluster: &Cluster, exposed: &[&str]) -> Command {
-    let (mut command, node) = (Command::new(EDKV), cluster.node("a0"));
-    command.args(["serve", "--threads", "1", "--node", "a0", "--cluster"]).arg(cluster.file_path());
-    command.arg("--data").arg(node.data_dir()).arg("--witness").arg(node.witness_dir());
-    command.args(exposed.iter().flat_map(|flag| [flag, "0.0.0.0:0"]));
-    if !exposed.contains(&"--listen-peer") {
-        command.args(["--listen-peer", &node.addresses().listen_peer.to_string()]);
-    }
-    command
 }

@@ -1,66 +1,15 @@
-//! What the end-to-end tests share: small clusters, a patient client, and runs of the `edkv` program.
+//! A client that never gives up, and the records that it saves and checks.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
-use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_cluster::{Timing, Window};
-use edkv_lab::{Cluster, Connection, Node, Options, State, Threads, wait_for};
+use edkv_lab::{Cluster, Connection, Node, State, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard, shard_of, slot};
 
-/// The program under test.
-pub(crate) const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
-/// The directory of the clients that are not in Rust.
-pub(crate) const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
-
-/// A small cluster. Its lease is long, so that a busy machine causes no failover that the test did not ask for.
-pub(crate) fn small() -> Options {
-    let timing = Timing { lease: Duration::from_millis(1500), heartbeat: Duration::from_millis(50) };
-    Options { shards: 6, threads: Threads::Each(2), timing, ..Options::new(EDKV) }
-}
-
-/// One node, which has no peer to mend it or to answer for it.
-pub(crate) fn single() -> Options {
-    Options { replicas: 1, ..small() }
-}
-
-/// Starts a cluster, and waits until it is ready.
-pub(crate) fn start(options: Options) -> Result<Cluster> {
-    let cluster = Cluster::start(options)?;
-    cluster.wait_ready()?;
-    Ok(cluster)
-}
-
-/// Waits for `condition` to be true.
-pub(crate) fn wait_until(what: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
-    wait_for(what, || condition()?.then_some(()).context("it is not so yet"))
-}
-
-pub(crate) fn ok() -> Reply {
-    Reply::Simple("OK".to_owned())
-}
-
-pub(crate) fn bulk(text: &str) -> Reply {
-    Reply::Bulk(text.into())
-}
-
-pub(crate) fn is_refusal(reply: &Reply) -> bool {
-    matches!(reply, Reply::Error(error) if error.is_refusal())
-}
-
-pub(crate) fn is_lost(reply: &Reply) -> bool {
-    matches!(reply, Reply::Error(ErrorReply::Lost(_)))
-}
-
-/// The receipt in the reply to `ED.SET`, `ED.GET`, `ED.MARK` or `ED.SYNC`.
-pub(crate) fn receipt(reply: &Reply) -> Result<String> {
-    let last = reply.as_array().and_then(<[_]>::last).unwrap_or(reply);
-    Ok(last.as_str().with_context(|| format!("there is no receipt in {reply:?}"))?.to_owned())
-}
+use super::{bulk, ok, receipt};
 
 /// A set of keys, each with a value of its own that can be worked out again.
 #[derive(Clone)]
@@ -154,49 +103,4 @@ impl<'a> Router<'a> {
             }
         }
     }
-}
-
-/// A process that a test started by hand, and that is killed however the test ends.
-pub(crate) struct Process(pub(crate) Child);
-
-impl Process {
-    pub(crate) fn wait_for_exit(&mut self) -> Result<ExitStatus> {
-        wait_for("a process to exit", || self.0.try_wait()?.context("it is still running"))
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        // These fail only if it has ended already.
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-/// Runs a command that must refuse to start, and returns its complaint.
-pub(crate) fn complaint(command: &mut Command) -> Result<String> {
-    let mut process = Process(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?);
-    let status = process.wait_for_exit()?;
-    let complaint = std::io::read_to_string(process.0.stderr.take().context("it was asked for")?)?;
-    ensure!(status.code().is_some_and(|code| code != 0), "it ended with {status}, saying: {complaint}");
-    ensure!(!complaint.contains("panicked"), "it panicked: {complaint}");
-    Ok(complaint)
-}
-
-/// A cluster in which `a0` leads every shard. Once it is cut off, it goes on acknowledging puts for seconds, and a
-/// crash then loses exactly those.
-pub(crate) fn ready_to_lose() -> Result<Cluster> {
-    start(losing())
-}
-
-/// The options of such a cluster.
-pub(crate) fn losing() -> Options {
-    let timing = Timing { lease: Duration::from_secs(4), ..small().timing };
-    let window = Window { age: Duration::from_secs(600), ..Window::default() };
-    Options { leader_zones: vec!["a".to_owned()], timing, window, ..small() }
-}
-
-/// The client address of a node.
-pub(crate) fn address(cluster: &Cluster, node: &str) -> String {
-    cluster.node(node).addresses().client.to_string()
 }

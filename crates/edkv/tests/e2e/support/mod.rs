@@ -1,0 +1,62 @@
+//! What the end-to-end tests share: small clusters, a patient client, and runs of the `edkv` program.
+
+mod process;
+mod replies;
+mod router;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use edkv_cluster::{Timing, Window};
+pub(crate) use edkv_lab::wait_until;
+use edkv_lab::{Cluster, Options, Threads};
+
+pub(crate) use self::process::{Process, complaint, serve, serve_listening};
+pub(crate) use self::replies::{bulk, is_lost, is_refusal, ok, receipt};
+pub(crate) use self::router::{Records, Router};
+
+/// The program under test.
+pub(crate) const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
+/// The directory of the clients that are not in Rust.
+pub(crate) const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
+
+/// A small cluster. Its lease is long, so that a busy machine causes no failover that the test did not ask for.
+pub(crate) fn small() -> Options {
+    let timing = Timing { lease: Duration::from_millis(1500), heartbeat: Duration::from_millis(50) };
+    Options { shards: 6, threads: Threads::Each(2), timing, ..Options::new(EDKV) }
+}
+
+/// The same, with every shard at home on `a0`.
+pub(crate) fn led_by_a0() -> Options {
+    Options { leader_zones: vec!["a".to_owned()], ..small() }
+}
+
+/// One node, which has no peer to mend it or to answer for it.
+pub(crate) fn single() -> Options {
+    Options { replicas: 1, ..small() }
+}
+
+/// Starts a cluster, and waits until it is ready.
+pub(crate) fn start(options: Options) -> Result<Cluster> {
+    let cluster = Cluster::start(options)?;
+    cluster.wait_ready()?;
+    Ok(cluster)
+}
+
+/// A cluster in which `a0` leads every shard. Once it is cut off, it goes on acknowledging puts for seconds, and a
+/// crash then loses exactly those.
+pub(crate) fn ready_to_lose() -> Result<Cluster> {
+    start(losing())
+}
+
+/// The options of such a cluster.
+pub(crate) fn losing() -> Options {
+    let timing = Timing { lease: Duration::from_secs(4), ..small().timing };
+    let window = Window { age: Duration::from_secs(600), ..Window::default() };
+    Options { timing, window, ..led_by_a0() }
+}
+
+/// The client address of a node.
+pub(crate) fn address(cluster: &Cluster, node: &str) -> String {
+    cluster.node(node).addresses().client.to_string()
+}
