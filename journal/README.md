@@ -1,85 +1,115 @@
 # The journal
 
-One page for each decision that shaped edkv: the problem, the options, what was measured, and what we had guessed wrong.
-A page tells how things stood when it was written. For how they stand now, see [the documents](../README.md#read-on).
+Why edkv is as it is. Each page is one decision: the problem, the options, what was measured, and what we had guessed wrong.
+A page tells how things stood when it was written, and its figures are of that day's code and machine. For how things stand now, see
+[the documents](../README.md#read-on), and for figures to quote, [the performance page](../docs/performance.md).
 
-If you read only three, read [Bugs found](bugs-found.md), [When to send and flush](when-to-send-and-flush.md) and
-[A thread that keeps leaders in place](a-thread-that-keeps-leaders.md).
+| If you want to know | Begin with |
+|---|---|
+| Whether to trust it | [Bugs found](bugs-found.md), then [Independent checks](independent-checks.md) |
+| How it became fast | [The baseline](the-baseline.md), [When to send and flush](when-to-send-and-flush.md), [Keeping client threads awake](keeping-client-threads-awake.md) |
+| What overload does to it | [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md), [Catching up in an overload](catching-up-in-an-overload.md) |
+| Where it falls short | [Waiting out a full link](waiting-out-a-full-link.md), [The core that the disk interrupts](the-core-that-the-disk-interrupts.md#what-is-not-mended) |
+| Whether your idea has been tried | [Three ideas that gained nothing](three-ideas-that-gained-nothing.md), [Recycling a follower's records](recycling-a-followers-records.md) |
+
+The pages use [the protocol's words](../docs/protocol.md#words) and [the node's](../ARCHITECTURE.md#a-nodes-words), and these:
+
+- *Kestrel's load* is 150,000 puts, as many gets and 3,000 syncs a second, on 400,000 keys. *Peak* is ten times that.
+- *The floor* is a server that only answers. No real one can beat it, so it shows what the machine and the benchmark cost.
+- *Plain connections* have one request in flight each, as most Redis clients do. *Our client* batches.
+- A *shortcut* is [a deliberate bug](../shortcuts), kept to show that the tests can fail.
+
+Each line below gives what was chosen. Pages marked † were written afterwards, from the code and its history.
+
+## The foundations
+
+- [Whatever decides does no I/O](deciding-without-io.md) †: so the simulator runs the code that serves.
+- [A sync trusts no clock](a-sync-trusts-no-clock.md) †: puts and gets rest on a lease, and a sync on a majority.
+- [The log holds effects, not commands](effects-not-commands.md) †: the leader has answered before any follower runs anything.
+- [One log for all of a node's shards](one-log-for-every-shard.md) †: one flush, however many there are.
+- [Speaking Redis Cluster](speaking-redis.md) †: other people's clients and tests, at the price of replies in order.
 
 ## The protocol
 
-- [What ed-raft leaves out](what-ed-raft-leaves-out.md): five things that other Raft libraries have.
-- [Releases, and the promises that they void](releases-and-promises.md): what a handover may assume.
-- [Stopping a whole cluster](stopping-a-whole-cluster.md): getting the release to a majority while there is one.
-- [Admissions live in the roster](admissions-in-the-roster.md): why a replica is not believed when it says it is proved.
-- [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): a majority of empty disks.
+- [What ed-raft leaves out](what-ed-raft-leaves-out.md): joint consensus, probing, and three more things that other Raft libraries have.
+- [Releases, and the promises that they void](releases-and-promises.md): a handover that loses nothing and waits for nobody.
+- [Stopping a whole cluster](stopping-a-whole-cluster.md): leaders end their terms while there is still a majority to hear it.
+- [Admissions live in the roster](admissions-in-the-roster.md): a replica is not believed when it says that its disk is good.
+- [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): with half of its disks empty, a shard waits for an operator.
+- [How long a lease](how-long-a-lease.md): 200 ms, since a shorter one turns stalls into elections.
+- [A will and its executor](a-will-and-its-executor.md): a child process proves a node's death, so that nobody waits for its lease.
 
 ## Keys and disks
 
-- [An undo log or an overlay](undo-log-or-overlay.md): where speculation is kept.
-- [The layout of a shard's table](the-layout-of-a-shards-table.md): growing without a stall, and snapshots at once.
-- [Writing new segments over old ones](writing-new-segments-over-old-ones.md): what a flush costs.
-- [Pacing checkpoints](pacing-checkpoints.md): so that shards do not all write theirs together.
-- [A new run at every start](a-new-run-at-every-start.md): what the witness may vouch for.
-
-## The node
-
-- [Where strangers wait](where-strangers-wait.md): passwords and TLS, off the path of a put.
-- [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
-- [One role for a node](one-role-for-a-node.md): why a true `CLUSTER SLOTS` hid two thirds of the keys.
-- [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): heartbeats that waited behind entries.
-- [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): so that overload erases no put.
-- [Catching up in an overload](catching-up-in-an-overload.md): finishing old writes before taking new ones.
+- [An undo log or an overlay](undo-log-or-overlay.md): the two were as fast, and the undo log is simpler.
+- [The layout of a shard's table](the-layout-of-a-shards-table.md): a tree of small arrays, which grows without a stall and is copied at once.
+- [Writing new segments over old ones](writing-new-segments-over-old-ones.md): a flush is cheaper if no file grows.
+- [Pacing checkpoints](pacing-checkpoints.md): evenly, so that shards do not all write theirs together.
+- [A new run at every start](a-new-run-at-every-start.md): so that the witness never vouches for an old copy of a disk.
 
 ## Making it fast
 
+Roughly in the order in which it happened.
+
 - [The baseline](the-baseline.md): the untuned commit that every later one is measured against.
-- [When to send and flush](when-to-send-and-flush.md): why replication goes on a beat.
-- [Which thread runs a command](which-thread-runs-a-command.md): a lock for each shard, or a thread that owns it.
-- [Keeping client threads awake](keeping-client-threads-awake.md): why fewer threads were faster.
-- [A rota for client threads](a-rota-for-client-threads.md): how many work, and keeping them even.
-- [Fetching keys side by side](fetching-keys-side-by-side.md): cache misses, the allocator and the disk, at ten times the load.
-- [Huge pages](huge-pages.md): cheaper puts, against stalls.
-- [How long a lease](how-long-a-lease.md): quick failovers, against needless elections.
-- [A will and its executor](a-will-and-its-executor.md): a proof of death, so that nobody waits for the lease.
-- [Where a handover's pause goes, and a sync's](where-a-pause-goes.md): the client, the allocator and the beat.
-- [Resting on one lane](resting-on-one-lane.md): what an idle node spends its time on.
-- [Lanes that size themselves](lanes-that-size-themselves.md): one at Kestrel's load, and four at seven times that.
-- [Where the tail came from](where-the-tail-came-from.md): the load's own threads, locks, and the rota.
-- [Recycling a follower's records](recycling-a-followers-records.md): a redesign that only moved the cache misses.
-- [Three ideas that gained nothing](three-ideas-that-gained-nothing.md): direct writes, smaller pieces, and collapsing pages.
+- [When to send and flush](when-to-send-and-flush.md): on a beat, which is quicker while a sync waits.
+- [Which thread runs a command](which-thread-runs-a-command.md): the one that read it, under the shard's lock.
+- [Keeping client threads awake](keeping-client-threads-awake.md): as few as will do, polling, because waking one is what makes the tail.
+- [Huge pages](huge-pages.md): off, since they make puts cheaper but stall some.
+- [Fetching keys side by side](fetching-keys-side-by-side.md): at peak the cost is cache misses, so they are made to overlap.
+- [A rota for client threads](a-rota-for-client-threads.md): one place decides how many work, and keeps them even.
+- [Where a handover's pause goes, and a sync's](where-a-pause-goes.md): to the client, the allocator and the beat.
+- [Resting on one lane](resting-on-one-lane.md): what an idle node spends its time on. The next page replaced it.
+- [Lanes that size themselves](lanes-that-size-themselves.md): by the processor time that they use.
+- [Where the tail came from](where-the-tail-came-from.md): the load's own threads, sleeping on locks, and the rota.
+- [Recycling a follower's records](recycling-a-followers-records.md): removed, since it only moved the cache misses.
+- [Three ideas that gained nothing](three-ideas-that-gained-nothing.md): direct writes, smaller pieces of checkpoint, and collapsing pages.
+
+## Overload, and the loss of a zone
+
+Each page begins where the one before fell short.
+
+- [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): pulses, which do not wait behind entries.
+- [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put.
+- [Catching up in an overload](catching-up-in-an-overload.md): windows narrow while a follower is behind.
+- [Making room on a crowded network](making-room-on-a-crowded-network.md): the beat slows when commits do, and returning nodes take turns.
+- [Taking turns after an outage](taking-turns-after-an-outage.md): a slow leader must not be the one to hurry.
+- [A thousand nodes at peak](a-thousand-nodes-at-peak.md): a zone's loss that failed its target, a sync traced, and how it scales.
+- [Waiting out a full link](waiting-out-a-full-link.md): leaders that stay and clients that back off. The zone's loss **failed again**.
 
 ## Changing a cluster
 
-- [Where the placement lives](where-the-placement-lives.md): one more group, which no put needs.
+- [Where the placement lives](where-the-placement-lives.md): in one more replicated group, which no put needs.
 - [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
-- [Refounding a shard](refounding-a-shard.md): one mechanism for a restore and a forced recovery.
-- [Making room on a crowded network](making-room-on-a-crowded-network.md): losing a zone of a thousand nodes, and getting it back.
-- [Taking turns after an outage](taking-turns-after-an-outage.md): why the slowest machine was the one to hurry.
-- [Waiting out a full link](waiting-out-a-full-link.md): leaders that stay, clients that back off, and a zone's loss that still fails.
+- [Refounding a shard](refounding-a-shard.md): a restore and a forced recovery both begin a new history, on one replica.
 
-## Clients
+## Clients and strangers
 
-- [How many calls go in a packet](calls-in-a-packet.md): gathering, but only on a slow link.
-- [What a client may send again, and in what order](what-a-client-may-send-again.md): refusals in a pipeline.
-- [Keeping one shard from delaying another](keeping-one-shard-from-delaying-another.md): which calls share a connection.
+- [What a client may send again, and in what order](what-a-client-may-send-again.md): a shard's calls stop at the first refusal.
+- [Keeping one shard from delaying another](keeping-one-shard-from-delaying-another.md): calls that wait get connections of their own.
+- [How many calls go in a packet](calls-in-a-packet.md): more, but only while the link is slow.
+- [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
+- [One role for a node](one-role-for-a-node.md): why a true `CLUSTER SLOTS` hid two thirds of the keys.
+- [Where strangers wait](where-strangers-wait.md): passwords and TLS are dealt with off the path of a put.
 
 ## Measuring
 
-- [Putting milliseconds between processes on one machine](delay-between-zones.md): the relay.
-- [Sending a request at the right microsecond](pacing-the-load.md): the load generator.
-- [The core that the disk interrupts](the-core-that-the-disk-interrupts.md): why plain connections collapsed, and what still makes them miss.
-- [Feeding ten times the load](feeding-ten-times-the-load.md): three million requests a second from eight cores.
+- [Putting milliseconds between processes on one machine](delay-between-zones.md): a relay, which needs no privilege.
+- [Sending a request at the right microsecond](pacing-the-load.md): a kernel timer, since an event loop's own is a millisecond late.
+- [Feeding ten times the load](feeding-ten-times-the-load.md): three million requests a second, with no task for each.
+- [The core that the disk interrupts](the-core-that-the-disk-interrupts.md): the load keeps off it, and the floor polls.
+- [A thousand nodes on one machine](a-thousand-nodes-on-one-machine.md): what an idle node costs, a relay that starved, and elections on slow disks.
 
 ## Checking the promises
 
-- [Bugs found](bugs-found.md): each with what found it, and the test that now holds it.
-- [Simulating the protocol and the node](simulating-the-protocol-and-the-node.md): the design, late threads, and the long runs.
-- [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): how far a model checker gets on the real code.
-- [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): why torture has a checker of its own.
-- [Torture at full load](torture-at-full-load.md): every scenario, and those that failed.
+- [Simulating the protocol and the node](simulating-the-protocol-and-the-node.md): the design, what it missed at first, and the long runs.
+- [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
+- [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): losses are inferred from reads, and not taken from the store.
 - [Why `slow` failed, and why faults did not bite](why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
-- [On separate machines](on-separate-machines.md): loss of power, clocks that jump, and a thousand nodes.
-- [A thousand nodes at peak](a-thousand-nodes-at-peak.md): a zone's loss that failed, a sync traced, and thirty machines against ten times three.
-- [A thousand nodes on one machine](a-thousand-nodes-on-one-machine.md): what an idle node costs, and elections on slow disks.
-- [Independent checks](independent-checks.md): a second checker's verdict on each promise.
+
+These four are running records, and are long.
+
+- [Bugs found](bugs-found.md): each with what found it, and the test that now holds it.
+- [Independent checks](independent-checks.md): a second checker's verdict on each promise, and its review of every change to a fault test.
+- [Torture at full load](torture-at-full-load.md): every run of every scenario, with those that failed.
+- [On separate machines](on-separate-machines.md): loss of power, clocks that jump, speed, and a thousand nodes.

@@ -47,3 +47,4 @@ Most runs with plain connections still have one second with a p99 of 30 to 140 m
 it usually did nothing in that second, no turn was slow, and requests were being *sent* late. The load's ten threads are
 80% busy, and some were saturated for seconds. So we suspect the load, slowed by our polling on the other half of its
 core. But the floor has no such second, and we have not proved it. Pausing the processor between polls made no difference.
+[A later page](where-the-tail-came-from.md) traces that second, and changes what the rota measures.

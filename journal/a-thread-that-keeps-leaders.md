@@ -38,4 +38,4 @@ leases, and for more than ten.
 ## What is left
 
 A lane that stalls while it holds a shard's lock stalls this thread too. And under gross overload a follower that has fallen
-behind [may not catch up](independent-checks.md) until the load eases, since nothing slows writers for its sake.
+behind [may not catch up](independent-checks.md) until the load eases, since nothing slows writers for its sake. That was [mended later](catching-up-in-an-overload.md).

@@ -5,7 +5,7 @@
 The capacity target is 1,500,000 puts a second on one machine. With the gets and charges that go with them, that is three
 million requests, and the load and the relay may take about eight cores. At `b0cd7ca` ten generators could not keep up.
 
-One generator spent 3.3 microseconds on a request. A sixth of that was waiting for the key's ledger to come from memory,
+One generator spent 3.3 microseconds on a request. A sixth of that was waiting for the key's versions to come from memory,
 about a tenth was its task, and over a third was the kernel, mostly in waking the server. `edkv-client` took a fifth,
 with no one part above 3%.
 

@@ -67,9 +67,9 @@ disk that overwrites 1.7 GB/s and extends files at 0.9. With the data in memory 
 Sync p99 then stayed at 50 to 190 ms with no slow flush, and "eight lanes" did not help. Our switch had only raised the
 ceiling, and the benchmark's nodes were getting two, both saturated. The scheduler's accounts showed it at once, and we
 should have looked there first. A lane for every client thread (`914a81c`) took 7.6 cores where two a node had taken 5.8,
-on different machines; `4783a8e` settled on half as many, up to six. Lanes that size themselves would be better than either.
+on different machines; `4783a8e` settled on half as many, up to six. [Lanes that size themselves](lanes-that-size-themselves.md) would be better than either.
 
 ## Also tried, and dropped
 
 Spinning for some tens of microseconds on a shard's lock before sleeping. At 1,500,000 puts a second the spinning took 1.3
-cores, and no run showed a gain.
+cores, and no run showed a gain. At a lower load [it did](where-the-tail-came-from.md#threads-slept-on-locks), and it came back.

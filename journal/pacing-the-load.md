@@ -41,7 +41,7 @@ every wait is that short, and it is spinning by another name.
 
 The first generator started everything that was due, and then looked at its sockets. Asked for 100,000 puts and as many
 gets a second, one thread collapsed: median latency 50 ms, and thousands of misses. A profile showed little but
-allocation and task bookkeeping. My reading is that a late turn made a large batch, a large batch fell out of the cache,
+allocation and task bookkeeping. Our reading is that a late turn made a large batch, a large batch fell out of the cache,
 and that made the next turn later still. The loop was also the runtime's main future, which is polled ahead of the tasks
 that it has already started.
 
@@ -59,3 +59,4 @@ the answer have a limit each, and an answer that comes too late is counted as a 
 In the quietest seconds, the floor's p99 at Kestrel's load was 0.3 to 0.4 ms; in most it was 2 to 4 ms or worse. We guessed
 that servers were being woken on the generators' cores, and added `--pin`. Nine pairs of runs on the busy machine
 showed no difference that stood out from the noise, so it is off by default until someone tries it on an idle one.
+[Later runs](the-core-that-the-disk-interrupts.md#why-pinning-collapsed) did.

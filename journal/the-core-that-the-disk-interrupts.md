@@ -46,7 +46,7 @@ connections need about 1.5 threads, which is just where [the rota](a-rota-for-cl
 | Keep the third until the load is under 1.25, and poll at once | 0.9, 1.8, 3.2 |
 | Until it is under 1.3 | 2.3, 6.1; without polling at once 1.8, 11 |
 
-I had expected a quicker rota to win. It used more cores and the generators ran late: twelve of them, fifteen client threads and the lanes are more
+We had expected a quicker rota to win. It used more cores and the generators ran late: twelve of them, fifteen client threads and the lanes are more
 than this machine has. A ceiling suits only a shared machine, so we keep the third thread, at 1.3. These trials held later threads back too. That showed
 no gain at 1,000,000 puts a second, in two noisy pairs of runs, so only the third is held now. The losers were a few lines behind environment variables, and were not committed.
 

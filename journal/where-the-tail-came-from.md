@@ -21,7 +21,7 @@ turns, which left it 80% busy. It then needed only a slower core, or a light thr
 So this gain is the benchmark's and not the server's, and the floor and Redis get the same generators. We were sure that pinning
 would remove the last episodes. It made them permanent, under the old server too, and we do not know why: perhaps those cores
 lay far from the servers'. A generator still has too little to spare, as five replicas and surges show. It should be rewritten
-without a task for each request.
+without a task for each request. [A later page](the-core-that-the-disk-interrupts.md) does that, and explains the pinning.
 
 ## Threads slept on locks
 
