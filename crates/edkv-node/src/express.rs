@@ -51,8 +51,8 @@ pub(crate) async fn run(node: Arc<Node>, Queue(mut queue): Queue) {
     loop {
         tokio::select! {
             Some((to, shard, letter)) = queue.recv() => {
-                links.send(to, shard, letter);
-                links.flush();
+                links.queue(to, shard, letter);
+                links.send_queued();
             }
             _ = rounds.tick() => {
                 let now = clock::now();

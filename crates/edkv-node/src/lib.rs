@@ -20,7 +20,6 @@
 //! No connection reaches a client thread or a lane until the `door` knows whose it is.
 
 pub mod backup;
-mod beat;
 mod buffer;
 mod charter;
 mod clients;
@@ -30,7 +29,6 @@ mod door;
 mod express;
 mod framing;
 mod http;
-mod inbox;
 mod inspect;
 mod lane;
 mod metrics;
@@ -41,7 +39,6 @@ mod security;
 mod serve;
 mod session;
 pub mod shard;
-mod spread;
 mod steward;
 mod storage;
 mod threads;

@@ -1,11 +1,11 @@
 //! What all of a node's threads share: its shards, each behind its own lock, and what it knows of the cluster.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use ed_raft::{NodeId, Term, Time};
+use ed_raft::{NodeId, Term};
 use edkv_cluster::{ClusterFile, Duty, Placement};
 use edkv_wire::status::NodeStatus;
 use parking_lot::{Mutex, MutexGuard};
@@ -13,14 +13,12 @@ use tokio::sync::{Notify, watch};
 
 use crate::clock;
 use crate::express::Express;
-use crate::inbox::Inbox;
-use crate::lane::Leadership;
+use crate::lane::Lanes;
 use crate::metrics::Metrics;
 use crate::placing::{Host, Leaders};
 use crate::security::Security;
 use crate::serve::Options;
 use crate::shard::{Now, Shard, Urgency};
-use crate::spread::Spread;
 use crate::storage::LogQueue;
 
 /// How far a shard's memory may drift before a client's thread, and not only its lane, updates the node's total. All
@@ -38,12 +36,7 @@ pub(crate) struct Node {
     placement: watch::Sender<Arc<Placement>>,
     /// One for every shard of the cluster, and one for the registry.
     berths: Vec<Berth>,
-    pub(crate) lanes: Vec<Inbox>,
-    pub(crate) spread: Mutex<Spread>,
-    /// Until then, the windows of the shards that lead here are narrow, so that a straggler can catch up.
-    pub(crate) narrow_until: Mutex<Time>,
-    /// How many times a shard has begun to lead here.
-    dealt: AtomicUsize,
+    pub(crate) lanes: Lanes,
     pub(crate) express: Express,
     pub(crate) log: LogQueue,
     pub(crate) leaders: Leaders,
@@ -61,13 +54,6 @@ pub(crate) struct Node {
 struct Berth {
     /// Nobody holds this for more than some tens of microseconds, and nobody holds two.
     shard: Mutex<Option<Box<Shard>>>,
-    /// The one lane that collects from the shard, which keeps its records and letters in order.
-    lane: AtomicUsize,
-    /// The lane that last read a letter for it.
-    heard_on: AtomicUsize,
-    /// The value of `dealt` when it last began to lead.
-    place_in_deal: AtomicUsize,
-    leadership: Mutex<Leadership>,
     /// The shard's part of the node's `memory`. It changes only under the lock.
     counted: AtomicU64,
 }
@@ -96,15 +82,12 @@ impl Node {
         cluster: ClusterFile,
         options: &Options,
         placement: Placement,
-        lanes: Vec<Inbox>,
+        lanes: Lanes,
         express: Express,
     ) -> Self {
         Self {
             berths: placement.groups().map(|_| Berth::default()).collect(),
-            spread: Mutex::new(Spread::new(lanes.len(), clock::now().time)),
             lanes,
-            narrow_until: Mutex::new(Time::ZERO),
-            dealt: AtomicUsize::new(0),
             express,
             log: LogQueue::default(),
             leaders: Leaders::new(placement.groups().count()),
@@ -146,7 +129,7 @@ impl Node {
         })?;
         woken.into_iter().for_each(Waker::wake);
         if after > before {
-            self.stir(shard, after);
+            self.lanes.stir(shard, after);
         }
         Some(result)
     }
@@ -187,43 +170,6 @@ impl Node {
     /// The same, with the registry too.
     pub(crate) fn each_group<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
         (0..=self.registry_number()).filter_map(move |group| self.with_shard(group, &mut visit))
-    }
-
-    pub(crate) fn lane_of(&self, shard: u32) -> usize {
-        self.berths[shard as usize].lane.load(Ordering::SeqCst)
-    }
-
-    pub(crate) fn heard_on(&self, shard: u32) -> usize {
-        self.berths[shard as usize].heard_on.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn note_heard_on(&self, shard: u32, lane: usize) {
-        self.berths.get(shard as usize).inspect(|berth| berth.heard_on.store(lane, Ordering::Relaxed));
-    }
-
-    /// Gives `shard`, which has just begun to lead here, the next place in the deal.
-    pub(crate) fn deal(&self, shard: u32) {
-        let place = self.dealt.fetch_add(1, Ordering::Relaxed);
-        self.berths[shard as usize].place_in_deal.store(place, Ordering::Relaxed);
-    }
-
-    /// The lane that `shard` falls to, when those that lead here are dealt round so many `lanes`.
-    pub(crate) fn dealt_to(&self, shard: u32, lanes: usize) -> usize {
-        self.berths[shard as usize].place_in_deal.load(Ordering::Relaxed) % lanes
-    }
-
-    /// Only the lane that has `shard` may call this, once it has delivered all that it collected.
-    pub(crate) fn pass_to_lane(&self, shard: u32, lane: usize) {
-        self.berths[shard as usize].lane.store(lane, Ordering::SeqCst);
-        self.stir(shard, Urgency::News);
-    }
-
-    pub(crate) fn replace_leadership(&self, shard: u32, leadership: Leadership) -> Leadership {
-        std::mem::replace(&mut self.berths[shard as usize].leadership.lock(), leadership)
-    }
-
-    fn stir(&self, shard: u32, urgency: Urgency) {
-        self.lanes[self.lane_of(shard)].stir(shard, urgency);
     }
 
     /// Whether writes may take more memory.
@@ -320,7 +266,7 @@ impl Host for Node {
     fn adopt(&self, shard: Shard) {
         let number = shard.number();
         *self.berths[number as usize].shard.lock() = Some(Box::new(shard));
-        self.stir(number, Urgency::News);
+        self.lanes.stir(number, Urgency::News);
     }
 
     fn disown(&self, group: u32) {
@@ -330,6 +276,6 @@ impl Host for Node {
         self.count_memory(berth, 0, 0);
         drop(held);
         self.log.discard(vec![Box::new(gone)]);
-        self.stir(group, Urgency::News);
+        self.lanes.stir(group, Urgency::News);
     }
 }

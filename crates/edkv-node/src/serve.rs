@@ -20,8 +20,7 @@ use crate::charter::{Charter, Origin, call_the_roll};
 use crate::crew::Crew;
 use crate::door::{PeerDoor, PeerDoors, admit_clients, admit_peers};
 use crate::express::{self, Express};
-use crate::inbox::Inbox;
-use crate::lane::Lane;
+use crate::lane::{Lane, Lanes};
 use crate::node::Node;
 use crate::peers::Executor;
 use crate::security::{Port, Security};
@@ -125,7 +124,7 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         };
 
         let lanes = (options.threads.get() * (settings.replicas - 1)).div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_LANES);
-        let lanes = (0..lanes).map(|_| Inbox::new()).collect::<io::Result<_>>()?;
+        let lanes = Lanes::new(lanes, placement.groups().count())?;
         let (express, express_queue) = Express::new();
         let node = Arc::new(Node::new(me, settings, &options, placement, lanes, express));
         let (log, steward) = recover(&node, &options)?;
@@ -215,7 +214,7 @@ fn start_storage(node: &Arc<Node>, log: Log) -> io::Result<mpsc::Receiver<edkv_l
 fn start_peer_threads(node: &Arc<Node>, queue: express::Queue) -> io::Result<PeerDoors> {
     let start_lane = |number| start_peer_thread(node, Some(number), move |node| Lane::run(node, number));
     Ok(PeerDoors {
-        lanes: (0..node.lanes.len()).map(start_lane).collect::<io::Result<_>>()?,
+        lanes: (0..node.lanes.count()).map(start_lane).collect::<io::Result<_>>()?,
         express: start_peer_thread(node, None, |node| express::run(node, queue))?,
     })
 }

@@ -92,7 +92,7 @@ impl LogQueue {
 /// The log thread. It returns only if the disk fails, and no token of that write or a later one ever comes back.
 pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> {
     let (mut batch, mut tokens) = (Batch::new(), Vec::new());
-    let mut by_lane = vec![Vec::new(); node.lanes.len()];
+    let mut by_lane = vec![Vec::new(); node.lanes.count()];
     let mut surveyed = Instant::now();
     loop {
         node.log.take(&mut batch, &mut tokens);
@@ -106,9 +106,9 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
                 "a flush took {took:.0?}: syncs, votes and handovers wait for the disk"
             );
         }
-        tokens.drain(..).for_each(|(shard, token)| by_lane[node.lane_of(shard)].push((shard, token)));
-        for (lane, tokens) in node.lanes.iter().zip(&mut by_lane).filter(|(_, tokens)| !tokens.is_empty()) {
-            lane.flushed(tokens);
+        tokens.drain(..).for_each(|(shard, token)| by_lane[node.lanes.of(shard)].push((shard, token)));
+        for (lane, tokens) in by_lane.iter_mut().enumerate().filter(|(_, tokens)| !tokens.is_empty()) {
+            node.lanes.inbox(lane).flushed(tokens);
         }
 
         batch.clear();

@@ -60,8 +60,8 @@ impl Links {
         Self { node, lane, links: BTreeMap::new(), next_review: Time::ZERO }
     }
 
-    /// Queues a letter until the next [`Self::flush`].
-    pub(crate) fn send(&mut self, to: NodeId, shard: u32, letter: Letter) {
+    /// Queues a letter until the next [`Self::send_queued`].
+    pub(crate) fn queue(&mut self, to: NodeId, shard: u32, letter: Letter) {
         let mut queued = self.to(to).queued.borrow_mut();
         if queued.len() < MAX_QUEUED_BYTES {
             Frame::Letter { shard, letter }.encode(&mut queued);
@@ -75,7 +75,7 @@ impl Links {
         })
     }
 
-    pub(crate) fn flush(&self) {
+    pub(crate) fn send_queued(&self) {
         self.links.values().filter(|link| !link.queued.borrow().is_empty()).for_each(|link| link.bell.notify_one());
     }
 

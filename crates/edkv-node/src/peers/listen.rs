@@ -39,7 +39,7 @@ pub(crate) async fn listen_to(
                 }
                 Frame::Letter { shard, letter } => {
                     if let Some(lane) = lane {
-                        node.note_heard_on(shard, lane);
+                        node.lanes.note_heard_on(shard, lane);
                     }
                     node.with_shard(shard, |shard| shard.receive(now, caller, letter));
                 }

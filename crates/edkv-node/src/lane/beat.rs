@@ -16,18 +16,18 @@ const MAX_DOUBLINGS: u32 = 2;
 const CALM: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(crate) struct SlowBeat {
+pub(super) struct SlowBeat {
     doublings: u32,
     needed_at: Time,
 }
 
 impl SlowBeat {
-    pub(crate) fn period(&self) -> Duration {
+    pub(super) fn period(&self) -> Duration {
         USUAL * (1 << self.doublings)
     }
 
     /// Takes in how long the oldest write of a round has been waiting to commit.
-    pub(crate) fn observe(&mut self, waited: Duration, now: Time) {
+    pub(super) fn observe(&mut self, waited: Duration, now: Time) {
         let beats = (waited / 2).as_nanos() / USUAL.as_nanos();
         let needed = beats.checked_ilog2().unwrap_or(0).min(MAX_DOUBLINGS);
         if needed >= self.doublings {

@@ -12,7 +12,7 @@ use edkv_timer::{Alarm, Timer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::beat::SlowBeat;
+use super::beat::SlowBeat;
 use crate::clock;
 use crate::shard::{FlushToken, Urgency};
 
@@ -55,7 +55,7 @@ impl Mail {
 }
 
 impl Inbox {
-    pub(crate) fn new() -> io::Result<Self> {
+    pub(super) fn new() -> io::Result<Self> {
         let (stirred, flushed, slow_beat, quick_beat) = Default::default();
         let mail = Mail {
             stirred,
@@ -71,7 +71,7 @@ impl Inbox {
     }
 
     /// Asks for `shard` to be collected from.
-    pub(crate) fn stir(&self, shard: u32, urgency: Urgency) {
+    pub(super) fn stir(&self, shard: u32, urgency: Urgency) {
         let mut mail = self.mail.lock();
         let due = match urgency {
             Urgency::Idle => return,
@@ -84,7 +84,7 @@ impl Inbox {
     }
 
     /// Sets both beats by what a round has found. For `waited`, see [`SlowBeat::observe`].
-    pub(crate) fn set_beats(&self, waited: Duration, lanes_in_use: usize, now: Time) {
+    pub(super) fn set_beats(&self, waited: Duration, lanes_in_use: usize, now: Time) {
         let mut mail = self.mail.lock();
         mail.slow_beat.observe(waited, now);
         mail.quick_period = QUICK_BEAT + PER_FURTHER_LANE * (lanes_in_use as u32 - 1);
@@ -97,22 +97,22 @@ impl Inbox {
         self.wake_by(mail, Time::ZERO);
     }
 
-    pub(crate) fn take_flushed(&self) -> Vec<(u32, FlushToken)> {
+    pub(super) fn take_flushed(&self) -> Vec<(u32, FlushToken)> {
         std::mem::take(&mut self.mail.lock().flushed)
     }
 
-    pub(crate) fn take_stirred(&self) -> Vec<(u32, Time)> {
+    pub(super) fn take_stirred(&self) -> Vec<(u32, Time)> {
         let mut mail = self.mail.lock();
         mail.due = if mail.flushed.is_empty() { Time::NEVER } else { Time::ZERO };
         std::mem::take(&mut mail.stirred)
     }
 
-    pub(crate) fn alarm(&self) -> io::Result<Alarm> {
+    pub(super) fn alarm(&self) -> io::Result<Alarm> {
         self.timer.alarm()
     }
 
     /// Sleeps until `due`, or until something else is. The thread's other tasks get to run in any case.
-    pub(crate) async fn sleep_until(&self, alarm: &Alarm, due: Time) {
+    pub(super) async fn sleep_until(&self, alarm: &Alarm, due: Time) {
         alarm.forget();
         let must_sleep = {
             let mut mail = self.mail.lock();

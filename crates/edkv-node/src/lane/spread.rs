@@ -14,7 +14,7 @@ const COMFORTABLE: f64 = 0.7;
 /// One lane goes out of use after so long without being needed. A shard that changes lanes may lose a round trip.
 const CALM: Duration = Duration::from_secs(2);
 
-pub(crate) struct Spread {
+pub(super) struct Spread {
     lanes: usize,
     most: usize,
     needed_at: Time,
@@ -24,14 +24,14 @@ pub(crate) struct Spread {
 
 impl Spread {
     /// How often a lane that has work should [report](Self::report) it.
-    pub(crate) const REPORT_EVERY: Duration = Duration::from_millis(5);
+    pub(super) const REPORT_EVERY: Duration = Duration::from_millis(5);
 
-    pub(crate) fn new(most: usize, now: Time) -> Self {
+    pub(super) fn new(most: usize, now: Time) -> Self {
         Self { lanes: 1, most, needed_at: now, since: now, worked: Duration::ZERO }
     }
 
     /// Takes in the processor time that a lane has used since its last report.
-    pub(crate) fn report(&mut self, worked: Duration, now: Time) {
+    pub(super) fn report(&mut self, worked: Duration, now: Time) {
         self.worked += worked;
         if now - self.since >= PERIOD {
             let cores = self.worked.div_duration_f64(now - self.since);
@@ -43,7 +43,7 @@ impl Spread {
         }
     }
 
-    pub(crate) fn lanes(&self) -> usize {
+    pub(super) fn lanes(&self) -> usize {
         self.lanes
     }
 }

@@ -1,0 +1,216 @@
+//! A lane is a thread that replicates some of the node's shards.
+//!
+//! In each *round* it collects from those that have something to do. All that they have for one peer leaves in one
+//! packet, and all that they have for the disk in one batch. It has its own links to each peer, and reads the
+//! links of the peers' lanes.
+//!
+//! [`lanes`] says which lane has which shard, and [`spread`] how many are in use. A lane hears of work through its
+//! [`inbox`], which also keeps the [`beat`].
+
+mod beat;
+mod inbox;
+mod lanes;
+mod leadership;
+mod spread;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed_raft::Time;
+use edkv_log::Batch;
+
+pub(crate) use self::lanes::Lanes;
+use self::leadership::Leadership;
+use self::spread::Spread;
+use crate::clock;
+use crate::node::Node;
+use crate::peers::{Hearing, Links};
+use crate::shard::{FlushToken, Now, Output, Shard};
+
+/// The most snapshots that a lane sends at once. They share its connections with everything else.
+const MAX_TRANSFERS: usize = 2;
+/// How long windows stay narrow after the last straggler. If they opened at once, an overload would soon make another.
+const NARROW_FOR: Duration = Duration::from_secs(10);
+
+pub(crate) struct Lane {
+    node: Arc<Node>,
+    number: usize,
+    shards: BTreeMap<u32, Charge>,
+    links: Links,
+    output: Output,
+    batch: Batch,
+    tokens: Vec<(u32, FlushToken)>,
+    /// When it last reported to the [`Spread`], and its processor time then.
+    reported: (Time, Duration),
+}
+
+/// A shard in a lane's charge, as the lane remembers it between rounds.
+#[derive(Clone, Copy)]
+struct Charge {
+    due: Time,
+    is_transferring: bool,
+    has_straggler: bool,
+    /// It stays for a heartbeat at least. Two lanes that each saw reason to pass it on would otherwise do nothing else.
+    arrived_at: Time,
+}
+
+/// What a lane keeps count of during a round.
+struct Round {
+    now: Now,
+    lanes_in_use: usize,
+    is_narrow: bool,
+    /// How many snapshots it is sending.
+    transfers: usize,
+    /// The age of the oldest speculative write that it has met.
+    longest_wait: Duration,
+    /// The shards to pass on when the round is over, each with its next lane.
+    leaving: Vec<(u32, usize)>,
+}
+
+impl Lane {
+    pub(crate) async fn run(node: Arc<Node>, number: usize) {
+        let mut lane = Self {
+            links: Links::new(node.clone(), number),
+            node: node.clone(),
+            number,
+            shards: BTreeMap::new(),
+            output: Output::default(),
+            batch: Batch::new(),
+            tokens: Vec::new(),
+            reported: Default::default(),
+        };
+        let inbox = node.lanes.inbox(number);
+        let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
+        loop {
+            let began = clock::now().time;
+            lane.report_work(began);
+            lane.read_inbox();
+            let due = lane.round();
+            Hearing::follow_round(clock::now().time - began);
+            inbox.sleep_until(&alarm, due).await;
+            lane.report_stall(due.max(began));
+        }
+    }
+
+    fn report_work(&mut self, now: Time) {
+        if now - self.reported.0 >= Spread::REPORT_EVERY {
+            let (_, before) = std::mem::replace(&mut self.reported, (now, clock::worked()));
+            self.node.lanes.spread.lock().report(self.reported.1 - before, now);
+        }
+    }
+
+    /// Slow syncs after a stall are no fault of the network's, and the operator needs to know which it was.
+    fn report_stall(&self, due: Time) {
+        let late = clock::now().time - due;
+        if late > self.node.cluster.timing.lease / 2 {
+            tracing::warn!(lane = self.number, "stalled for {late:.0?}: the machine is paused or short of processor");
+        }
+    }
+
+    fn read_inbox(&mut self) {
+        let (inbox, now) = (self.node.lanes.inbox(self.number), clock::now());
+        for (shard, token) in inbox.take_flushed() {
+            self.node.with_shard(shard, |shard| shard.flushed(now, token));
+        }
+        for (shard, due) in inbox.take_stirred() {
+            // One that has gone to another lane since was stirred again there, and collected from in full.
+            if self.node.lanes.of(shard) == self.number {
+                let arrival = Charge { due, is_transferring: false, has_straggler: false, arrived_at: now.time };
+                let charge = self.shards.entry(shard).or_insert(arrival);
+                charge.due = charge.due.min(due);
+            }
+        }
+    }
+
+    /// Collects from every shard that is due, and returns when the next one will be.
+    fn round(&mut self) -> Time {
+        let mut round = self.begin_round();
+        let now = round.now.time;
+        for (shard, mut charge) in self.due_by(now) {
+            let next_lane = self.collect(shard, &mut charge, &mut round);
+            if next_lane == Some(self.number) {
+                self.shards.insert(shard, charge);
+            } else {
+                self.shards.remove(&shard);
+                round.leaving.extend(next_lane.map(|lane| (shard, lane)));
+            }
+        }
+        self.links.send_queued();
+
+        let lanes = &self.node.lanes;
+        if self.shards.values().any(|charge| charge.has_straggler) {
+            *lanes.narrow_until.lock() = now + NARROW_FOR;
+        }
+        lanes.inbox(self.number).set_beats(round.longest_wait, round.lanes_in_use, now);
+        self.node.log.submit(&mut self.batch, &mut self.tokens);
+        // Only now, so that a shard's records reach the log in order.
+        round.leaving.into_iter().for_each(|(shard, lane)| lanes.pass(shard, lane));
+        self.shards.values().map(|charge| charge.due).fold(self.links.review(now), Time::min)
+    }
+
+    fn begin_round(&self) -> Round {
+        let (now, lanes) = (clock::now(), &self.node.lanes);
+        let lanes_in_use = lanes.spread.lock().lanes();
+        let is_narrow = now.time < *lanes.narrow_until.lock();
+        let transfers = self.shards.values().filter(|charge| charge.is_transferring).count();
+        Round { now, lanes_in_use, is_narrow, transfers, longest_wait: Duration::ZERO, leaving: Vec::new() }
+    }
+
+    /// Stragglers go first, or the others' new writes would have congested their links in every round.
+    fn due_by(&self, now: Time) -> Vec<(u32, Charge)> {
+        let due = self.shards.iter().filter(|(_, charge)| charge.due <= now);
+        let mut due: Vec<_> = due.map(|(&shard, &charge)| (shard, charge)).collect();
+        due.sort_by_key(|(_, charge)| !charge.has_straggler);
+        due
+    }
+
+    /// Collects from one shard, and returns the lane that should do so next, unless the replica has left the node.
+    fn collect(&mut self, number: u32, charge: &mut Charge, round: &mut Round) -> Option<usize> {
+        let (now, lanes) = (round.now, &self.node.lanes);
+        // Snapshots are spread over all the lanes, and the parts of each must take one connection.
+        let transfer_lane = lanes.dealt_to(number, lanes.count());
+        let may_transfer = round.transfers < MAX_TRANSFERS && transfer_lane == self.number;
+        round.transfers -= usize::from(charge.is_transferring);
+        let under_lock = |shard: &mut Shard| {
+            let waited = shard.replica().tail(now.time).unwrap_or_default().age;
+            round.longest_wait = round.longest_wait.max(waited);
+            shard.note_links(|peer| self.links.state(peer, now.time));
+            shard.narrow_window(round.is_narrow);
+            charge.due = shard.collect(now, may_transfer, &mut self.output);
+            charge.has_straggler = shard.replica().has_straggler(now.time);
+            charge.is_transferring = shard.is_transferring();
+            (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
+        };
+        let collected = self.node.with_shard_quietly(number, under_lock);
+        // A replica that has gone leads no longer, and that is news too.
+        let leadership = collected.map(|(leadership, _)| leadership).unwrap_or_default();
+        leadership.report(number, lanes.replace_leadership(number, leadership), &self.node);
+        let (_, wants_transfer) = collected?;
+        round.transfers += usize::from(charge.is_transferring);
+        self.deliver(number);
+
+        let lanes = &self.node.lanes;
+        Some(if now.time - charge.arrived_at < self.node.cluster.timing.heartbeat {
+            self.number
+        } else if !leadership.leads_here() {
+            lanes.heard_on(number)
+        } else if charge.is_transferring {
+            self.number
+        } else if wants_transfer {
+            transfer_lane
+        } else {
+            lanes.dealt_to(number, round.lanes_in_use)
+        })
+    }
+
+    /// Adds what has just been collected from `shard` to the round's packets and its batch.
+    fn deliver(&mut self, shard: u32) {
+        let token = self.output.deliver(shard, &mut self.batch, |to, letter| match letter.is_express() {
+            true => self.node.express.send(to, shard, letter),
+            false => self.links.queue(to, shard, letter),
+        });
+        self.tokens.extend(token.map(|token| (shard, token)));
+        self.node.log.discard(self.output.take_garbage());
+    }
+}
