@@ -30,7 +30,7 @@ pub(crate) enum Kind {
     /// The key is gone.
     Delete,
     /// Every key is gone.
-    Flush,
+    Clear,
 }
 
 /// One change to one key.
@@ -46,7 +46,7 @@ pub(crate) struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
-    pub(crate) const FLUSH: Self = Self { kind: Kind::Flush, key: &[], expires_at: None, body: &[] };
+    pub(crate) const CLEAR: Self = Self { kind: Kind::Clear, key: &[], expires_at: None, body: &[] };
 
     pub(crate) fn string(key: &'a [u8], value: &'a [u8], expires_at: Option<u64>) -> Self {
         Self { kind: Kind::String, key, expires_at, body: value }

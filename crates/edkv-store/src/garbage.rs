@@ -17,7 +17,7 @@ impl Garbage {
         self.small.is_empty() && self.large.is_empty()
     }
 
-    /// Whether it may take long to free, like all the keys of a flushed shard.
+    /// Whether it may take long to free, like all the keys of a shard that was cleared.
     pub fn is_large(&self) -> bool {
         !self.large.is_empty()
     }
@@ -31,7 +31,7 @@ impl Garbage {
 
     /// For a record that has just been looked at, and so is cheapest to free now.
     pub(crate) fn keep_if_large(&mut self, undo: Undo) {
-        if matches!(undo, Undo::Flushed(_) | Undo::Displaced { record: Record::Large(_), .. }) {
+        if matches!(undo, Undo::Cleared(_) | Undo::Displaced { record: Record::Large(_), .. }) {
             self.large.push(undo);
         }
     }

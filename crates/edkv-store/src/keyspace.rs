@@ -26,8 +26,8 @@ pub(crate) struct Keyspace {
     /// The index of the last speculative change of each key, by its hash. Should two keys ever share all 64 bits,
     /// a read of one merely waits for the other.
     last_writes: HashTable<(NonZeroU64, u64)>,
-    /// The index of the last flush if it is still speculative, or 0.
-    last_flush: u64,
+    /// The index of the last entry to clear the shard, if that is still speculative, or 0.
+    last_clear: u64,
     /// The bytes that the undo log keeps alive.
     displaced_memory: usize,
 }
@@ -48,7 +48,7 @@ pub(crate) enum Undo {
     /// The key held this record.
     Displaced { hash: NonZeroU64, record: Record },
     /// The shard held these keys.
-    Flushed(Box<Table>),
+    Cleared(Box<Table>),
 }
 
 impl Keyspace {
@@ -57,7 +57,7 @@ impl Keyspace {
             table: Table::new(hasher),
             undo_log: SharedQueue::new(),
             last_writes: HashTable::new(),
-            last_flush: 0,
+            last_clear: 0,
             displaced_memory: 0,
         }
     }
@@ -70,7 +70,7 @@ impl Keyspace {
     /// The index of the last speculative change to `key`, or 0.
     pub(crate) fn last_write(&self, key: Key) -> u64 {
         let write = self.last_writes.find(key.hash.get(), |&(hash, _)| hash == key.hash);
-        write.map_or(0, |&(_, index)| index).max(self.last_flush)
+        write.map_or(0, |&(_, index)| index).max(self.last_clear)
     }
 
     pub(crate) fn oldest_speculation(&self) -> Option<u64> {
@@ -90,7 +90,7 @@ impl Keyspace {
                     .entry(hash.get(), |write| write.0 == hash, |write| write.0.get())
                     .insert((hash, index));
             }
-            Undo::Flushed(_) => self.last_flush = index,
+            Undo::Cleared(_) => self.last_clear = index,
             Undo::Nothing => {}
         }
         self.displaced_memory += undo.memory();
@@ -108,8 +108,8 @@ impl Keyspace {
             self.displaced_memory -= undo.memory();
             garbage.keep(undo);
         }
-        if self.last_flush == index {
-            self.last_flush = 0;
+        if self.last_clear == index {
+            self.last_clear = 0;
         }
         if self.last_writes.is_empty() {
             self.last_writes.shrink_to(KEPT_LAST_WRITES, |write| write.0.get());
@@ -147,7 +147,7 @@ pub(crate) fn apply(table: &mut Table, change: &Change, encoded: impl FnOnce() -
         Kind::Expiry => table.get(key).map(relabel),
         Kind::Copy => table.get(table.key(change.body)).map(relabel),
         Kind::Delete => None,
-        Kind::Flush => return Undo::Flushed(Box::new(std::mem::replace(table, Table::new(table.hasher())))),
+        Kind::Clear => return Undo::Cleared(Box::new(std::mem::replace(table, Table::new(table.hasher())))),
     };
     match (table.set(key, new.clone()), new) {
         (Some(record), _) => Undo::Displaced { hash: key.hash, record },
@@ -162,7 +162,7 @@ impl Undo {
             Self::Nothing => {}
             Self::Created { hash, record } => _ = table.set(Key { hash, bytes: record.key() }, None),
             Self::Displaced { hash, record } => _ = table.set(Key { hash, bytes: record.key() }, Some(record.clone())),
-            Self::Flushed(old) => *table = *old,
+            Self::Cleared(old) => *table = *old,
         }
     }
 
@@ -175,7 +175,7 @@ impl Undo {
                 let new = table.get(Key { hash: *hash, bytes: record.key() });
                 new.map_or(0, Record::weight) as isize - record.weight() as isize
             }
-            Self::Flushed(old) => -(old.memory() as isize),
+            Self::Cleared(old) => -(old.memory() as isize),
         }
     }
 
@@ -183,7 +183,7 @@ impl Undo {
     fn memory(&self) -> usize {
         match self {
             Self::Displaced { record: record @ Record::Packed(_), .. } => record.memory(),
-            Self::Flushed(old) => old.memory(),
+            Self::Cleared(old) => old.memory(),
             _ => 0,
         }
     }

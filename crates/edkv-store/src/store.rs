@@ -79,8 +79,8 @@ impl Store {
     }
 
     /// Deletes every key, speculatively: this shard's part of `FLUSHALL`.
-    pub fn flush(&mut self, context: Context) -> Result<Outcome, NeedsWindow> {
-        self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.flush())
+    pub fn clear(&mut self, context: Context) -> Result<Outcome, NeedsWindow> {
+        self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.clear())
     }
 
     /// The Unix millisecond from which [`Self::expire`] may have work. It can be early, but is never late.

@@ -126,10 +126,10 @@ impl<'a> Transaction<'a> {
     }
 
     /// Deletes every key of the shard. Writes no reply.
-    pub fn flush(&mut self) {
+    pub fn clear(&mut self) {
         if self.keyspace.table.len() == 0 {
             self.depends_on = self.keyspace.last_speculation();
-        } else if let Err(refusal) = self.write(Change::FLUSH) {
+        } else if let Err(refusal) = self.write(Change::CLEAR) {
             self.refusal.get_or_insert(refusal);
         }
     }

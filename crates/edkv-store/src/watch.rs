@@ -1,5 +1,5 @@
 //! `WATCH`. All who watch a key hold the same token, and the store forgets the token when the key is written.
-//! A key that only went away (deleted, flushed or expired) needs no such notice: its watcher sees that it is gone.
+//! A key that only went away (deleted, cleared or expired) needs no such notice: its watcher sees that it is gone.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -47,7 +47,7 @@ impl Watches {
             return;
         }
         for (change, _) in decode::<Change>(effect) {
-            if !matches!(change.kind, Kind::Delete | Kind::Flush) {
+            if !matches!(change.kind, Kind::Delete | Kind::Clear) {
                 self.0.remove(change.key);
             }
         }

@@ -152,7 +152,7 @@ impl Session<'_> {
         let shards = self.shards_mastered();
         shards.iter().try_for_each(|&shard| self.on_mastered(shard, true, |shard, now| shard.writable(now)))?;
         for number in shards {
-            if self.node.with_shard(number, |shard| shard.delete_all(self.now)) != Some(Ok(())) {
+            if self.node.with_shard(number, |shard| shard.clear(self.now)) != Some(Ok(())) {
                 let words = format!("shard {number} stopped taking writes; only those before it have been emptied");
                 return Err(ErrorReply::Unknown(words.into()).into());
             }

@@ -70,10 +70,10 @@ impl Shard {
     }
 
     /// Deletes every key, as one log entry.
-    pub fn delete_all(&mut self, now: Now) -> Result<(), Refusal> {
+    pub fn clear(&mut self, now: Now) -> Result<(), Refusal> {
         self.serving(now)?;
         let context = self.context(now, true);
-        let outcome = self.store.flush(context).map_err(|NeedsWindow| self.push_back(context))?;
+        let outcome = self.store.clear(context).map_err(|NeedsWindow| self.push_back(context))?;
         if let Some(effect) = outcome.effect {
             self.propose(now, effect);
         }

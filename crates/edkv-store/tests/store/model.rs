@@ -128,7 +128,7 @@ impl Draft {
 struct Entry {
     index: u64,
     keys_after: Contents,
-    /// `None` for a flush, which changes every key.
+    /// `None` for a clearing, which changes every key.
     changed: Option<BTreeSet<String>>,
 }
 
@@ -159,7 +159,7 @@ impl World {
         match step {
             Step::Exec { commands, may_write } => self.exec(&commands, may_write),
             Step::Flush => {
-                let effect = self.leader.store.flush(context).unwrap().effect;
+                let effect = self.leader.store.clear(context).unwrap().effect;
                 self.leader.append(effect);
                 if !self.newest().is_empty() {
                     self.speculative.push_back(Entry {

@@ -96,11 +96,11 @@ fn a_large_hash_logs_only_what_changed_and_spans_chunks() {
 }
 
 #[test]
-fn freeing_a_flushed_shard_is_left_to_the_caller() {
+fn freeing_a_cleared_shard_is_left_to_the_caller() {
     let mut leader = Leader::new();
     leader.run("SET a 1");
     leader.commit_all();
-    let effect = leader.store.flush(leader.context).unwrap().effect.unwrap();
+    let effect = leader.store.clear(leader.context).unwrap().effect.unwrap();
     assert!(leader.store.commit(2, &effect).unwrap().is_large());
 }
 
@@ -147,7 +147,7 @@ fn the_encoding_of_effects_is_fixed() {
         b"\x04\x01a\0\0",
     ];
     assert_eq!(*leader.uncommitted[0].1, changes.concat());
-    assert_eq!(*leader.store.flush(leader.context).unwrap().effect.unwrap(), *b"\x05\0\0\0");
+    assert_eq!(*leader.store.clear(leader.context).unwrap().effect.unwrap(), *b"\x05\0\0\0");
 }
 
 /// The batch is longer than one round of prefetching, its keys split leaves, and each is written more than once.
