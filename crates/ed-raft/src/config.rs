@@ -10,7 +10,7 @@ pub struct Config {
     /// How often a leader asks for an answer, and a candidate for a vote.
     pub heartbeat: Duration,
     /// Replicas whose promises end together start their campaigns at random moments within this span.
-    pub spread: Duration,
+    pub stagger: Duration,
     /// Whether this replica campaigns before the others, because the host would rather see it lead.
     pub favoured: bool,
     /// Whether it may campaign with an empty log, and so found the group. A host that is not yet sure that the group is
@@ -71,7 +71,7 @@ impl Default for Config {
         Self {
             lease: Duration::from_millis(200),
             heartbeat: Duration::from_millis(25),
-            spread: Duration::from_millis(50),
+            stagger: Duration::from_millis(50),
             favoured: false,
             may_found: true,
             window: Window::default(),

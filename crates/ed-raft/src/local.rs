@@ -158,14 +158,14 @@ impl Local {
 
     /// Sets the next campaign a little after `free`, so that replicas that are freed together seldom clash.
     pub(crate) fn campaign_after(&mut self, free: Time) {
-        let quarter = self.config.spread / 4;
+        let quarter = self.config.stagger / 4;
         let delay = if self.config.favoured { self.up_to(quarter / 4) } else { quarter + self.up_to(quarter * 3) };
         self.campaign_at = free + delay;
     }
 
     /// Leaves time for a campaign, this replica's or another's, to finish.
     pub(crate) fn await_campaign(&mut self, now: Time) {
-        let limit = self.config.spread * (1 << self.interregnum.campaigns.min(MAX_BACKOFF));
+        let limit = self.config.stagger * (1 << self.interregnum.campaigns.min(MAX_BACKOFF));
         self.campaign_at = now + limit + self.up_to(limit);
     }
 

@@ -30,7 +30,7 @@ pub(crate) fn trim<T>(queue: &mut VecDeque<T>) {
 pub(crate) struct Log {
     /// The entry just before the first in memory. Always applied.
     base: Position,
-    slots: VecDeque<Slot>,
+    items: VecDeque<Item>,
     /// The running total of sizes at `base`.
     base_bytes: u64,
     /// The state at the commit index.
@@ -41,7 +41,7 @@ pub(crate) struct Log {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Slot {
+struct Item {
     entry: Entry,
     /// The running total of sizes, this entry's included.
     bytes: u64,
@@ -51,7 +51,7 @@ impl Log {
     /// A log with nothing after `ledger`, whose data the host already has.
     pub(crate) fn after(ledger: Ledger) -> Self {
         let (base, roster) = (ledger.last(), ledger.roster().clone());
-        Self { base, slots: VecDeque::new(), base_bytes: 0, ledger, roster, applied: base.index }
+        Self { base, items: VecDeque::new(), base_bytes: 0, ledger, roster, applied: base.index }
     }
 
     pub(crate) fn restore(stored: Stored) -> Self {
@@ -82,13 +82,13 @@ impl Log {
     }
 
     pub(crate) fn last(&self) -> Position {
-        let index = self.base.index + self.slots.len() as u64;
-        self.slots.back().map_or(self.base, |slot| Position { term: slot.entry.term, index })
+        let index = self.base.index + self.items.len() as u64;
+        self.items.back().map_or(self.base, |item| Position { term: item.entry.term, index })
     }
 
     /// The log's history, committed or not.
     pub(crate) fn history(&self) -> Option<History> {
-        self.ledger.history().or_else(|| match self.slots.front()?.entry.payload {
+        self.ledger.history().or_else(|| match self.items.front()?.entry.payload {
             Payload::Settle { history, .. } => Some(history),
             _ => None,
         })
@@ -96,8 +96,8 @@ impl Log {
 
     /// Whether the log, up to `through`, shows that the group may have served.
     pub(crate) fn is_founded_by(&self, through: Index) -> bool {
-        let mut slots = self.slots.iter().take(self.count_to(through));
-        self.commit() > Index(0) || slots.any(|slot| slot.entry.payload == Payload::Founded)
+        let mut items = self.items.iter().take(self.count_to(through));
+        self.commit() > Index(0) || items.any(|item| item.entry.payload == Payload::Founded)
     }
 
     pub(crate) fn is_founded(&self) -> bool {
@@ -109,7 +109,7 @@ impl Log {
         if index == self.base.index {
             return Some(self.base);
         }
-        self.slot(index).map(|slot| Position { term: slot.entry.term, index })
+        self.item(index).map(|item| Position { term: item.entry.term, index })
     }
 
     pub(crate) fn holds(&self, position: Position) -> bool {
@@ -119,7 +119,7 @@ impl Log {
     /// The last entry at which this log could agree with another that holds `theirs`, looking no further than that.
     /// If that lies before the base, only its index is known.
     pub(crate) fn meeting_point(&self, theirs: Position) -> Position {
-        let not_later = self.slots.partition_point(|slot| slot.entry.term <= theirs.term);
+        let not_later = self.items.partition_point(|item| item.entry.term <= theirs.term);
         let index = (self.base.index + not_later as u64).min(theirs.index);
         match self.position(index) {
             Some(position) if position.term <= theirs.term => position,
@@ -136,29 +136,29 @@ impl Log {
     pub(crate) fn batch(&self, after: Index, through: Index, max_bytes: u64) -> Vec<Entry> {
         let (start, end) = (self.count_to(after), self.count_to(through.max(after)));
         let limit = self.total_at(after).saturating_add(max_bytes);
-        let fitting = match self.slot(through) {
-            Some(slot) if slot.bytes > limit => self.slots.partition_point(|slot| slot.bytes <= limit),
+        let fitting = match self.item(through) {
+            Some(item) if item.bytes > limit => self.items.partition_point(|item| item.bytes <= limit),
             _ => end,
         };
-        let slots = self.slots.range(start..fitting.max(start + 1).min(end));
-        slots.clone().for_each(|slot| slot.entry.prefetch());
-        slots.map(|slot| slot.entry.clone()).collect()
+        let items = self.items.range(start..fitting.max(start + 1).min(end));
+        items.clone().for_each(|item| item.entry.prefetch());
+        items.map(|item| item.entry.clone()).collect()
     }
 
     pub(crate) fn append(&mut self, entry: Entry) {
         if let Payload::Roster(roster) = &entry.payload {
             self.roster.clone_from(roster);
         }
-        let bytes = self.slots.back().map_or(self.base_bytes, |slot| slot.bytes) + entry.size();
-        self.slots.push_back(Slot { entry, bytes });
+        let bytes = self.items.back().map_or(self.base_bytes, |item| item.bytes) + entry.size();
+        self.items.push_back(Item { entry, bytes });
     }
 
     /// Drops every entry after `last`, and with them any roster that they held.
     pub(crate) fn truncate(&mut self, last: Index) {
         assert!(last >= self.commit(), "a committed entry is being replaced");
-        self.slots.truncate(self.count_to(last));
+        self.items.truncate(self.count_to(last));
         let latest =
-            self.slots.range(self.count_to(self.commit())..).rev().find_map(|slot| match &slot.entry.payload {
+            self.items.range(self.count_to(self.commit())..).rev().find_map(|item| match &item.entry.payload {
                 Payload::Roster(roster) => Some(&**roster),
                 _ => None,
             });
@@ -167,12 +167,12 @@ impl Log {
 
     pub(crate) fn commit_to(&mut self, index: Index) {
         let (start, end) = (self.count_to(self.commit()), self.count_to(index));
-        self.slots.range(start..end.max(start)).for_each(|slot| self.ledger.commit(&slot.entry));
+        self.items.range(start..end.max(start)).for_each(|item| self.ledger.commit(&item.entry));
     }
 
     pub(crate) fn unapplied(&self) -> impl Iterator<Item = (Index, &Data)> + Clone {
-        let slots = self.slots.range(self.count_to(self.applied)..self.count_to(self.commit()));
-        slots.zip(1..).filter_map(|(slot, count)| match &slot.entry.payload {
+        let items = self.items.range(self.count_to(self.applied)..self.count_to(self.commit()));
+        items.zip(1..).filter_map(|(item, count)| match &item.entry.payload {
             Payload::Data(data) => Some((self.applied + count, data)),
             _ => None,
         })
@@ -183,12 +183,12 @@ impl Log {
         let most = FORGET_AT_ONCE + 2 * self.commit().since(self.applied);
         self.applied = self.commit();
         let forgotten = self.count_to(floor.min(self.applied).min(self.base.index + most));
-        self.slots.range(..forgotten).for_each(|slot| slot.entry.prefetch());
-        for slot in self.slots.drain(..forgotten) {
-            self.base = Position { term: slot.entry.term, index: self.base.index + 1 };
-            self.base_bytes = slot.bytes;
+        self.items.range(..forgotten).for_each(|item| item.entry.prefetch());
+        for item in self.items.drain(..forgotten) {
+            self.base = Position { term: item.entry.term, index: self.base.index + 1 };
+            self.base_bytes = item.bytes;
         }
-        trim(&mut self.slots);
+        trim(&mut self.items);
     }
 
     /// How many entries in memory lie at or before `index`.
@@ -198,10 +198,10 @@ impl Log {
 
     /// The running total of sizes at `index`, or at the base if that entry is not in memory.
     fn total_at(&self, index: Index) -> u64 {
-        self.slot(index).map_or(self.base_bytes, |slot| slot.bytes)
+        self.item(index).map_or(self.base_bytes, |item| item.bytes)
     }
 
-    fn slot(&self, index: Index) -> Option<&Slot> {
-        self.slots.get(self.count_to(index).checked_sub(1)?)
+    fn item(&self, index: Index) -> Option<&Item> {
+        self.items.get(self.count_to(index).checked_sub(1)?)
     }
 }

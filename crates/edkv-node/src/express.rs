@@ -20,7 +20,7 @@ pub(crate) const AS_LANE: usize = 255;
 /// How many letters may wait for the thread. More are dropped, and the protocol sends them again.
 const MAX_WAITING: usize = 16_384;
 /// How many times in a lease it looks for leaders whose lane is late.
-const ROUNDS_IN_A_LEASE: u32 = 4;
+const LOOKS_IN_A_LEASE: u32 = 4;
 
 /// A letter, with the node and the shard that it is for.
 type Addressed = (NodeId, u32, Letter);
@@ -46,15 +46,15 @@ impl Express {
 
 pub(crate) async fn run(node: Arc<Node>, Queue(mut queue): Queue) {
     let mut links = Links::new(node.clone(), AS_LANE);
-    let mut rounds = interval(node.cluster.timing.lease / ROUNDS_IN_A_LEASE);
-    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut looks = interval(node.cluster.timing.lease / LOOKS_IN_A_LEASE);
+    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             Some((to, shard, letter)) = queue.recv() => {
                 links.queue(to, shard, letter);
                 links.send_queued();
             }
-            _ = rounds.tick() => {
+            _ = looks.tick() => {
                 let now = clock::now();
                 links.review(now.time);
                 node.each_group(|shard| (shard.number(), shard.pulse(now)))

@@ -50,8 +50,8 @@ const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 14] = [
 /// What is counted as it happens.
 #[derive(Default)]
 pub(crate) struct Metrics {
-    pub(crate) flushes: Timer,
-    pub(crate) syncs: Timer,
+    pub(crate) flushes: Stopwatch,
+    pub(crate) syncs: Stopwatch,
     pub(crate) losses_reported: Counter,
     pub(crate) peer_packets: Counter,
     pub(crate) elections: Counter,
@@ -60,19 +60,19 @@ pub(crate) struct Metrics {
 }
 
 /// How long something takes: a histogram for Prometheus, and totals for `edkv top`.
-pub(crate) struct Timer {
+pub(crate) struct Stopwatch {
     histogram: Histogram,
     count: AtomicU64,
     micros: AtomicU64,
 }
 
-impl Default for Timer {
+impl Default for Stopwatch {
     fn default() -> Self {
         Self { histogram: Histogram::new(BUCKETS), count: AtomicU64::new(0), micros: AtomicU64::new(0) }
     }
 }
 
-impl Timer {
+impl Stopwatch {
     pub(crate) fn observe(&self, time: Duration) {
         self.histogram.observe(time.as_secs_f64());
         self.count.fetch_add(1, Relaxed);

@@ -249,7 +249,7 @@ impl Host for Node {
         &self.leaders
     }
 
-    fn with_replica<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+    fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
         self.with_shard(group, visit)
     }
 

@@ -17,8 +17,8 @@ use crate::node::Node;
 use crate::placing::{self, Planning};
 use crate::shard::{RecoveryError, Shard};
 
-/// How often it looks round while the placement stays the same.
-const ROUND_EVERY: Duration = Duration::from_millis(250);
+/// How often it has the replicas tended while the placement stays the same.
+const TEND_EVERY: Duration = Duration::from_millis(250);
 /// How often the registry's leader looks for moves to end and to begin.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// How often it, or a follower, looks when there was nothing to do last time.
@@ -62,7 +62,7 @@ impl Steward {
                 self.set_aside_superseded().await?;
                 placing::tend_replicas(&*self.node, &placement, self.boot);
             }
-            is_quiet = tokio::time::timeout(ROUND_EVERY, placements.changed()).await.is_err();
+            is_quiet = tokio::time::timeout(TEND_EVERY, placements.changed()).await.is_err();
         }
     }
 

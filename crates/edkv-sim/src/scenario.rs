@@ -116,7 +116,7 @@ fn draw_config(rng: &mut Rng) -> Config {
     Config {
         lease,
         heartbeat: lease / rng.pick(&[3, 4, 8]),
-        spread: lease / rng.pick(&[2, 4, 16]),
+        stagger: lease / rng.pick(&[2, 4, 16]),
         favoured: false,
         may_found: true,
         window: Window {

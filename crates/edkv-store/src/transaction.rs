@@ -47,7 +47,7 @@ pub struct NeedsWindow;
 
 /// Why a whole transaction is taken back.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(crate) enum Refusal {
+pub(crate) enum Abort {
     #[error(transparent)]
     Window(NeedsWindow),
     #[error("OOM command not allowed when used memory > 'maxmemory'.")]
@@ -89,7 +89,7 @@ pub struct Transaction<'a> {
     growth: isize,
     /// The record of the last string written. If that is all there is, it serves as the effect too.
     last_string: Option<Effect>,
-    refusal: Option<Refusal>,
+    abort: Option<Abort>,
 }
 
 impl<'a> Transaction<'a> {
@@ -109,19 +109,19 @@ impl<'a> Transaction<'a> {
             copied: 0,
             growth: 0,
             last_string: None,
-            refusal: None,
+            abort: None,
         }
     }
 
     /// Runs one command and writes its reply. As in Redis, one that fails does not stop those that follow.
     pub fn run(&mut self, spec: &Spec, args: &[&[u8]], out: &mut Writer) {
-        if self.refusal.is_some() {
+        if self.abort.is_some() {
             return;
         }
         match spec.run(self, args, out).and_then(|()| Ok(self.check_reply(out)?)) {
             Ok(()) => {}
             Err(Error::Reply(text)) => out.error(text),
-            Err(Error::Refused(refusal)) => self.refusal = Some(refusal),
+            Err(Error::Aborted(abort)) => self.abort = Some(abort),
         }
     }
 
@@ -129,8 +129,8 @@ impl<'a> Transaction<'a> {
     pub fn clear(&mut self) {
         if self.keyspace.table.len() == 0 {
             self.depends_on = self.keyspace.last_speculation();
-        } else if let Err(refusal) = self.write(Change::CLEAR) {
-            self.refusal.get_or_insert(refusal);
+        } else if let Err(abort) = self.write(Change::CLEAR) {
+            self.abort.get_or_insert(abort);
         }
     }
 
@@ -147,7 +147,7 @@ impl<'a> Transaction<'a> {
                 left -= 1;
             }
             if self.workspace.effect.len() > self.context.room {
-                self.refusal = Some(Refusal::Window(NeedsWindow));
+                self.abort = Some(Abort::Window(NeedsWindow));
                 return;
             }
         }
@@ -162,7 +162,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Reads a key. One that has expired is deleted first, since no client may see what the log does not say.
-    pub(crate) fn get(&mut self, key: &[u8]) -> Result<Option<&Record>, Refusal> {
+    pub(crate) fn get(&mut self, key: &[u8]) -> Result<Option<&Record>, Abort> {
         let key = self.keyspace.table.key(key);
         self.depends_on = self.depends_on.max(self.keyspace.last_write(key));
         if self.has_expired(key) {
@@ -180,10 +180,10 @@ impl<'a> Transaction<'a> {
             && self.keyspace.table.get(key).is_some_and(|record| record.is_expired(self.context.now_ms))
     }
 
-    pub(crate) fn write(&mut self, change: Change) -> Result<(), Refusal> {
+    pub(crate) fn write(&mut self, change: Change) -> Result<(), Abort> {
         check_sizes(change.key, if change.kind == Kind::String { change.body.len() } else { 0 })?;
         if self.context.room == 0 {
-            return Err(Refusal::Window(NeedsWindow));
+            return Err(Abort::Window(NeedsWindow));
         }
         self.append(change);
         if matches!(change.kind, Kind::Expiry | Kind::Copy)
@@ -192,8 +192,8 @@ impl<'a> Transaction<'a> {
             self.copied += copy.len();
         }
         match self.workspace.effect.len() {
-            size if size + self.copied > MAX_EFFECT_BYTES => Err(Refusal::Effect),
-            size if size > self.context.room => Err(Refusal::Window(NeedsWindow)),
+            size if size + self.copied > MAX_EFFECT_BYTES => Err(Abort::Effect),
+            size if size > self.context.room => Err(Abort::Window(NeedsWindow)),
             _ => Ok(()),
         }
     }
@@ -211,14 +211,14 @@ impl<'a> Transaction<'a> {
     }
 
     /// Commands whose reply can be much larger than the data call this as they go.
-    pub(crate) fn check_reply(&self, out: &Writer) -> Result<(), Refusal> {
-        if out.len() - self.reply_start > MAX_REPLY_BYTES { Err(Refusal::Reply) } else { Ok(()) }
+    pub(crate) fn check_reply(&self, out: &Writer) -> Result<(), Abort> {
+        if out.len() - self.reply_start > MAX_REPLY_BYTES { Err(Abort::Reply) } else { Ok(()) }
     }
 
     pub(crate) fn finish(mut self, out: &mut Writer) -> Result<Outcome, NeedsWindow> {
-        let effect = match self.refusal.or((self.growth > 0).then_some(Refusal::Memory)) {
+        let effect = match self.abort.or((self.growth > 0).then_some(Abort::Memory)) {
             None => Ok(self.keep()),
-            Some(refusal) => self.take_back(refusal, out).map(|()| None),
+            Some(abort) => self.take_back(abort, out).map(|()| None),
         };
         self.workspace.effect.clear();
         self.workspace.effect.shrink_to(KEPT_EFFECT_BYTES);
@@ -236,23 +236,23 @@ impl<'a> Transaction<'a> {
         Some(whole.unwrap_or_else(|| effect.as_slice().into()))
     }
 
-    fn take_back(&mut self, refusal: Refusal, out: &mut Writer) -> Result<(), NeedsWindow> {
+    fn take_back(&mut self, abort: Abort, out: &mut Writer) -> Result<(), NeedsWindow> {
         self.workspace.undos.drain(..).rev().for_each(|undo| undo.play(&mut self.keyspace.table));
         out.truncate(self.reply_start);
-        match refusal {
-            Refusal::Window(needs_window) => return Err(needs_window),
-            _ => out.error(refusal),
+        match abort {
+            Abort::Window(needs_window) => return Err(needs_window),
+            _ => out.error(abort),
         }
         Ok(())
     }
 }
 
 /// Checks a key and the length of its string, or a field's name and the length of its value.
-pub(crate) fn check_sizes(name: &[u8], value_len: usize) -> Result<(), Refusal> {
+pub(crate) fn check_sizes(name: &[u8], value_len: usize) -> Result<(), Abort> {
     if name.len() > MAX_KEY_BYTES {
-        Err(Refusal::Key)
+        Err(Abort::Key)
     } else if value_len > MAX_VALUE_BYTES {
-        Err(Refusal::Value)
+        Err(Abort::Value)
     } else {
         Ok(())
     }

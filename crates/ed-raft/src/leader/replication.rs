@@ -11,8 +11,8 @@ impl Leader {
     pub(crate) fn poll_messages(&mut self, local: &mut Local, now: Time, out: &mut Vec<Message>) {
         // A host that is behind may have read its clock before the pulses. A later round must not win a shorter lease.
         let now = now.max(self.pulsed_at);
-        let beat = now >= self.heartbeat_at;
-        if beat {
+        let is_heartbeat = now >= self.heartbeat_at;
+        if is_heartbeat {
             self.heartbeat_at = now.next_multiple_of(local.config.heartbeat);
         }
         let wanted = std::mem::take(&mut self.round_wanted);
@@ -29,19 +29,19 @@ impl Leader {
             let sent_entries = may_send && stream(local, id, progress, &mut send);
             progress.review(local, now);
             // Entries are answered only once they are flushed, and the lease must not depend on anybody's disk.
-            if beat || (wanted && !sent_entries) {
+            if is_heartbeat || (wanted && !sent_entries) {
                 send(progress.sent, Vec::new());
             }
-            if beat && progress.followed.round < self.heartbeat_round {
+            if is_heartbeat && progress.followed.round < self.heartbeat_round {
                 out.push(local.message(id, Body::Pulse(stamp)));
             }
         }
-        if beat {
+        if is_heartbeat {
             self.heartbeat_round = stamp.round;
             out.extend(self.farewells(local, now));
         }
 
-        if beat || wanted || out.len() > before {
+        if is_heartbeat || wanted || out.len() > before {
             self.round = stamp.round;
             self.confirm(local, stamp);
             out.extend(self.release_message(local));

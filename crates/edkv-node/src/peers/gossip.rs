@@ -20,7 +20,7 @@ use crate::placing::{Briefing, neighbours};
 /// node talking at once, just when the network can least afford it, and this is what bounds that.
 const GATHER: Duration = Duration::from_millis(50);
 /// How long a node that is no longer a neighbour is still told. It may have been removed, and should hear of that.
-const FAREWELL: Duration = Duration::from_secs(1);
+const PARTING: Duration = Duration::from_secs(1);
 
 /// Keeps a task running for each neighbour, as nodes come and go.
 pub(crate) async fn gossip(node: Arc<Node>) {
@@ -50,7 +50,7 @@ async fn attend(node: Arc<Node>, neighbour: NodeId) -> NodeId {
     let parting = async {
         let has_parted = |placement: &Arc<Placement>| !neighbours(placement, node.id()).contains(&neighbour);
         drop(node.placements().wait_for(has_parted).await);
-        tokio::time::sleep(FAREWELL).await;
+        tokio::time::sleep(PARTING).await;
     };
     tokio::select! { () = telling => neighbour, () = parting => neighbour }
 }

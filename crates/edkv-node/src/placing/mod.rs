@@ -40,7 +40,7 @@ pub trait Host {
     /// Who leads each group, as far as it has heard.
     fn leaders(&self) -> &Leaders;
     /// Runs `visit` on its replica of `group`, if it has one.
-    fn with_replica<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T>;
+    fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T>;
     /// Takes on a replica.
     fn adopt(&self, shard: Shard);
     /// Drops a replica that [is gone](Shard::is_gone).

@@ -51,16 +51,15 @@ pub fn take_order(host: &impl Host, order: &Order) -> Result<Outcome, Refusal> {
 #[derive(Default)]
 pub struct Planning {
     /// A mark of the registry at which there was nothing left to do.
-    settled_at: Option<Receipt>,
+    idle_at: Option<Receipt>,
 }
 
 impl Planning {
     /// Ends the moves that are over and begins the next. Call it every so often, and sooner if it returns true.
     pub fn review(&mut self, host: &impl Host) -> bool {
-        let has_work =
-            visit(host, |registry| registry.mark(host.now())).is_ok_and(|mark| Some(mark) != self.settled_at);
+        let has_work = visit(host, |registry| registry.mark(host.now())).is_ok_and(|mark| Some(mark) != self.idle_at);
         if has_work {
-            self.settled_at = plan(host).ok().flatten();
+            self.idle_at = plan(host).ok().flatten();
         }
         has_work
     }
@@ -106,7 +105,7 @@ fn write(host: &impl Host, mark: Receipt, placement: &Placement) -> Result<(), R
 }
 
 fn visit<T>(host: &impl Host, visit: impl FnOnce(&mut Shard) -> Result<T, Refusal>) -> Result<T, Refusal> {
-    host.with_replica(host.settings().shards, visit).unwrap_or(Err(Refusal::NotLeader(None)))
+    host.with_shard(host.settings().shards, visit).unwrap_or(Err(Refusal::NotLeader(None)))
 }
 
 fn run(registry: &mut Shard, now: Now, args: &[&[u8]], out: &mut Writer) -> Result<Receipt, Refusal> {

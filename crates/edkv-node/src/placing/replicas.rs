@@ -14,7 +14,7 @@ use crate::shard::{RecoveryError, Shard, Start, Target};
 /// on: a founder that deleted its replica and then forgot why would start it again as if the shard were new.
 pub fn concerns(host: &impl Host, placement: &Placement, saved: u64) -> bool {
     let mut changed = placement.groups().filter(|(_, placed)| placed.revision > saved);
-    changed.any(|(group, placed)| placed.is_held_by(host.id().0) || host.with_replica(group, |_| ()).is_some())
+    changed.any(|(group, placed)| placed.is_held_by(host.id().0) || host.with_shard(group, |_| ()).is_some())
 }
 
 /// The groups whose replicas a node starts with. One that the placement has no use for is among them, since only its
@@ -49,12 +49,12 @@ pub fn start_replica(
 pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
     let mut homes = placement.homes();
     for (group, placed) in placement.groups() {
-        if host.with_replica(group, |shard| shard.is_gone()) == Some(true) {
+        if host.with_shard(group, |shard| shard.is_gone()) == Some(true) {
             host.disown(group);
             tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
         }
         let tend = |shard: &mut Shard| direct(shard, placement, homes.node_of(group), host.settings());
-        let is_there = host.with_replica(group, tend).is_some();
+        let is_there = host.with_shard(group, tend).is_some();
         if !is_there && placed.is_held_by(host.id().0) {
             start_replica(host, group, placement, boot, None).expect("there is nothing to misread");
             tracing::info!(shard = group, "started a new replica");
@@ -78,7 +78,7 @@ fn protocol_config(cluster: &ClusterFile) -> Config {
     Config {
         lease: timing.lease,
         heartbeat: timing.heartbeat,
-        spread: timing.lease / 4,
+        stagger: timing.lease / 4,
         window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
         may_found: false,
         ..Config::default()

@@ -22,7 +22,7 @@ impl Session<'_> {
     pub(super) fn backup(&mut self, args: Args) -> Result<(), Stop> {
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..], self.salvage.as_deref_mut()) {
             (b"begin", [shard], _) => {
-                let export = self.with_replica(group(shard)?, |shard| shard.export())?;
+                let export = self.on_own_replica(group(shard)?, |shard| shard.export())?;
                 let export = export.ok_or_else(|| ErrorReply::TryAgain("this replica holds nothing yet".into()))?;
                 self.out().receipt(export.as_of);
                 self.salvage = Some(Box::new(Salvage::Backup(export.keys)));
@@ -43,17 +43,17 @@ impl Session<'_> {
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..], self.salvage.as_deref()) {
             (b"begin", [shard], _) if group(shard)? != self.node.registry_number() => {
                 let shard = group(shard)?;
-                let transfer = self.with_replica(shard, |shard| shard.begin_restore(now))?.map_err(explain)?;
+                let transfer = self.on_own_replica(shard, |shard| shard.begin_restore(now))?.map_err(explain)?;
                 self.salvage = Some(Box::new(Salvage::Restore(shard, transfer)));
                 self.accept(args)
             }
             (b"keys", [chunk], Some(&Salvage::Restore(shard, transfer))) => {
-                self.with_replica(shard, |shard| shard.restore_keys(now, transfer, chunk))?.map_err(explain)?;
+                self.on_own_replica(shard, |shard| shard.restore_keys(now, transfer, chunk))?.map_err(explain)?;
                 self.accept(args)
             }
             (b"end", [after], Some(&Salvage::Restore(shard, transfer))) => {
                 let after = term(after)?;
-                let history = self.with_replica(shard, |shard| shard.finish_restore(now, transfer, after))?;
+                let history = self.on_own_replica(shard, |shard| shard.finish_restore(now, transfer, after))?;
                 self.announce(shard, history.map_err(explain)?, "a backup");
                 Ok(())
             }
@@ -67,7 +67,7 @@ impl Session<'_> {
         let (shard, now, after) = (group(args[1])?, self.now, term(args[4])?);
         let last = Position { term: term(args[2])?, index: Index(number(args[3])?) };
         let refound = |shard: &mut Shard| (shard.replica().last() == last).then(|| shard.refound(now, after))?;
-        let history = self.with_replica(shard, refound)?;
+        let history = self.on_own_replica(shard, refound)?;
         let history = history.ok_or_else(|| bad_input("the shard has a leader, or has moved on; look at it again"))?;
         self.announce(shard, history, "this node's replica");
         Ok(())
@@ -78,7 +78,7 @@ impl Session<'_> {
         self.out().bulk(format!("{history:016x}"));
     }
 
-    fn with_replica<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Result<T, Stop> {
+    fn on_own_replica<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Result<T, Stop> {
         self.node
             .with_shard(shard, visit)
             .ok_or_else(|| bad_input(format!("this node has no replica of shard {shard}")))

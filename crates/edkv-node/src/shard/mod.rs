@@ -113,15 +113,15 @@ pub struct Shard {
     leading: Option<Term>,
     steering: Steering,
     moving: Moving,
-    /// Whether it has heard of a later history than its own.
-    is_superseded: bool,
+    /// Once set, the replica stores and sends nothing more.
+    knows_later_history: bool,
     /// Why it serves nobody, even when the protocol would let it.
     withholding: Option<Refusal>,
     /// The snapshot being sent to a follower. One at a time is enough.
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
     /// The clients to wake, each with what it waits for and when it gives up.
-    watchers: Vec<(Awaited, Time, Waker)>,
+    sleepers: Vec<(Awaited, Time, Waker)>,
     /// What has piled up since the last collection.
     output: Output,
     last_write: WriteId,
@@ -158,7 +158,7 @@ impl Shard {
 
     /// Takes in a letter from the replica on node `from`.
     pub fn receive(&mut self, now: Now, from: NodeId, letter: Letter) {
-        let is_routine = matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. })) && self.is_steady(now);
+        let is_routine = matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. })) && self.is_serving(now);
         match letter {
             _ if self.is_halted() => return,
             Letter::Raft(message) if message.header.from == from && can_apply(&message) => {
@@ -195,7 +195,7 @@ impl Shard {
     /// Learns that everything up to `token` is on disk. Tokens may come back in any order.
     pub fn flushed(&mut self, now: Now, token: FlushToken) {
         if token.instance == self.instance && !self.is_halted() {
-            let is_routine = self.is_steady(now);
+            let is_routine = self.is_serving(now);
             self.replica.flushed(now.time, token.write);
             self.parts_flushed(token.parts);
             self.digest(now, is_routine);
@@ -217,16 +217,12 @@ impl Shard {
         std::mem::take(&mut self.output.woken)
     }
 
-    fn is_steady(&self, now: Now) -> bool {
-        self.serving(now).is_ok()
-    }
-
     /// Follows news from a peer or the log. A leader that is serving need not hurry to reply to routine news. If it
     /// did, each answer would set off an append and each append an answer, however little there was to send.
     fn digest(&mut self, now: Now, is_routine: bool) {
-        self.catch_up();
-        self.wake_watchers(now);
-        if !is_routine || !self.is_steady(now) {
+        self.level_keys();
+        self.wake_sleepers(now);
+        if !is_routine || !self.is_serving(now) {
             self.stir(Urgency::News);
         } else if !self.replica.is_idle() || !self.output.woken.is_empty() {
             self.stir(Urgency::Writes);
@@ -238,7 +234,7 @@ impl Shard {
     pub fn collect(&mut self, now: Now, may_transfer: bool, output: &mut Output) -> Time {
         self.move_on(now);
         let due = if self.is_halted() { Time::NEVER } else { self.work(now, may_transfer) };
-        let wake_at = self.wake_watchers(now);
+        let wake_at = self.wake_sleepers(now);
 
         let parts = self.incoming.as_ref().map(Incoming::progress);
         let token = FlushToken { instance: self.instance, write: self.last_write, parts };
@@ -252,7 +248,7 @@ impl Shard {
     fn work(&mut self, now: Now, may_transfer: bool) -> Time {
         self.replica.tick(now.time);
         self.steer(now);
-        self.catch_up();
+        self.level_keys();
         let expire_at = self.expire(now);
         let next_part_at = self.drive_transfers(now, may_transfer);
         self.gather_writes();
@@ -261,7 +257,7 @@ impl Shard {
     }
 
     /// Brings the keys level with the protocol. It must follow every step, before any client is served.
-    fn catch_up(&mut self) {
+    fn level_keys(&mut self) {
         let leading = self.replica.leading();
         if std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading) {
             self.store.drop_speculation();
@@ -279,7 +275,7 @@ impl Shard {
 
     /// Whether it only waits to be dropped, and stores and sends nothing more.
     fn is_halted(&self) -> bool {
-        self.moving.is_dismissed || self.is_superseded
+        self.moving.is_dismissed || self.knows_later_history
     }
 
     fn gather_writes(&mut self) {

@@ -116,11 +116,11 @@ impl Shard {
             leading: None,
             steering: Steering::default(),
             moving: Moving::default(),
-            is_superseded: false,
+            knows_later_history: false,
             withholding: None,
             outgoing: None,
             incoming: None,
-            watchers: Vec::new(),
+            sleepers: Vec::new(),
             output: Output::default(),
             last_write: WriteId::default(),
             urgency: Urgency::Idle,
@@ -128,7 +128,7 @@ impl Shard {
             is_making_room: false,
             rng,
         };
-        shard.catch_up();
+        shard.level_keys();
         Ok(shard)
     }
 

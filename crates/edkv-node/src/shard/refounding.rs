@@ -41,7 +41,7 @@ impl Shard {
     /// Its durable state, if it has a history.
     pub fn export(&self) -> Option<Export> {
         let receipt = self.replica.ledger().receipt().filter(|_| !self.is_halted())?;
-        Some(Export { as_of: self.stamp(receipt), keys: self.store.snapshot() })
+        Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot() })
     }
 
     /// Refounds the shard from all that this replica holds, in a term later than `after`, and returns the new history.
@@ -57,15 +57,15 @@ impl Shard {
 
     /// Whether a later history has taken the place of this replica's, and its remains wait to be saved.
     pub fn is_superseded(&self) -> bool {
-        self.is_superseded && !self.moving.is_dismissed
+        self.knows_later_history && !self.moving.is_dismissed
     }
 
     /// All that this replica holds, durable or not, if it has a history. It is of no further use afterwards.
     pub fn remains(&mut self) -> Option<Export> {
         let (history, last) = (self.replica.ledger().history()?, self.replica.last());
-        self.is_superseded = true;
+        self.knows_later_history = true;
         self.keep_tail();
-        let as_of = self.stamp(ed_raft::Receipt { history, epoch: last.term, index: last.index });
+        let as_of = self.for_client(ed_raft::Receipt { history, epoch: last.term, index: last.index });
         Some(Export { as_of, keys: self.store.snapshot() })
     }
 
@@ -89,7 +89,7 @@ impl Shard {
         let (id, write) = self.replica.poll_write().expect("a new history must be stored");
         self.last_write = id;
         self.output.log.push(LogEntry::Record(record(write)));
-        self.catch_up();
+        self.level_keys();
         self.stir(Urgency::News);
         history
     }
@@ -111,7 +111,7 @@ impl Shard {
         let Some(ours) = self.pedigree().filter(|ours| ours.history != theirs.history) else { return };
         if theirs.refounded_in > ours.refounded_in {
             self.replica.abdicate(now.time);
-            self.is_superseded = true;
+            self.knows_later_history = true;
         } else if theirs.refounded_in < ours.refounded_in {
             self.introduce_to(from);
         }

@@ -20,7 +20,11 @@ impl Shard {
     pub fn serving(&self, now: Now) -> Result<Receipt, Refusal> {
         // The protocol's refusal comes first. A sync meets only those, and waits here for the one that it met to end.
         let receipt = self.replica.serving(now.time)?;
-        self.withholding.map_or(Ok(self.stamp(receipt)), Err)
+        self.withholding.map_or(Ok(self.for_client(receipt)), Err)
+    }
+
+    pub(super) fn is_serving(&self, now: Now) -> bool {
+        self.serving(now).is_ok()
     }
 
     /// A receipt for all that the shard has acknowledged so far.
@@ -122,16 +126,16 @@ impl Shard {
     fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {
         let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
         self.stir(Urgency::Writes);
-        self.stamp(receipt)
+        self.for_client(receipt)
     }
 
     /// The protocol's receipt, as clients see it.
-    pub(super) fn stamp(&self, receipt: ed_raft::Receipt) -> Receipt {
+    pub(super) fn for_client(&self, receipt: ed_raft::Receipt) -> Receipt {
         Receipt { history: receipt.history.0, shard: self.number, epoch: receipt.epoch.0, index: receipt.index.0 }
     }
 }
 
 /// A client's receipt, as the protocol sees it.
-pub(super) fn unstamp(receipt: Receipt) -> ed_raft::Receipt {
+pub(super) fn for_protocol(receipt: Receipt) -> ed_raft::Receipt {
     ed_raft::Receipt { history: History(receipt.history), epoch: Term(receipt.epoch), index: Index(receipt.index) }
 }

@@ -21,7 +21,7 @@ impl Shard {
             term: replica.term().0,
             epoch: ledger.last().term.0,
             leader: replica.leader().and_then(&name_of),
-            serving: self.serving(now).is_ok(),
+            serving: self.is_serving(now),
             proved: replica.is_proved(),
             has_forgotten: replica.standing().status.has_forgotten(),
             voters: replica.roster().voters().filter_map(|member| name_of(member.id)).collect(),
@@ -48,7 +48,7 @@ impl Shard {
     fn problem(&self, now: Now) -> Option<&'static str> {
         let replica = &self.replica;
         Some(match self.serving(now) {
-            _ if self.is_superseded => {
+            _ if self.knows_later_history => {
                 "the shard has been recovered or restored without this replica, whose keys are being set aside"
             }
             _ if replica.suspects_data_loss() => {

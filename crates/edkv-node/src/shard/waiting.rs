@@ -8,7 +8,7 @@ use std::task::Waker;
 use ed_raft::{Barrier, Cut, Fate, Passage, Refusal, SyncError, Time};
 use edkv_wire::{Loss, Receipt};
 
-use super::serving::unstamp;
+use super::serving::for_protocol;
 use super::{Now, Shard, Urgency};
 
 /// What a client wants to know. Any receipt in it must be of this shard.
@@ -79,17 +79,17 @@ impl Shard {
 
     /// Has `waker` woken when `awaited` comes about, or at `until`.
     pub fn wake_for(&mut self, awaited: Awaited, until: Time, waker: Waker) {
-        self.watchers.push((awaited, until, waker));
+        self.sleepers.push((awaited, until, waker));
         self.stir(Urgency::Awaited);
     }
 
-    /// Returns when the next of those that remain gives up.
-    pub(super) fn wake_watchers(&mut self, now: Now) -> Time {
-        let (mut watchers, mut woken) = (std::mem::take(&mut self.watchers), std::mem::take(&mut self.output.woken));
-        let over = watchers.extract_if(.., |(awaited, until, _)| now.time >= *until || self.has_come(now, *awaited));
+    /// Wakes the clients whose wait is over. Returns when the next of those that remain gives up.
+    pub(super) fn wake_sleepers(&mut self, now: Now) -> Time {
+        let (mut sleepers, mut woken) = (std::mem::take(&mut self.sleepers), std::mem::take(&mut self.output.woken));
+        let over = sleepers.extract_if(.., |(awaited, until, _)| now.time >= *until || self.has_come(now, *awaited));
         woken.extend(over.map(|(_, _, waker)| waker));
-        (self.watchers, self.output.woken) = (watchers, woken);
-        self.watchers.iter().map(|&(_, until, _)| until).min().unwrap_or(Time::NEVER)
+        (self.sleepers, self.output.woken) = (sleepers, woken);
+        self.sleepers.iter().map(|&(_, until, _)| until).min().unwrap_or(Time::NEVER)
     }
 
     fn has_come(&self, now: Now, awaited: Awaited) -> bool {
@@ -98,7 +98,7 @@ impl Shard {
                 barrier.is_some_and(|barrier| self.replica.passage(barrier) != Passage::Waiting)
                     || self.known(now, question).is_some()
             }
-            Awaited::EndOf(Refusal::WindowFull) => self.serving(now).is_err() || self.room(now) > 0,
+            Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.room(now) > 0,
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
         }
     }
@@ -107,7 +107,7 @@ impl Shard {
     fn known(&self, now: Now, question: Question) -> Option<Verdict> {
         match question {
             // Without a lease, this may be a replica of a history that has been superseded, verdicts and all.
-            Question::Fate(receipt) if self.serving(now).is_ok() => self.recorded(receipt),
+            Question::Fate(receipt) if self.is_serving(now) => self.recorded(receipt),
             Question::Durable(receipt) => self.recorded(receipt),
             Question::Fate(_) | Question::Sync(_) => None,
         }
@@ -115,7 +115,7 @@ impl Shard {
 
     /// The verdict on one receipt, if the table of epochs has it already.
     fn recorded(&self, receipt: Receipt) -> Option<Verdict> {
-        match self.replica.ledger().fate(unstamp(receipt)) {
+        match self.replica.ledger().fate(for_protocol(receipt)) {
             Fate::Durable => Some(Verdict::Durable(receipt)),
             Fate::Lost(cut) => Some(self.lost(cut)),
             Fate::Open => None,
@@ -123,8 +123,8 @@ impl Shard {
     }
 
     fn synced(&self, from: Option<Receipt>) -> Verdict {
-        match self.replica.ledger().sync(from.map(unstamp)) {
-            Ok(receipt) => Verdict::Durable(self.stamp(receipt)),
+        match self.replica.ledger().sync(from.map(for_protocol)) {
+            Ok(receipt) => Verdict::Durable(self.for_client(receipt)),
             Err(SyncError::Lost(cut)) => self.lost(cut),
             Err(SyncError::NeverIssued) => Verdict::NeverIssued,
         }
@@ -132,6 +132,6 @@ impl Shard {
 
     fn lost(&self, cut: Cut) -> Verdict {
         let resume = self.replica.ledger().receipt().expect("an epoch follows every cut");
-        Verdict::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.stamp(resume) })
+        Verdict::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.for_client(resume) })
     }
 }

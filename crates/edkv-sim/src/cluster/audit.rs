@@ -89,7 +89,7 @@ impl Cluster {
 
     fn await_syncs(&mut self) {
         for (id, shard, key, mut wait) in std::mem::take(&mut self.audit.syncing) {
-            let ask = |node: &Node| node.with_replica(shard, |replica| replica.ask(node.now(), &mut wait));
+            let ask = |node: &Node| node.with_shard(shard, |replica| replica.ask(node.now(), &mut wait));
             let answer = self.awake().find(|node| node.id() == id).and_then(ask);
             match answer {
                 Some(Ok(None)) => self.audit.syncing.push((id, shard, key, wait)),
@@ -116,10 +116,10 @@ impl Cluster {
     /// Runs a command on a node that will take it.
     fn run(&mut self, group: u32, command: &str) -> Option<(NodeId, Option<i64>, Receipt)> {
         let from_the_end = self.rng.bool();
-        let serves = |node: &&Node| node.with_replica(group, |it| it.serving(node.now()).is_ok()) == Some(true);
+        let serves = |node: &&Node| node.with_shard(group, |it| it.serving(node.now()).is_ok()) == Some(true);
         let mut serving = self.awake().filter(serves);
         let (node, mut value) = (if from_the_end { serving.last() } else { serving.next() }?, None);
-        let receipt = node.with_replica(group, |shard| {
+        let receipt = node.with_shard(group, |shard| {
             shard.execute(node.now(), true, &mut Writer::default(), |keys, out| value = call(keys, command, out))
         });
         Some((node.id(), value, receipt?.ok()?))
@@ -145,7 +145,7 @@ impl Cluster {
 /// What is wrong with a node's part in a group, or with what it knows of it.
 fn out_of_place(node: &Node, placement: &Placement, group: u32) -> Option<String> {
     let (placed, home) = (placement.group(group), NodeId(placement.home_node(group).number));
-    let roster = node.with_replica(group, |shard| {
+    let roster = node.with_shard(group, |shard| {
         let members = shard.replica().ledger().roster().members().iter();
         (BTreeSet::from_iter(members.map(|member| (member.id.0, member.voter))), shard.serving(node.now()).is_ok())
     });

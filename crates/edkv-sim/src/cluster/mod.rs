@@ -190,7 +190,7 @@ impl Cluster {
         let present: Vec<_> = self.reachable_from(id).map(|other| other.placement().version).collect();
         if present.len() >= placement.nodes.len() / 2 && present.iter().all(|&version| version <= placement.version) {
             let founded_here = placement.groups().filter(|(_, placed)| placed.founders.contains(&id.0));
-            founded_here.for_each(|(group, _)| _ = node.with_replica(group, Shard::allow_founding));
+            founded_here.for_each(|(group, _)| _ = node.with_shard(group, Shard::allow_founding));
         }
     }
 

@@ -70,7 +70,7 @@ impl Process {
     pub(super) fn receive(&self, from: NodeId, frame: Frame) {
         let node = &self.node;
         match frame {
-            Frame::Letter { shard, letter } => _ = node.with_replica(shard, |it| it.receive(node.now(), from, letter)),
+            Frame::Letter { shard, letter } => _ = node.with_shard(shard, |it| it.receive(node.now(), from, letter)),
             Frame::News(news) => news.tell(node),
         }
     }
@@ -96,7 +96,7 @@ impl Process {
             self.batch.clear();
         }
         for (shard, token) in self.tokens.drain(..) {
-            self.node.with_replica(shard, |shard| shard.flushed(self.node.now(), token));
+            self.node.with_shard(shard, |shard| shard.flushed(self.node.now(), token));
         }
     }
 
@@ -117,7 +117,7 @@ impl Process {
 
     /// Whether each replica that it should have is proved and has caught up.
     pub(super) fn is_ready(&self) -> bool {
-        let is_ready = |group| self.node.with_replica(group, |shard| shard.replica().is_ready(self.node.time.get()));
+        let is_ready = |group| self.node.with_shard(group, |shard| shard.replica().is_ready(self.node.time.get()));
         self.node.placement().groups_on(self.node.id.0).all(|group| is_ready(group) == Some(true))
     }
 }
@@ -153,7 +153,7 @@ impl Host for Node {
         &self.leaders
     }
 
-    fn with_replica<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+    fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
         self.shards.borrow_mut().get_mut(&group).map(visit)
     }
 

@@ -1,8 +1,8 @@
 //! The data commands, with the replies and the error texts of Redis 7.0.
 //!
 //! A command is a function from its arguments to a reply, and reads and writes through a [`Transaction`]. One rule
-//! binds them all: find every error of your own *before* the first write or the first byte of the reply. Only a
-//! [`Refusal`] takes those back.
+//! binds them all: find every error of your own *before* the first write or the first byte of the reply. Only an
+//! [`Abort`] takes those back.
 
 mod arguments;
 mod counters;
@@ -19,7 +19,7 @@ use edkv_wire::resp::Writer;
 
 pub(crate) use self::arguments::{integer, keyword};
 pub use self::specs::{COMMANDS, Spec, lookup};
-use crate::transaction::{Refusal, Transaction};
+use crate::transaction::{Abort, Transaction};
 
 /// One run of one command.
 struct Call<'a, 'store> {
@@ -38,7 +38,7 @@ pub(crate) enum Error {
     Reply(Cow<'static, str>),
     /// The whole transaction fails.
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Aborted(#[from] Abort),
 }
 
 type Result<T = ()> = std::result::Result<T, Error>;

@@ -77,7 +77,7 @@ impl World {
     pub(super) fn new(left: Budget, start: impl FnOnce(&mut Group)) -> Self {
         let mut group = Group::default();
         // The search picks the moments, so the replicas need not.
-        group.config.spread = Duration::ZERO;
+        group.config.stagger = Duration::ZERO;
         start(&mut group);
         let hosts = group.hosts.into_values().map(Arc::new).collect();
         Self { hosts, links: BTreeMap::new(), left, record: Record::default() }
