@@ -90,6 +90,11 @@ impl Ledger {
         self.last
     }
 
+    /// The latest epoch, or zero before the first.
+    pub fn epoch(&self) -> Term {
+        self.last.term
+    }
+
     /// The group's history, once anything has committed.
     pub fn history(&self) -> Option<History> {
         self.history

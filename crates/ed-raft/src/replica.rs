@@ -374,6 +374,11 @@ impl Replica {
         self.local.log.last()
     }
 
+    /// Whether it knows all of its log to be committed.
+    pub fn is_all_committed(&self) -> bool {
+        self.last() == self.ledger().last()
+    }
+
     /// Its incarnation and status.
     pub fn standing(&self) -> Standing {
         self.local.standing()

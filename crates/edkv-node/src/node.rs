@@ -180,7 +180,7 @@ impl Node {
     /// The latest epoch of `shard` that this node knows of, and its leader unless it is known to be gone.
     pub(crate) fn reign(&self, shard: u32) -> (Term, Option<NodeId>) {
         let local = self.with_shard(shard, |shard| {
-            let (replica, epoch) = (shard.replica(), shard.replica().ledger().last().term);
+            let (replica, epoch) = (shard.replica(), shard.replica().ledger().epoch());
             let leader = replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term());
             // A replica that the shard has moved away from hears no leader, however well all is.
             (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader))

@@ -40,7 +40,7 @@ mod table;
 mod transaction;
 mod watch;
 
-pub use commands::{COMMANDS, Spec, lookup};
+pub use commands::{COMMANDS, Spec, fits_arity, lookup};
 pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, validate};
 pub use garbage::Garbage;
 pub use prefetch::{PREFETCH_KEYS, Prefetch};

@@ -215,13 +215,8 @@ impl Leader {
     /// How many voters say that their disks have lost data.
     fn losses(&self, local: &Local) -> usize {
         let standing = |id| self.followers.get(&id).map_or(Some(local.standing()), |progress| progress.standing);
-        local
-            .log
-            .roster()
-            .voters()
-            .filter_map(|member| standing(member.id))
-            .filter(|it| it.status.has_forgotten())
-            .count()
+        let standings = local.log.roster().voters().filter_map(|member| standing(member.id));
+        standings.filter(|standing| standing.status.has_forgotten()).count()
     }
 
     /// What a quorum has reached, given this replica's own value and a way to read each follower's.

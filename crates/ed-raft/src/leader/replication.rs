@@ -66,7 +66,7 @@ impl Leader {
 
     /// Whether something has been waiting a whole lease to commit.
     fn is_stuck(&self, local: &Local, now: Time) -> bool {
-        let is_settling = local.log.ledger().last().term != local.term();
+        let is_settling = local.log.ledger().epoch() != local.term();
         let waited = if is_settling { now - self.elected_at } else { self.tail(local, now).age };
         waited >= local.config.lease
     }
@@ -123,7 +123,7 @@ impl Leader {
         let ours = flushed.and_then(|index| local.log.position(index)).filter(|entry| entry.term == local.term());
         if let Some(entry) = ours.filter(|entry| local.log.is_founded_by(entry.index)) {
             // Tell the followers at once that the epoch has begun: the previous leader's clients are waiting to know.
-            self.round_wanted |= local.log.ledger().last().term != local.term();
+            self.round_wanted |= local.log.ledger().epoch() != local.term();
             local.log.commit_to(entry.index);
             while self.speculation.pop_front_if(|(index, _)| *index <= entry.index).is_some() {}
             trim(&mut self.speculation);

@@ -30,7 +30,7 @@ pub(crate) struct Table {
 impl Reign {
     /// The reign that a replica knows of at first hand, unless it is between two.
     pub fn of(shard: &Shard) -> Option<Self> {
-        let (replica, epoch) = (shard.replica(), shard.replica().ledger().last().term);
+        let (replica, epoch) = (shard.replica(), shard.replica().ledger().epoch());
         let leader = replica.leader().filter(|_| epoch == replica.term())?;
         Some(Self { shard: shard.number(), epoch, leader, arrival: shard.arrival() })
     }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use edkv_store::{Spec, lookup};
+use edkv_store::{Spec, fits_arity, lookup};
 use edkv_wire::resp::Writer;
 
 use super::{Args, Session, Stop, bad_input};
@@ -105,8 +105,7 @@ pub(super) fn find(args: Args) -> Result<Command, Stop> {
             quoted(args[0])
         )));
     };
-    let least = command.arity.unsigned_abs() as usize;
-    if args.len() < least || (command.arity > 0 && args.len() > least) {
+    if !fits_arity(command.arity, args.len()) {
         return Err(bad_input(format!("wrong number of arguments for '{}' command", command.name)));
     }
     Ok(command)

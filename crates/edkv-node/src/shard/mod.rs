@@ -269,7 +269,7 @@ impl Shard {
             Err(error) => panic!("shard {} cannot apply a committed entry: {error}", self.number),
         }
         self.replica.applied();
-        self.is_making_room &= leading.is_some() && self.replica.last() != self.replica.ledger().last();
+        self.is_making_room &= leading.is_some() && !self.replica.is_all_committed();
         self.review_withholding();
     }
 

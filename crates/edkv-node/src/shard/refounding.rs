@@ -120,7 +120,7 @@ impl Shard {
     fn introduce_to(&mut self, stranger: NodeId) {
         // A refounding supersedes nothing until it has won a term, which shows that it is on disk.
         let ledger = self.replica.ledger();
-        let is_on_disk = ledger.refounded_in() != Some(ledger.last().term);
+        let is_on_disk = ledger.refounded_in() != Some(ledger.epoch());
         let pedigree = self.pedigree().filter(|_| is_on_disk);
         self.output.letters.extend(pedigree.map(|pedigree| (stranger, Letter::Pedigree(pedigree))));
     }

@@ -19,7 +19,7 @@ impl Shard {
                 RoleName::Leader => Role::Leader,
             },
             term: replica.term().0,
-            epoch: ledger.last().term.0,
+            epoch: ledger.epoch().0,
             leader: replica.leader().and_then(&name_of),
             serving: self.is_serving(now),
             proved: replica.is_proved(),

@@ -98,14 +98,13 @@ impl Shard {
                 self.steering.handed_over = Some(self.replica.term());
                 self.steering.next_handover = now.time + self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
             }
-        } else if self.is_closing() && self.replica.last() == self.replica.ledger().last() {
+        } else if self.is_closing() && self.replica.is_all_committed() {
             self.replica.abdicate(now.time);
         }
     }
 
     fn take_bearings(&mut self, now: Now) {
-        self.steering.led =
-            self.steering.led.max(self.leading.filter(|&term| term == self.replica.ledger().last().term));
+        self.steering.led = self.steering.led.max(self.leading.filter(|&term| term == self.replica.ledger().epoch()));
         // When the whole cluster is stopping, the followers must hear the release before they go.
         self.steering.is_deserted = self.replica.is_deserted(now.time);
         let is_in_the_way = self.leading.is_some() && self.heirs().is_some();

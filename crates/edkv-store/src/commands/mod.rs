@@ -18,7 +18,7 @@ use std::borrow::Cow;
 use edkv_wire::resp::Writer;
 
 pub(crate) use self::arguments::{integer, keyword};
-pub use self::specs::{COMMANDS, Spec, lookup};
+pub use self::specs::{COMMANDS, Spec, fits_arity, lookup};
 use crate::transaction::{Abort, Transaction};
 
 /// One run of one command.

@@ -89,6 +89,13 @@ pub fn lookup(name: &[u8]) -> Option<&'static Spec> {
     COMMANDS.iter().find(|spec| spec.name.as_bytes().eq_ignore_ascii_case(name))
 }
 
+/// Whether `count` arguments, the name included, suit a command of this [arity](Spec::arity).
+#[inline]
+pub fn fits_arity(arity: i32, count: usize) -> bool {
+    let least = arity.unsigned_abs() as usize;
+    count == least || (arity < 0 && count > least)
+}
+
 const fn read(name: &'static str, arity: i32, function: fn(Call) -> Result) -> Spec {
     Spec { name, arity, writes: false, first_key: 1, last_key: 1, key_step: 1, function }
 }
@@ -102,16 +109,6 @@ impl Spec {
         Self { last_key, key_step, ..self }
     }
 
-    /// Checks the number of arguments, the name included. The error is the reply to give.
-    pub fn check_arity(&self, count: usize) -> std::result::Result<(), String> {
-        let least = self.arity.unsigned_abs() as usize;
-        if count == least || (self.arity < 0 && count > least) {
-            Ok(())
-        } else {
-            Err(Error::arity(self.name).to_string())
-        }
-    }
-
     /// The keys among `args`, which begin with the command's name.
     pub fn keys<'a, 'k>(&self, args: &'a [&'k [u8]]) -> impl Iterator<Item = &'k [u8]> + use<'a, 'k> {
         let end = usize::try_from(self.last_key).map_or(args.len(), |last| last + 1);
@@ -119,7 +116,9 @@ impl Spec {
     }
 
     pub(crate) fn run(&self, transaction: &mut Transaction, args: &[&[u8]], out: &mut Writer) -> Result {
-        self.check_arity(args.len()).map_err(|text| Error::Reply(text.into()))?;
+        if !fits_arity(self.arity, args.len()) {
+            return Err(Error::arity(self.name));
+        }
         (self.function)(Call { name: self.name, args: &args[1..], transaction, out })
     }
 }
