@@ -40,6 +40,7 @@ mod serve;
 mod session;
 pub mod shard;
 mod steward;
+mod stopping;
 mod storage;
 mod threads;
 

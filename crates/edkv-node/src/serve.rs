@@ -1,11 +1,10 @@
-//! A node's life: bind, recover, start the threads, accept connections, and on SIGTERM hand over and stop.
+//! A node's life: bind, recover, start the threads, accept connections, and on SIGTERM [stop](crate::stopping).
 
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use edkv_log::{Log, Owner, RealDisk, Recovered, Witness};
@@ -14,7 +13,6 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
 
 use crate::charter::{Charter, Origin, call_the_roll};
 use crate::crew::Crew;
@@ -24,8 +22,9 @@ use crate::lane::{Lane, Lanes};
 use crate::node::Node;
 use crate::peers::Executor;
 use crate::security::{Port, Security};
-use crate::shard::{RecoveryError, Shard};
+use crate::shard::RecoveryError;
 use crate::steward::{Steward, plan_for_ever};
+use crate::stopping::stop;
 use crate::threads::{self, Slice};
 use crate::{clock, http, peers, placing, storage};
 
@@ -235,43 +234,4 @@ fn start_peer_thread<Work: Future<Output = ()> + 'static>(
         move |(stream, caller)| peers::listen_to(node.clone(), lane, caller, stream)
     })?;
     Ok(door)
-}
-
-/// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost.
-async fn stop(node: &Node) {
-    tracing::info!("stopping");
-    node.stopping.store(true, Ordering::Relaxed);
-    let lease = node.cluster.timing.lease;
-    let has_retired = || node.each_group(|shard| shard.has_retired()).all(|retired| retired);
-
-    node.each_group(Shard::retire).for_each(drop);
-    // A replica that has just started is no use as a successor for a lease, so wait for several.
-    if node.cluster.replicas > 1 {
-        wait_until(lease * 8, has_retired).await;
-    }
-    node.each_group(Shard::close).for_each(drop);
-    wait_until(lease * 4, has_retired).await;
-    node.each_shard(warn_of_unreplicated).for_each(drop);
-    // Requests that are on their way get a redirection, where a closed connection would leave their outcome unknown.
-    sleep(lease / 2).await;
-    // A term may have begun meanwhile, on a vote that this node gave just before it retired.
-    wait_until(lease * 4, has_retired).await;
-    wait_until(lease * 4, || node.log.is_flushed()).await;
-}
-
-fn warn_of_unreplicated(shard: &mut Shard) {
-    if let writes @ 1.. = shard.unreplicated() {
-        tracing::warn!(
-            shard = shard.number(),
-            writes,
-            "stopping with writes that no majority confirmed: they may be lost"
-        );
-    }
-}
-
-async fn wait_until(limit: Duration, condition: impl Fn() -> bool) {
-    let deadline = Instant::now() + limit;
-    while !condition() && Instant::now() < deadline {
-        sleep(Duration::from_millis(2)).await;
-    }
 }

@@ -35,6 +35,8 @@ struct Pending {
     flushing: bool,
 }
 
+/// Few can wait. There is one `Checkpoint` at a time, chores come only as segments fill and checkpoints finish, and
+/// each `Free` holds something that took far longer to build than it will to drop.
 enum Job {
     Checkpoint,
     Chores(Chores),

@@ -9,8 +9,7 @@ use edkv_store::{CURSOR_BITS, Scan};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, slot, slots_of};
 
-use super::server::number;
-use super::{Args, Session, Stop, bad_input};
+use super::{Args, Session, Stop, bad_input, number};
 use crate::shard::{Now, Shard};
 
 /// How many keys `KEYS` looks at before it lets go of the shard, and lets its thread serve other clients.

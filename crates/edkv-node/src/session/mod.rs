@@ -85,6 +85,11 @@ fn bad_input(words: impl Into<std::borrow::Cow<'static, str>>) -> Stop {
     Stop::Error(ErrorReply::Err(words.into()))
 }
 
+fn number(word: &[u8]) -> Result<u64, Stop> {
+    let parsed = std::str::from_utf8(word).ok().and_then(|word| word.parse().ok());
+    parsed.ok_or_else(|| bad_input("value is not an integer or out of range"))
+}
+
 impl<'a> Session<'a> {
     pub(crate) fn new(node: &'a Node) -> Self {
         Self {

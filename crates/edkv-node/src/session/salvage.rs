@@ -6,8 +6,7 @@ use edkv_store::Snapshot;
 use edkv_wire::ErrorReply;
 
 use super::catalog::unknown_subcommand;
-use super::server::number;
-use super::{Args, Session, Stop, bad_input};
+use super::{Args, Session, Stop, bad_input, number};
 use crate::shard::{RestoreError, Shard, TransferId};
 
 /// What takes a connection many commands. It has at most one, which ends with the connection.

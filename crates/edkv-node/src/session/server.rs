@@ -4,17 +4,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::catalog::unknown_subcommand;
-use super::{Args, Session, Stop, bad_input};
+use super::{Args, Session, Stop, bad_input, number};
 
 /// The version of Redis whose replies edkv follows. Clients choose their features by it.
 pub(super) const REDIS_VERSION: &str = "7.0.15";
 /// The longest that a client may ask for its commands to be held.
 const MAX_HOLD: Duration = Duration::from_secs(60);
-
-pub(super) fn number(word: &[u8]) -> Result<u64, Stop> {
-    let parsed = std::str::from_utf8(word).ok().and_then(|word| word.parse().ok());
-    parsed.ok_or_else(|| bad_input("value is not an integer or out of range"))
-}
 
 impl Session<'_> {
     /// `ED.HOLD ms`

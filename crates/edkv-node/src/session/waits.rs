@@ -7,8 +7,7 @@ use edkv_wire::{ErrorReply, Receipt, slot};
 
 use super::bell::Ticket;
 use super::routing::may_pass;
-use super::server::number;
-use super::{Args, Session, Stop, bad_input};
+use super::{Args, Session, Stop, bad_input, number};
 use crate::clock;
 use crate::shard::{Awaited, Now, Question, Shard, Verdict, Wait};
 

@@ -5,6 +5,7 @@
 //! ([`Shard::receive`]) or news from the log ([`Shard::flushed`]). None of these waits for anything. Some time later it
 //! calls [`Shard::collect`], and then, with the shard's lock let go, [`Output::deliver`].
 
+mod checkpoint;
 mod moving;
 mod output;
 mod records;
@@ -22,12 +23,13 @@ use ed_raft::{Body, Entry, LinkState, Message, NodeId, Payload, Refusal, Replica
 use edkv_store::{Store, validate};
 use serde::{Deserialize, Serialize};
 
+pub use self::checkpoint::Checkpoint;
 use self::moving::Moving;
 pub use self::moving::{Dismissal, Target};
 use self::output::LogEntry;
 pub use self::output::Output;
 use self::records::Record;
-pub use self::records::{Checkpoint, RecoveryError, Start};
+pub use self::records::{RecoveryError, Start};
 pub use self::refounding::{Export, Pedigree};
 pub use self::restoring::RestoreError;
 use self::steering::Steering;

@@ -1,0 +1,82 @@
+//! Taking a checkpoint, so that the log can let go of a shard's earlier [records](super::records).
+//!
+//! It begins and finishes under the shard's lock, each time with a note in the log. In between, its file is written away
+//! from the lock, while the shard goes on.
+
+use std::borrow::Cow;
+
+use ed_raft::{Stored, Write};
+use edkv_log::Checkpoints;
+use edkv_store::Snapshot;
+
+use super::output::LogEntry;
+use super::records::Record;
+use super::{Shard, Urgency};
+
+impl Shard {
+    /// Notes in the log that a checkpoint begins, and takes the shard's state, at almost no cost. It cannot while a
+    /// snapshot is arriving, since the checkpoint would replace the records of its first parts.
+    pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
+        if self.incoming.is_some() || self.is_halted() {
+            return None;
+        }
+        self.gather_writes();
+        let id = self.rng.u64(..);
+        self.output.log.push(LogEntry::BeginCheckpoint { id });
+        self.stir(Urgency::News);
+        let (image, keys) = (self.replica.image(), self.store.snapshot());
+        Some(Checkpoint { shard: self.number, instance: self.instance, id, image, keys, size: None })
+    }
+
+    /// Lets a checkpoint that has been [written](Checkpoint::write) take the place of the records before its beginning.
+    pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        if let Some(size) = checkpoint.size.filter(|_| checkpoint.instance == self.instance) {
+            self.output.log.push(LogEntry::FinishCheckpoint { id: checkpoint.id, size });
+            self.stir(Urgency::News);
+        }
+    }
+}
+
+/// A shard's whole state at one moment, to be written out away from its lock.
+pub struct Checkpoint {
+    shard: u32,
+    instance: u64,
+    id: u64,
+    image: Stored,
+    keys: Snapshot,
+    size: Option<u64>,
+}
+
+impl Checkpoint {
+    /// Writes the file and flushes it. This blocks.
+    pub fn write(&mut self, checkpoints: &Checkpoints) -> edkv_log::Result<()> {
+        let mut file = checkpoints.create(self.shard, self.id)?;
+        let (mut bytes, mut chunk) = (Vec::new(), Vec::new());
+        let mut put = |record: Record| {
+            bytes.clear();
+            record.encode(&mut bytes);
+            file.write(&bytes)
+        };
+
+        put(Record::Begin)?;
+        while self.keys.next_chunk(&mut chunk) {
+            put(Record::Keys(Cow::Borrowed(&chunk)))?;
+            // A thread with a put to answer may have been woken on this core.
+            std::thread::yield_now();
+        }
+        let Stored { hard, ledger, entries, commit } = std::mem::take(&mut self.image);
+        put(Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries: Vec::new(), commit }))?;
+        // The uncommitted tail goes an entry at a time, because a full window need not fit in one record.
+        for (before, entry) in (0..).zip(entries) {
+            put(Record::Write(Write {
+                hard: None,
+                snapshot: None,
+                after: commit + before,
+                entries: vec![entry],
+                commit,
+            }))?;
+        }
+        self.size = Some(file.finish()?);
+        Ok(())
+    }
+}
