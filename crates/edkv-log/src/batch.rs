@@ -33,7 +33,7 @@ impl Batch {
     }
 
     /// Begins checkpoint `id`, which takes `group`'s state as of here. It must come to hold all that the group's
-    /// earlier records do. A group must not use an id twice between one [`open`](crate::open) and the next.
+    /// earlier records do. A group must not use an id twice between one [`open`](crate::open()) and the next.
     pub fn begin_checkpoint(&mut self, group: Group, id: u64) {
         self.push(BEGIN_CHECKPOINT, group, |bytes| bytes.extend(id.to_le_bytes()));
     }

@@ -52,7 +52,7 @@ impl Checkpoints {
     }
 }
 
-/// A checkpoint being written. If it is dropped, its file stays until the next [`open`](crate::open).
+/// A checkpoint being written. If it is dropped, its file stays until the next [`open`](crate::open()).
 pub struct CheckpointWriter {
     disk: Arc<dyn Disk>,
     file: Box<dyn File>,

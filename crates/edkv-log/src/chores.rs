@@ -13,7 +13,7 @@ use crate::used::UsedFiles;
 use crate::{Owner, Result};
 
 /// Work that [`Log::chores`](crate::Log::chores) hands out, to be run soon on some other thread. Chores may be late or
-/// out of order. If they are dropped, their garbage stays until the next [`open`](crate::open).
+/// out of order. If they are dropped, their garbage stays until the next [`open`](crate::open()).
 #[must_use = "garbage is deleted only if the chores are run"]
 pub struct Chores {
     pub(crate) disk: Arc<dyn Disk>,

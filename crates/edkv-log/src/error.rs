@@ -1,4 +1,4 @@
-//! What can go wrong. Damage that [`open`](crate::open) finds is not here: it is repaired and reported instead.
+//! What can go wrong. Damage that [`open`](crate::open()) finds is not here: it is repaired and reported instead.
 
 use std::io;
 

@@ -40,7 +40,7 @@ impl Default for Options {
     }
 }
 
-/// The writing end of a data directory, made by [`open`](crate::open). It holds the directory's lock.
+/// The writing end of a data directory, made by [`open`](crate::open()). It holds the directory's lock.
 pub struct Log {
     disk: Arc<dyn Disk>,
     witness: Witness,

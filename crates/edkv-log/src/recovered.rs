@@ -8,7 +8,7 @@ use crate::disk::Disk;
 use crate::survey::Survey;
 use crate::{Group, Result};
 
-/// What [`open`](crate::open) found. To rebuild a group, take its [`chunks`](Recovered::chunks) and then its
+/// What [`open`](crate::open()) found. To rebuild a group, take its [`chunks`](Recovered::chunks) and then its
 /// [`records`](Recovered::records); any number of threads may do so at once. It holds the whole log in memory, so drop
 /// it when they are done.
 pub struct Recovered {
