@@ -51,7 +51,7 @@ impl Host for Listener {
         &self.0
     }
 
-    fn with_replica<T>(&self, _: u32, _: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+    fn with_shard<T>(&self, _: u32, _: impl FnOnce(&mut Shard) -> T) -> Option<T> {
         None
     }
 
