@@ -66,7 +66,7 @@ impl Charter {
                         outwait_promises(saved.settings.timing.lease, file.timing.lease).await;
                         saved.placement
                     }
-                    None => ask_founders(file, id, tls).await,
+                    None => wait_to_be_known(file, id, tls).await,
                 };
                 placement.take_addresses(file);
                 Self { settings: ClusterFile::clone(file), placement }
@@ -80,9 +80,8 @@ impl Charter {
         let mut complaints = vec![String::new(); addresses.len()];
         loop {
             for (address, last_complaint) in addresses.iter().zip(&mut complaints) {
-                let knows = |placement: &Placement| placement.node_named(id).is_some() || placement.has_removed(id);
                 let complaint = match peers::inquire(address, tls, None, id, 0).await {
-                    Ok(Some(charter)) if knows(&charter.placement) => return charter,
+                    Ok(Some(charter)) if knows(&charter.placement, id) => return charter,
                     Ok(_) => format!("{address} knows of no node {id}; waiting for `edkv node add {id}`"),
                     Err(error) => format!("cannot join through the peer address {address}: {error}; trying again"),
                 };
@@ -133,6 +132,25 @@ async fn outwait_promises(old_lease: Duration, lease: Duration) {
 
 fn checksum_of(json: &str) -> String {
     format!("{:08x}", crc32fast::hash(json.as_bytes()))
+}
+
+fn knows(placement: &Placement, id: &str) -> bool {
+    placement.node_named(id).is_some() || placement.has_removed(id)
+}
+
+/// A founder waits for nobody. A node that was added later is in no cluster file, and those who know of it may be down.
+async fn wait_to_be_known(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Placement {
+    let mut has_complained = false;
+    loop {
+        let placement = ask_founders(file, id, tls).await;
+        if file.node(id).is_some() || knows(&placement, id) {
+            return placement;
+        }
+        if !std::mem::replace(&mut has_complained, true) {
+            tracing::warn!("the cluster file has no [[node]] whose id is {id:?}; waiting to hear that it was added");
+        }
+        tokio::time::sleep(JOIN_PAUSE).await;
+    }
 }
 
 /// The latest placement that some of the other founders have, or else the one that `file` gives.

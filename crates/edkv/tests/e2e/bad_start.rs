@@ -36,8 +36,18 @@ fn a_wrong_cluster_file_is_refused_by_the_name_of_the_field() -> Result<()> {
     let refusal = |text: &str, node| complaint(&mut serve_with(&cluster, text, node, &data)?);
     assert_says(&refusal(&text.replace("replicas = 3", "replicas = 4"), "a0")?, "`replicas`");
     assert_says(&refusal(&text.replace("lease", "leash"), "a0")?, "`leash`");
-    assert_says(&refusal(&text, "z9")?, "z9");
     assert!(!data.exists());
+    Ok(())
+}
+
+/// It cannot tell a slip from the id of a node that was added later, so it waits.
+#[test]
+fn a_node_that_is_not_in_the_cluster_file_says_so_and_writes_nothing() -> Result<()> {
+    let cluster = Cluster::prepare(small())?;
+    let stand_in = cluster.node("a0");
+    stand_in.start_stand_in(&mut serve_with(&cluster, &cluster.file().to_toml(), "z9", &stand_in.data_dir())?)?;
+    wait_until("it to name the id", || Ok(stand_in.log().contains("has no [[node]] whose id is \"z9\"")))?;
+    assert!(!stand_in.data_dir().exists());
     Ok(())
 }
 

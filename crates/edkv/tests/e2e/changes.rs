@@ -188,6 +188,22 @@ fn a_founder_with_an_empty_disk_and_the_old_cluster_file_does_not_found_a_moved_
     router.check(&records)
 }
 
+#[test]
+fn an_added_node_with_an_empty_disk_and_the_old_cluster_file_waits_for_those_who_know_of_it() -> Result<()> {
+    let cluster = growing()?;
+    let added = cluster.add_node("a")?;
+    cluster.wait_ready()?;
+    cluster.kill_all();
+    added.wipe_disk()?;
+
+    let flags = format!("serve --node a1 --cluster cluster.toml --listen-peer {}", added.addresses().listen_peer);
+    let mut serve = cluster.tool(&flags.split(' ').collect::<Vec<_>>())?;
+    added.start_stand_in(serve.arg("--data").arg(added.data_dir()).arg("--witness").arg(added.witness_dir()))?;
+    wait_until("a1 to have asked", || Ok(added.log().contains("has no [[node]]")))?;
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    cluster.wait_ready()
+}
+
 /// Another build may deal the same cluster file's shards otherwise. The digest of the dealing stands for that here.
 #[test]
 fn a_founder_with_an_empty_disk_takes_the_founding_placement_as_the_others_have_it() -> Result<()> {
