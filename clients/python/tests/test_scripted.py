@@ -3,8 +3,10 @@
 import queue
 import socketserver
 import threading
+import time
 import unittest
 from concurrent import futures
+from unittest import mock
 
 import edkv
 
@@ -29,14 +31,9 @@ class Node(socketserver.StreamRequestHandler):
     """Describes the cluster by itself, and passes the rest on to the test. A reply of None closes the connection."""
 
     def handle(self):
-        known = {
-            "ED.HOLD": "+OK",
-            "ED.NODES": [["a", "a", self.server.address]],
-            "ED.SHARDS": [[shard, 0, 0, 1, "a", "a", ["a"]] for shard in (0, 1)],
-        }
         while header := self.rfile.readline():
             args = [self.rfile.readline().decode().strip() for _ in range(2 * int(header[1:]))][1::2]
-            reply = known.get(args[0])
+            reply = self.server.known.get(args[0])
             if reply is None:
                 replies = queue.Queue()
                 self.server.asked.put((args, replies.put))
@@ -50,6 +47,11 @@ class Scripted(unittest.TestCase):
         self.node = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Node)
         self.node.daemon_threads, self.node.asked = True, queue.Queue()
         self.node.address = f"127.0.0.1:{self.node.server_address[1]}"
+        self.node.known = {
+            "ED.HOLD": "+OK",
+            "ED.NODES": [["a", "a", self.node.address]],
+            "ED.SHARDS": [[shard, 0, 0, 1, "a", "a", ["a"]] for shard in (0, 1)],
+        }
         threading.Thread(target=self.node.serve_forever, args=(0.01,), daemon=True).start()
         self.client = edkv.Client(self.node.address, timeout=PATIENCE, reply_timeout=PATIENCE)
         self.scope = self.client.scope()
@@ -78,6 +80,36 @@ class Scripted(unittest.TestCase):
         sync = self.begin(self.scope.sync)
         self.expect("ED.SYNC", start)(receipt(following))
         sync.result()
+
+    def describe(self, nodes, epoch, replicas):
+        """Has the fake tell of these nodes, each a letter that is also its address. The first replica leads."""
+        self.node.known["ED.NODES"] = [[node, node, node] for node in nodes]
+        self.node.known["ED.SHARDS"] = [[shard, 0, 0, epoch, replicas[0], "a", list(replicas)] for shard in (0, 1)]
+
+    def connect_to_all_but(self, gone):
+        """Has the fake play every node that is not in `gone`. Nothing listens on port 1."""
+        self.client.close()
+        self.client = edkv.Client(
+            self.node.address, timeout=PATIENCE, dial=lambda node: "127.0.0.1:1" if node in gone else self.node.address
+        )
+        self.scope = self.client.scope()
+
+    def test_a_shard_that_has_left_all_of_its_nodes_is_found(self):
+        self.describe("abcd", 1, "abc")
+        self.connect_to_all_but("abc")
+        self.describe("d", 2, "d")
+        self.put(X, "0-2-1")
+
+    def test_a_client_that_meets_no_trouble_still_hears_of_its_leaders_new_followers(self):
+        gone = set()
+        self.describe("abc", 1, "abc")
+        self.connect_to_all_but(gone)
+        self.describe("ade", 1, "ade")
+        with mock.patch("time.monotonic", return_value=time.monotonic() + 3600):
+            self.put(X, "0-1-1")
+        gone.update("abc")
+        self.describe("ade", 2, "dae")
+        self.put(X, "0-2-2")
 
     def test_a_refused_write_is_sent_again(self):
         put = self.begin(self.client.put, X, "1")

@@ -19,6 +19,9 @@ DEPOSED_PATIENCE = 4
 """A deposed leader is given up after this many times `suspect_after`. One that is merely slow would answer."""
 NODE_LIST_INTERVAL = 1.0
 """The list of nodes is long and rarely changes, so a survey asks for it at most this often."""
+REFRESH_INTERVAL = 60.0
+"""It is asked for this often in any case. Followers are replaced without a word to any client, and one that knew of
+none of the new ones would have nobody to ask when the leader died."""
 
 
 @dataclass(frozen=True)
@@ -93,23 +96,34 @@ class Router:
 
         reply = self.pool.call(self._dial(leader), args, deposed)
         if not isinstance(reply, redis.ResponseError):
+            if time.monotonic() - self._nodes_asked_at > REFRESH_INTERVAL:
+                self._learn_from(leader, shard, doubted=None)
             return reply
         if isinstance(reply, MovedError):
             self._shards[shard] = replace(self._shards[shard], leader=str(reply).partition(" ")[2])
         raise _classify(reply)
 
     def _survey(self, shard: int, doubted: str | None) -> None:
-        """Asks one other node who leads the shard. A wrong answer costs a refusal, nothing more."""
-        others = [node for node in self._shards[shard].replicas if node != doubted] or list(self._addresses.values())
+        """Asks another of the shard's replicas who leads it, and failing that any node: it may have left them all."""
+        for nodes in (self._shards[shard].replicas, self._addresses.values()):
+            others = [node for node in nodes if node != doubted]
+            if others and self._learn_from(random.choice(others), shard, doubted):
+                return
+
+    def _learn_from(self, node: str, shard: int, doubted: str | None) -> bool:
+        """Returns whether `node` answered. A wrong answer costs a refusal, nothing more."""
         patience = DEPOSED_PATIENCE * self._suspect_after
         try:
-            described = self._describe(self._dial(random.choice(others)), give_up=lambda silence: silence > patience)
+            described = self._describe(self._dial(node), give_up=lambda silence: silence > patience)
         except (NotApplied, Unanswered):
-            return
+            return False
         for number, (known, heard) in enumerate(zip(self._shards, described)):
             names_another = number == shard and known.leader == doubted and heard.leader not in (doubted, None)
             if heard.epoch > known.epoch or names_another:
                 self._shards[number] = heard
+            elif heard.epoch == known.epoch and heard.replicas != known.replicas:
+                self._shards[number] = replace(known, replicas=heard.replicas)
+        return True
 
     def _describe(self, address: str, give_up: Callable[[float], bool]) -> list[Shard]:
         def ask(command: str) -> Any:
