@@ -133,8 +133,10 @@ impl Call {
         self.request.shape.writes()
     }
 
-    pub(crate) fn writes_key_of(&self, other: &Self) -> bool {
-        self.request.slot == other.request.slot && self.writes() && self.request.key() == other.request.key()
+    /// Whether it reads or writes the key of `other`. To a mark, a sync or a fate, a key only names a shard.
+    pub(crate) fn uses_key_of(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.request, &other.request);
+        ours.slot == theirs.slot && (self.writes() || ours.shape == Shape::Value) && ours.key() == theirs.key()
     }
 
     /// About how much memory it holds.

@@ -59,12 +59,9 @@ pub enum Cause {
     /// The shard's unanswered calls already take [`backlog_bytes`](crate::Options::backlog_bytes).
     #[error("too many calls are waiting for it")]
     Backlog,
-    /// It was refused, but a later write to the same key was not. Sending it again would have undone that one.
+    /// It was refused, but a later write to the same key was not. Sent again, it would have undone or read that one.
     #[error("it was refused, and a later write to the same key overtook it")]
     Overtaken,
-    /// A write of the scope was not applied, and nobody has awaited it to learn so.
-    #[error("a write of this scope failed, and nobody has awaited its result")]
-    UnseenFailure,
     /// The runtime on which the client was connected has shut down.
     #[error("the client's runtime has shut down")]
     Closed,

@@ -2,7 +2,7 @@
 //!
 //! When a call is refused, later ones may already be on their way, and the node may accept those. So the line stops
 //! sending, and collects the *bounced* calls until every reply is in. Then they go back to its head, in order. A
-//! bounced write whose key a later write has reached is failed instead, since sending it now would undo the later one.
+//! bounced call whose key a later write has reached is failed instead, since sent now it would undo that write or see it.
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
@@ -160,9 +160,9 @@ impl Line {
             (self.trouble, self.bad_rounds, self.backoff) = Default::default();
             self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight + RECOVERY_STEP);
         } else if call.writes() {
-            let overtaken: Vec<_> = self.bounced.extract_if(.., |earlier| earlier.writes_key_of(&call)).collect();
+            let overtaken: Vec<_> = self.bounced.extract_if(.., |earlier| earlier.uses_key_of(&call)).collect();
             overtaken.into_iter().for_each(|earlier| self.fail(earlier, Cause::Overtaken));
-        } else if self.bounced.iter().any(|earlier| earlier.writes_key_of(&call)) {
+        } else if self.bounced.iter().any(|earlier| earlier.writes() && earlier.uses_key_of(&call)) {
             // This read was made after that write, and should see it.
             self.bounced.push(call);
             return self.landed();

@@ -124,6 +124,8 @@ impl Map {
         let shard = &mut self.shards[info.shard as usize];
         if info.epoch > shard.info.epoch || is_lead {
             *shard = Shard { info, leader };
+        } else if info.epoch == shard.info.epoch {
+            shard.info.replicas = info.replicas;
         }
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Router {
     life: Life,
     surveyed_at: Option<Instant>,
     fully_surveyed_at: Option<Instant>,
+    /// When it should next ask for the lists of nodes and shards, though nothing is in doubt.
+    refresh_at: Option<Instant>,
     /// For each shard, when a survey may next ask about it.
     survey_backoffs: Vec<Backoff>,
 }
@@ -74,6 +76,7 @@ impl Router {
             life: Life::InUse,
             surveyed_at: None,
             fully_surveyed_at: None,
+            refresh_at: None,
         }
     }
 
@@ -172,6 +175,8 @@ impl Router {
             if !line.due || line.link() != Some(id) {
                 continue;
             }
+            // A bounced call can be back on the wire before any tick has seen it, round after round.
+            line.fail_queued(|call| call.deadline <= now, None);
             // If the leader changed or fell silent since the line fell due, the next tick finds it a new link.
             let leads = self.map.trusted_leader(due.shard()) == Some(id.node);
             while leads

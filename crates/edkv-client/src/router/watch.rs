@@ -25,6 +25,9 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(15);
 const SURVEY_NODES: usize = 64;
 /// The lists of all nodes and shards are long, so unless a node is missing a survey asks for them at most this often.
 const FULL_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// They are asked for this often in any case. Followers are replaced without a word to any client, and one that knew of
+/// none of the new ones would have nobody to ask when the leader died.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// A deposed leader is given up after this many times `suspect_after`. One that is merely slow would answer.
 const DEPOSED_PATIENCE: u32 = 4;
 /// A link that has had nothing to do for this long is closed.
@@ -45,6 +48,7 @@ impl Router {
         }
         self.dispatch_all(now);
         self.survey(now);
+        self.refresh(now);
         self.busy = self.lines.iter().any(|line| !line.is_empty());
         if !self.busy {
             // No tick follows, so no survey would find that the doubts have ended.
@@ -126,6 +130,15 @@ impl Router {
         }
     }
 
+    fn refresh(&mut self, now: Instant) {
+        if now >= *self.refresh_at.get_or_insert(now + REFRESH_INTERVAL)
+            && let Some(link) = fastrand::choice(self.links.ids())
+        {
+            self.refresh_at = Some(now + REFRESH_INTERVAL);
+            self.prompt_link(link.node, now).survey(None);
+        }
+    }
+
     /// The nodes to ask, each with those of its shards that are in doubt and have not been asked about lately.
     fn informants(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<u32>> {
         let mut informants = BTreeMap::<_, Vec<_>>::new();
@@ -147,6 +160,7 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
+    use edkv_wire::resp::Writer;
     use edkv_wire::{NodeInfo, ShardInfo};
     use tokio::sync::oneshot;
 
@@ -202,6 +216,40 @@ mod tests {
         let sent = refuse_for_a_second();
         assert_eq!(sent.matches("ED.GET").count(), 10);
         assert!((9..=11).contains(&sent.matches("ED.SHARDS").count()), "{sent}");
+    }
+
+    #[test]
+    fn a_call_is_not_sent_again_after_its_deadline_even_between_two_ticks() {
+        let now = Instant::now();
+        let (mut router, mut sent) = (with_a_get_for_each(1, now), Vec::new());
+        let link = router.take_dials()[0].link;
+        router.greeted(link, now);
+        router.take_requests(link, Some(&mut sent), now);
+        let late = now + IDLE_TIMEOUT;
+        router.receive(link, b"-TIMEOUT no verdict\r\n", late).unwrap();
+        router.take_requests(link, Some(&mut sent), late);
+        assert_eq!(String::from_utf8(sent).unwrap().matches("ED.GET").count(), 1);
+    }
+
+    #[test]
+    fn a_client_that_meets_no_trouble_still_hears_of_its_leaders_new_followers() {
+        let (mut now, mut replies) = (Instant::now(), Writer::default());
+        let mut router = with_a_get_for_each(1, now);
+        let link = router.take_dials()[0].link;
+        router.greeted(link, now);
+        router.take_requests(link, Some(&mut Vec::new()), now);
+        router.receive(link, b"*2\r\n$-1\r\n$7\r\nf-0-1-1\r\n", now).unwrap();
+        router.tick(now);
+
+        now += REFRESH_INTERVAL;
+        router.tick(now);
+        router.take_requests(link, Some(&mut Vec::new()), now);
+        replies.array(1);
+        NodeInfo { id: "new".into(), zone: "b".into(), address: "new".into() }.encode(&mut replies);
+        replies.array(1);
+        ShardInfo { replicas: vec!["n0".into(), "new".into()], ..router.map.shards().remove(0) }.encode(&mut replies);
+        router.receive(link, replies.as_bytes(), now).expect("it has asked for both lists");
+        assert!(router.map.informants(0).any(|node| router.map.address(node) == "new"));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use edkv_wire::{Loss, Receipt};
 
-use crate::{Cause, Error, Lost, Operation};
+use crate::{Error, Lost, Operation};
 
 /// How many operations are remembered for the sake of [`Lost::operations`]. Syncing does not depend on them.
 const MAX_OPERATIONS: usize = 1024;
@@ -119,8 +119,9 @@ impl Ledger {
 
     pub(super) fn plan(&self) -> Result<Plan, Error> {
         self.health()?;
-        if let Some((&shard, _)) = self.unseen_failures.iter().find(|(_, count)| **count > 0) {
-            return Err(Error::Unavailable { shard, cause: Cause::UnseenFailure });
+        // Not `Unavailable`, which says to try again: if the future was dropped, nobody ever will await it.
+        if let Some((shard, _)) = self.unseen_failures.iter().find(|(_, count)| **count > 0) {
+            return Err(Error::rejected(format!("a write or mark of shard {shard} failed, and nobody has awaited it")));
         }
         Ok(Plan { starts: self.starts.values().map(|start| start.receipt).collect(), made_at: self.now })
     }

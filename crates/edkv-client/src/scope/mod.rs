@@ -121,7 +121,8 @@ impl Scope {
     /// # Errors
     ///
     /// After [`Error::Lost`] or [`Error::Unknown`], every later sync of this scope fails too: start the work again in
-    /// a new one. After [`Error::Unavailable`], or if the future is dropped, nothing is forgotten: sync again.
+    /// a new one. After [`Error::Unavailable`], or if the future is dropped, nothing is forgotten: sync again. It is
+    /// [`Error::Rejected`] for as long as a write or mark has failed that nobody has awaited.
     pub async fn sync(&self) -> Result<(), Error> {
         let mut changes = self.ledger.subscribe();
         let begun = changes.borrow().now();

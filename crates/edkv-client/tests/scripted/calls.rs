@@ -81,6 +81,18 @@ async fn a_read_does_not_overtake_a_refused_write_to_its_key() {
 }
 
 #[tokio::test]
+async fn a_refused_read_never_sees_a_later_write_to_its_key() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let (before, _put, _other) = (client.get(X), client.put(X, "new"), client.get(Y));
+    fake.next().await.fail("TRYAGAIN settling");
+    fake.next().await.succeed("0-1-1");
+    fake.next().await.fail("TRYAGAIN no lease");
+
+    fake.expect("a", &["ED.GET", Y]).await;
+    assert_eq!(before.await, Err(Error::Unavailable { shard: 0, cause: Cause::Overtaken }));
+}
+
+#[tokio::test]
 async fn after_a_broken_connection_reads_are_sent_again_and_writes_are_unknown() {
     for garbage in [false, true] {
         let (mut fake, client) = Fake::with_client(patient()).await;

@@ -1,6 +1,6 @@
 //! What a scope syncs, and what it refuses to forget.
 
-use edkv_client::{Cause, Client, Error, Receipt, Scope};
+use edkv_client::{Client, Error, Receipt, Scope};
 use tokio::task::JoinHandle;
 
 use crate::fake::{Fake, X, Y, Z, patient, receipt};
@@ -155,9 +155,17 @@ async fn a_failed_write_fails_syncs_until_its_caller_has_seen_the_failure() {
     let (mut fake, _, scope) = start().await;
     let put = scope.put(X, "1");
     fake.next().await.fail("OOM no room");
-    assert_eq!(scope.sync().await, Err(Error::Unavailable { shard: 0, cause: Cause::UnseenFailure }));
+    assert!(scope.sync().await.is_err_and(|error| error.to_string().contains("nobody has awaited")));
     assert!(matches!(put.await, Err(Error::Rejected(_))));
     scope.sync().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_sync_that_can_never_succeed_does_not_say_to_try_again() {
+    let (mut fake, _, scope) = start().await;
+    drop(scope.put(X, "1"));
+    fake.next().await.fail("OOM no room");
+    assert!(matches!(scope.sync().await, Err(Error::Rejected(_))));
 }
 
 #[tokio::test]
