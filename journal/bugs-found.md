@@ -321,3 +321,39 @@ Found by reading. Held by `elections/a_voter_whose_disk_is_stuck_sends_nobody_to
 [Now a node has one role](one-role-for-a-node.md).
 
 Found by writing a first application from the manual. Held by `every_library_finds_the_keys_of_every_node`.
+
+## Node: one that had been added gave up, if it lost its disk while the others were down
+
+Such a node is in no cluster file, so it must hear of itself from the others. It asked them once, and then exited, saying that it had never been added. Now it
+goes on asking. The price is that a mistyped `--node` waits too, with a warning, where it used to exit.
+
+Found by the independent checks. Held by `an_added_node_with_an_empty_disk_and_the_old_cluster_file_waits_for_those_who_know_of_it`.
+
+## Client: a sync could outlast its timeout several times over
+
+Only a tick failed the calls that were late, and only those that it found in line. A sync that got `TIMEOUT` was back on the wire within a millisecond, so it slipped
+past for round after round. Against a stand-in for a leader that cannot commit, `edkv sync --timeout 5s` took 9, 10.5, 13.5 and 19.5 s. Now the deadline is checked as a call is sent.
+
+Found by reading. Held by `a_call_is_not_sent_again_after_its_deadline_even_between_two_ticks`.
+
+## Client: a get could return a put that was made after it
+
+Calls on one key are promised to take effect in order. But if a get was refused and the put behind it was not, the get was sent again, and read that put. Now it fails as
+`Unavailable`, as a refused write does.
+
+Found by reading. Held by `a_refused_read_never_sees_a_later_write_to_its_key`.
+
+## Client: a scope said to try again when that could never work
+
+If a write failed after its future had been dropped, every sync of its scope was `Unavailable`, at once and for ever. That error means "try again", so a loop that obeyed it
+would spin. It is now `Rejected`.
+
+Found by reading. Held by `a_sync_that_can_never_succeed_does_not_say_to_try_again`.
+
+## Clients: one that lived long could be left with nobody to ask
+
+Both clients asked about the cluster only when in trouble, and replacing a follower gives none. If all of a shard's followers had been replaced and its leader then died, they
+asked only nodes that had gone. Now a client that is in use asks once a minute. The Python client also never asked beyond the replicas that it knew of, even when it knew of other
+nodes. A client still has nobody to ask if every node that it knows goes between two questions.
+
+Found by reading. Held in each client by `a_client_that_meets_no_trouble_still_hears_of_its_leaders_new_followers`, and in Python by `a_shard_that_has_left_all_of_its_nodes_is_found`.
