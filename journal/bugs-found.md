@@ -329,6 +329,13 @@ goes on asking. The price is that a mistyped `--node` waits too, with a warning,
 
 Found by the independent checks. Held by `an_added_node_with_an_empty_disk_and_the_old_cluster_file_waits_for_those_who_know_of_it`.
 
+## Node: with all its gossip neighbours dead, a node was never heard
+
+In a cluster of five, one node has only two neighbours. With both dead, the registry never heard that this node's shards had finished moving, so a drain stood still
+although every shard had a majority. Now a node whose next in line is out of reach tells the first after it that answers.
+
+Found by the independent checks. Held by `a_node_whose_gossip_neighbours_are_all_dead_is_still_heard`.
+
 ## Client: a sync could outlast its timeout several times over
 
 Only a tick failed the calls that were late, and only those that it found in line. A sync that got `TIMEOUT` was back on the wire within a millisecond, so it slipped

@@ -1,14 +1,20 @@
 //! Carrying [news](crate::placing::News) to a node's neighbours. When nothing changes, nothing is sent.
+//!
+//! All of a node's neighbours may be down, and so may all who tell it. So while the next node in line is out of reach,
+//! the first one after it that answers is told in its place. Whichever nodes are down, the rest then form a ring.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_cluster::Placement;
+use edkv_secure::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::Frame;
 use super::handshake::dial;
@@ -21,6 +27,10 @@ use crate::placing::{Briefing, neighbours};
 const GATHER: Duration = Duration::from_millis(50);
 /// How long a node that is no longer a neighbour is still told. It may have been removed, and should hear of that.
 const PARTING: Duration = Duration::from_secs(1);
+/// How long a node in line may take to answer before it is passed over.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a stand-in is told before the line is tried again. A node that stands before it may have come back.
+const STAND_IN_FOR: Duration = Duration::from_secs(10);
 
 /// Keeps a task running for each neighbour, as nodes come and go.
 pub(crate) async fn gossip(node: Arc<Node>) {
@@ -56,7 +66,30 @@ async fn attend(node: Arc<Node>, neighbour: NodeId) -> NodeId {
 }
 
 async fn tell(node: &Node, neighbour: NodeId) -> io::Result<()> {
-    let (mut stream, their_version) = dial(node, neighbour, 0, || ()).await;
+    let welcomed = tokio::select! {
+        welcomed = dial(node, neighbour, 0, || ()) => welcomed,
+        never = pass_over(node, neighbour) => match never {},
+    };
+    brief(node, welcomed).await
+}
+
+/// Tells a stand-in, for as long as `absent` is the next node in line.
+async fn pass_over(node: &Node, absent: NodeId) -> Infallible {
+    loop {
+        tokio::time::sleep(PATIENCE).await;
+        let mut line: Vec<NodeId> = node.placement().nodes.iter().map(|other| NodeId(other.number)).collect();
+        line.retain(|&other| other != node.id());
+        line.sort_by_key(|&other| other < node.id());
+        for &stand_in in line.strip_prefix(&[absent]).unwrap_or_default() {
+            if let Ok(welcomed) = timeout(PATIENCE, dial(node, stand_in, 0, || ())).await {
+                drop(timeout(STAND_IN_FOR, brief(node, welcomed)).await);
+                break;
+            }
+        }
+    }
+}
+
+async fn brief(node: &Node, (mut stream, their_version): (Stream, u64)) -> io::Result<()> {
     let (mut table, mut placements) = (node.leaders.subscribe(), node.placements());
     let mut briefing = Briefing::new(their_version);
     loop {

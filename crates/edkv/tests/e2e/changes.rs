@@ -105,6 +105,21 @@ fn a_dead_node_is_replaced_and_cannot_come_back_with_any_disk() -> Result<()> {
     router.check(&records)
 }
 
+/// Of these five nodes, `c0` tells only `a1` and `b1`, and the registry must hear from it that its shards have moved.
+#[test]
+fn a_node_whose_gossip_neighbours_are_all_dead_is_still_heard() -> Result<()> {
+    let cluster = growing()?;
+    let added = [cluster.add_node("a")?, cluster.add_node("b")?];
+    cluster.wait_ready()?;
+    for node in added {
+        let number = cluster.current_placement()?.node_named(node.id()).context("it was added")?.number;
+        node.kill();
+        cluster.order(&Order::Drain(node.id().to_owned()))?;
+        wait_until("the drain to end", || Ok(cluster.current_placement()?.groups_on(number).next().is_none()))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn moves_to_a_node_that_never_starts_are_undone_by_removing_it() -> Result<()> {
     let cluster = growing()?;
