@@ -308,6 +308,12 @@ started, and the node could not listen. The check now binds without listening.
 Found by one failure of `restore::with_5_replicas`, which is unchanged. The cause is inferred: in a model with four threads starting processes, the old check blocked 120 of 3,000 ports and
 the new one none. Held by `a_probe_finds_a_listener_and_does_not_get_in_the_way_of_one`.
 
+## lab: a thousand nodes starved the relay between them
+
+Its twelve threads got no more of a saturated machine than any twelve of the nodes' thousands, so heartbeats took longer than a lease, and `edkv dev` never became ready. So many nodes now run at the lowest priority.
+
+Found by [running a thousand](a-thousand-nodes-on-one-machine.md#the-relay-was-starved). No test is that large, but `every_thread_of_a_node_keeps_the_low_priority_that_it_was_started_with` holds the means.
+
 ## ed-raft: a follower with a stuck disk sent clients to a dead node
 
 A follower whose vote is waiting for its disk lets its time limit pass, and does not campaign. But campaigning was also what made it forget its candidate, or a leader that

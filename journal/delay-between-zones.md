@@ -54,7 +54,7 @@ connections could queue for each starved worker. Now the nodes start before the 
 After that, 1,002 nodes with 1,024 shards, confined to 8 cores, were ready in 12 s, and the lab's own process held 10,545
 descriptors. Cutting off a zone took 7 ms. That run had a lease of 2 s and a heartbeat of 250 ms, to fit those cores. With
 the default timing we have run only 300 nodes, on the saturated machine: they were ready within 12 s once, and once
-not within 22 s.
+not within 22 s. [A thousand came later](a-thousand-nodes-on-one-machine.md#the-relay-was-starved), and there priority did matter.
 
 ## What it does not imitate
 

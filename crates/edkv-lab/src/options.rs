@@ -46,6 +46,9 @@ pub struct Options {
     pub dir: Option<PathBuf>,
     /// Whether the nodes have passwords, TLS for clients, and mutual TLS among themselves.
     pub secure: bool,
+    /// Whether the nodes run at the lowest priority. A busy machine shares its cores out by threads, so hundreds of
+    /// nodes would otherwise starve the relay, and get a network that takes longer than a lease.
+    pub low_priority: bool,
     /// Environment variables for the nodes.
     pub env: Vec<(String, String)>,
 }
@@ -80,6 +83,7 @@ impl Options {
             port: None,
             dir: None,
             secure: false,
+            low_priority: false,
             env: Vec::new(),
         }
     }

@@ -258,7 +258,11 @@ impl Node {
         let (founders, spares) = self.rig.addresses.nodes.split_at(options.founders());
 
         let mut command = Command::new("sh");
-        command.args(["-c", LAUNCHER, "edkv-lab"]).arg(&options.binary).args(["serve", "--node", &self.id]);
+        command.args(["-c", LAUNCHER, "edkv-lab"]);
+        if options.low_priority {
+            command.args(["nice", "-n", "19"]);
+        }
+        command.arg(&options.binary).args(["serve", "--node", &self.id]);
         for (flag, path) in paths {
             command.arg(flag).arg(path);
         }

@@ -26,6 +26,8 @@ const MIN_WORKERS: usize = 4;
 
 /// A connection takes two descriptors. As many again are left for redials, and for whatever else the process does.
 const DESCRIPTORS_PER_CONNECTION: u64 = 4;
+/// However many descriptors a process may have, it is given no more than this, so that workers grow with the cluster.
+const MAX_CONNECTIONS: u64 = 5_000;
 
 #[derive(Serialize, Deserialize)]
 enum Order {
@@ -53,7 +55,7 @@ impl Fleet {
         // The usual soft limit is only 1,024. Our children inherit the raised one.
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-        let capacity = (files.maximum.unwrap_or(u64::MAX) / DESCRIPTORS_PER_CONNECTION) as usize;
+        let capacity = (files.maximum.unwrap_or(u64::MAX) / DESCRIPTORS_PER_CONNECTION).min(MAX_CONNECTIONS) as usize;
         let overflow = Mutex::new(Overflow { processes: Vec::new(), room: capacity });
         Ok(Self { own: start_relay(network)?, binary: binary.to_owned(), capacity, overflow })
     }

@@ -27,6 +27,9 @@ const HEARTBEATS_PER_SHORT_LEASE: u32 = 4;
 /// How many nodes `add` can give each zone.
 const SPARES_PER_ZONE: usize = 4;
 
+/// More nodes than this run at [low priority](Options::low_priority).
+const MANY_NODES: usize = 100;
+
 /// The flags of `edkv dev`.
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -74,7 +77,9 @@ fn run_cluster(args: Args) -> Result<()> {
     let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
     let threads = threads.map_or(Threads::FairShare, Threads::Each);
     let timing = Timing { lease, heartbeat: Timing::default().heartbeat.min(lease / HEARTBEATS_PER_SHORT_LEASE) };
-    let defaults = Options { timing, spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
+    let low_priority = replicas.saturating_mul(nodes_per_zone) > MANY_NODES;
+    let defaults =
+        Options { timing, low_priority, spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
     let options = Options { name, shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, dir, ..defaults };
 
     let cluster = Cluster::start(options)?;

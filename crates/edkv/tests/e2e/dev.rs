@@ -7,12 +7,12 @@ use std::path::Path;
 use std::process::{ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Connection, PATIENCE, wait_for};
+use edkv_lab::{Connection, Options, PATIENCE, wait_for};
 use edkv_wire::resp::Reply;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpriority_process, kill_process};
 use tempfile::TempDir;
 
-use crate::support::{EDKV, Process, bulk, complaint, is_refusal, ok};
+use crate::support::{EDKV, Process, bulk, complaint, is_refusal, ok, single, start};
 
 /// `edkv dev` uses ports in four blocks of a hundred.
 const PORTS_PER_CLUSTER: u16 = 400;
@@ -182,5 +182,17 @@ fn a_port_in_use_is_named() -> Result<()> {
     let site = Site::new()?;
     let squatter = TcpListener::bind((Ipv4Addr::LOCALHOST, site.port + 1))?;
     assert!(complaint(&mut site.dev("--shards 4"))?.contains(&squatter.local_addr()?.to_string()));
+    Ok(())
+}
+
+/// So many nodes as need this are too many for a test. Each thread asks for a time slice, which could reset its priority.
+#[test]
+fn every_thread_of_a_node_keeps_the_low_priority_that_it_was_started_with() -> Result<()> {
+    let cluster = start(Options { low_priority: true, ..single() })?;
+    let pid = cluster.node("a0").pid().context("it is running")?;
+    for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
+        let thread = thread?.file_name().to_string_lossy().parse()?;
+        assert_eq!(getpriority_process(Pid::from_raw(thread))?, 19, "thread {thread}");
+    }
     Ok(())
 }
