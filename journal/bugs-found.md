@@ -321,7 +321,7 @@ had fallen silent. So it went on naming that node to clients for as long as the 
 
 Found by reading. Held by `elections/a_voter_whose_disk_is_stuck_sends_nobody_to_the_dead` and `elections/a_voter_whose_disk_is_stuck_forgets_a_silent_leader`.
 
-## node: redis-py scanned and flushed one node of three, and reported success
+## Node: redis-py scanned and flushed one node of three, and reported success
 
 `CLUSTER SLOTS` listed each shard's followers as replicas. redis-py gives a node the role in which it first meets it, so it knew one master.
 [Now a node has one role](one-role-for-a-node.md).
@@ -370,3 +370,13 @@ asked only nodes that had gone. Now a client that is in use asks once a minute. 
 nodes. A client still has nobody to ask if every node that it knows goes between two questions.
 
 Found by reading. Held in each client by `a_client_that_meets_no_trouble_still_hears_of_its_leaders_new_followers`, and in Python by `a_shard_that_has_left_all_of_its_nodes_is_found`.
+
+## Recipes: three libraries stayed with a leader that had frozen
+
+The manual said that a timeout makes a library look for a new leader. With one node of `edkv dev` paused for 8 s, redis-py wrote again after 3 s, but ioredis and node-redis only when it
+woke. ioredis's recipe now refreshes its map on a timer, and takes 3 s too. We found no such setting for node-redis, and the manual says so. It also took 5.6 s to leave a *crashed*
+leader, which a setting has made 0.2. Each figure is of one run.
+
+The test written for this then failed for redis-rs, which asked the frozen node for all of its 90 s. Only a `MOVED` makes it refresh, so its recipe now provokes one from time to time.
+
+Found by pausing a leader under each recipe. Held by `libraries_leave_a_leader_that_has_frozen`, which is unchanged since it failed.

@@ -6,7 +6,9 @@ import { Cluster } from "ioredis";
 
 export async function connect(host, port, password, caFile) {
   const tls = caFile && { ca: readFileSync(caFile) };
-  const redis = new Cluster([{ host, port }], { redisOptions: { password, tls, commandTimeout: 3000 } });
+  const redisOptions = { password, tls, commandTimeout: 3000 };
+  // A timeout does not make ioredis look for another leader, so it must look all the time.
+  const redis = new Cluster([{ host, port }], { redisOptions, slotsRefreshInterval: 2000 });
   return redis.on("error", console.error);
 }
 

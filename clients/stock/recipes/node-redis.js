@@ -6,7 +6,12 @@ import { createCluster } from "redis";
 
 export async function connect(host, port, password, caFile) {
   const socket = caFile && { tls: true, ca: readFileSync(caFile) };
-  const redis = createCluster({ rootNodes: [{ socket: { host, port } }], defaults: { password, socket } });
+  const redis = createCluster({
+    rootNodes: [{ socket: { host, port } }],
+    defaults: { password, socket },
+    // Or it would dial a crashed leader for five seconds before it looked for another.
+    topologyRefreshOnReconnectionAttemptStrategy: 100,
+  });
   await redis.on("error", console.error).connect();
   return redis;
 }

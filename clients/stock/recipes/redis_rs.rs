@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use redis::cluster::ClusterClient;
 use redis::cluster_async::ClusterConnection;
+use redis::cluster_routing::{RoutingInfo, SingleNodeRoutingInfo};
 use redis::{RedisResult, TlsCertificates, TlsMode, cmd};
 
 pub(crate) async fn connect(
@@ -18,7 +19,18 @@ pub(crate) async fn connect(
     if ca.is_some() {
         client = client.tls(TlsMode::Secure).certs(TlsCertificates { client_tls: None, root_cert: ca });
     }
-    client.build()?.get_async_connection().await
+    let redis = client.build()?.get_async_connection().await?;
+    tokio::spawn(keep_looking_for_leaders(redis.clone()));
+    Ok(redis)
+}
+
+/// A timeout does not make redis-rs look for another leader, but a `MOVED` does. Asking nodes at random brings one.
+async fn keep_looking_for_leaders(mut redis: ClusterConnection) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let anywhere = RoutingInfo::SingleNode(SingleNodeRoutingInfo::Random);
+        let _ = redis.route_command(cmd("EXISTS").arg("any key").clone(), anywhere).await;
+    }
 }
 
 /// What `read` returns, once no failover can erase it. It may read any keys that share a slot with `key`.

@@ -46,6 +46,21 @@ fn redis_rs_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::redis_rs)
 }
 
+/// A frozen node closes no connection. node-redis is not here, because it has no setting that would make it leave one.
+#[test]
+fn libraries_leave_a_leader_that_has_frozen() -> Result<()> {
+    let cluster = start(small())?;
+    let key = key_for_shard(0, cluster.file().shards);
+    let put = |puppet: &mut Puppet| puppet.expect(&format!("set {key} amsterdam"), "OK");
+    let mut puppets = [Puppet::redis_py(&cluster)?, Puppet::ioredis(&cluster)?, Puppet::redis_rs(&cluster)?];
+    puppets.iter_mut().try_for_each(put)?;
+    cluster.wait_for_leader(0)?.pause();
+    for (puppet, name) in puppets.iter_mut().zip(["redis-py", "ioredis", "redis-rs"]) {
+        wait_for(&format!("{name} to find the next leader"), || put(puppet))?;
+    }
+    Ok(())
+}
+
 /// Every node here leads some shards and follows the others. A library that took one for a replica would skip its keys.
 #[test]
 fn every_library_finds_the_keys_of_every_node() -> Result<()> {
