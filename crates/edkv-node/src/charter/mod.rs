@@ -6,9 +6,9 @@
 //! But silence shows nothing: those who know better may be down, and the shards that the file gives this node may have
 //! moved long ago. So it founds none until a [roll call](call_the_roll) has been answered.
 
+mod file;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,8 +24,6 @@ use crate::placing::Host;
 use crate::shard::Shard;
 use crate::{Error, clock, peers};
 
-/// In the data directory: a line with a CRC-32 in hex, and then the charter in JSON.
-const FILE_NAME: &str = "charter";
 /// How many others a node asks whether the cluster has changed.
 const MAX_ASKED: usize = 8;
 /// The pause between a new node's inquiries.
@@ -92,33 +90,6 @@ impl Charter {
             tokio::time::sleep(JOIN_PAUSE).await;
         }
     }
-
-    /// The charter in a data directory. One that is damaged is no loss, because every node has a copy.
-    pub(crate) fn load(data: &Path) -> io::Result<Option<Self>> {
-        let bytes = match fs::read(data.join(FILE_NAME)) {
-            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
-                return Ok(None);
-            }
-            read => read?,
-        };
-        let text = String::from_utf8_lossy(&bytes);
-        let intact = text.split_once('\n').filter(|(checksum, json)| *checksum == checksum_of(json));
-        let charter = intact.and_then(|(_, json)| serde_json::from_str(json).ok());
-        if charter.is_none() {
-            tracing::warn!("the file `{FILE_NAME}` in the data directory is damaged, and will be written again");
-        }
-        Ok(charter)
-    }
-
-    /// Replaces the one in a data directory, atomically and durably.
-    pub(crate) fn save(&self, data: &Path) -> io::Result<()> {
-        let (json, draft) = (serde_json::to_string(self)?, data.join(FILE_NAME).with_extension("draft"));
-        let mut file = File::create(&draft)?;
-        file.write_all(format!("{}\n{json}", checksum_of(&json)).as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, data.join(FILE_NAME))?;
-        File::open(data)?.sync_all()
-    }
 }
 
 /// A replica that starts keeps out of elections for a lease, in case it made a promise in its last run. That is too short
@@ -128,10 +99,6 @@ async fn outwait_promises(old_lease: Duration, lease: Duration) {
         tracing::warn!("the lease has been shortened, so this start waits for the old one ({old_lease:?}) to run out");
         tokio::time::sleep(old_lease).await;
     }
-}
-
-fn checksum_of(json: &str) -> String {
-    format!("{:08x}", crc32fast::hash(json.as_bytes()))
 }
 
 fn knows(placement: &Placement, id: &str) -> bool {
