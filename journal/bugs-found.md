@@ -342,6 +342,14 @@ although every shard had a majority. Now a node whose next in line is out of rea
 
 Found by the independent checks. Held by `a_node_whose_gossip_neighbours_are_all_dead_is_still_heard`.
 
+## Node: clients that leaked connections could stop it
+
+Nothing bounded the number of clients. Once they held every file descriptor, the log could not open its next segment, and the node stopped as if its disk had failed. One
+application that leaked connections would have done that to each node in turn. Now clients may have half of the descriptors, and any more are told that there is no room.
+Those that have not yet been let in are bounded apart, at 1,024 for each port, so a limit of only a few thousand descriptors can still be reached by a flood.
+
+Found by reading. Held by `clients_that_leak_connections_leave_the_node_descriptors_for_its_disk`.
+
 ## Client: a sync could outlast its timeout several times over
 
 Only a tick failed the calls that were late, and only those that it found in line. A sync that got `TIMEOUT` was back on the wire within a millisecond, so it slipped

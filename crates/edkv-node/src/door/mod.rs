@@ -14,8 +14,10 @@ use std::time::{Duration, Instant};
 use ed_raft::NodeId;
 use edkv_secure::Stream;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use self::challenge::challenge;
 pub(crate) use self::lobby::Lobby;
@@ -27,6 +29,8 @@ use crate::{clients, express};
 
 /// The pause after `accept` fails, which it does when there are no file descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// What a client is told when there is no room for it, in the words that Redis's clients know.
+const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
 /// How many different refusals are logged, and in what time. Strangers must not be able to fill the disk.
 const MAX_COMPLAINTS: (usize, Duration) = (32, Duration::from_secs(60));
 
@@ -64,22 +68,38 @@ where
 
 /// Lets clients in, and gives them to `crew` with whatever they have sent already.
 pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, crew: Arc<Crew>) {
-    let lobby = Arc::new(Lobby::default());
+    let (lobby, seats) = (Arc::new(Lobby::default()), Arc::new(Semaphore::new(max_clients())));
     let visit = |tcp: TcpStream| {
-        let (node, lobby, crew) = (node.clone(), lobby.clone(), crew.clone());
+        let (node, lobby, seats, crew) = (node.clone(), lobby.clone(), seats.clone(), crew.clone());
         async move {
             let mut input = ReadBuffer::new(clients::READ_BYTES);
             let admitted = async {
                 tcp.set_nodelay(true)?;
-                challenge(&node.security, tcp, &mut input).await
+                let mut stream = challenge(&node.security, tcp, &mut input).await?;
+                let Ok(seat) = seats.try_acquire_owned() else {
+                    stream.write_all(NO_ROOM).await?;
+                    return stream.shutdown().await.and(Err(io::ErrorKind::QuotaExceeded.into()));
+                };
+                Ok((stream, seat))
             };
             match lobby.host(admitted).await {
-                Ok(stream) => crew.take_on(Box::pin(clients::attend(node, stream, input))).await,
+                Ok((stream, seat)) => {
+                    let stay = async move {
+                        let _seat = seat;
+                        clients::attend(node, stream, input).await
+                    };
+                    crew.take_on(Box::pin(stay)).await;
+                }
                 Err(why) => tracing::debug!("a client did not get in: {why}"),
             }
         }
     };
     accept_each(listener, visit).await;
+}
+
+/// Half of the process's descriptors. If clients could take them all, the log could open no file, and the node would stop.
+fn max_clients() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(Semaphore::MAX_PERMITS, |limit| limit as usize / 2)
 }
 
 /// Lets peers in, and gives each to the thread that will listen to it.

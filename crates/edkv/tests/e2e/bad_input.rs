@@ -2,14 +2,15 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_lab::{Options, PATIENCE, Threads, wait_for};
+use edkv_lab::{Cluster, Options, PATIENCE, Threads, wait_for};
 use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::{ErrorReply, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
-use crate::support::{Records, Router, bulk, ok, single, small, start};
+use crate::support::{Records, Router, bulk, ok, serve, single, small, start, wait_until};
 
 fn error_text(reply: Reply) -> String {
     match reply {
@@ -72,6 +73,29 @@ fn a_wrong_command_changes_nothing_and_keeps_the_connection() -> Result<()> {
     assert!(error_text(client.call(&["WAIT", "1", "0"])?).contains("ED.SYNC"));
     assert_eq!(client.call(&["GET", "kept"])?, bulk("yes"));
     Ok(())
+}
+
+#[test]
+fn clients_that_leak_connections_leave_the_node_descriptors_for_its_disk() -> Result<()> {
+    const DESCRIPTORS: usize = 256;
+    let cluster = Cluster::prepare(single())?;
+    let (node, serve) = (cluster.node("a0"), serve(&cluster));
+    let mut limited = Command::new("sh");
+    limited.args(["-c", &format!(r#"ulimit -n {DESCRIPTORS}; exec "$@""#), "sh"]);
+    node.start_stand_in(limited.arg(serve.get_program()).args(serve.get_args()))?;
+    let (mut router, records) = (Router::new(&cluster), Records::large(0));
+    router.save(&Records::small(0..100))?;
+
+    let open = |_| TcpStream::connect(node.addresses().client);
+    let leaked: Vec<_> = (0..2 * DESCRIPTORS).map(open).collect::<Result<_, _>>()?;
+    // Connections are accepted in order, so all of those have been dealt with by the time that this one is refused.
+    wait_until("a refusal", || Ok(format!("{:?}", node.connect()?.call(&["PING"])?).contains("number of clients")))?;
+    // This much needs a new segment.
+    router.save(&records)?;
+
+    drop(leaked);
+    wait_until("room again", || Ok(node.connect()?.call(&["PING"])? == Reply::Simple("PONG".into())))?;
+    router.check(&records)
 }
 
 #[test]
