@@ -10,16 +10,25 @@ use tokio::sync::oneshot;
 
 /// The most strangers at one port.
 const MAX_STRANGERS: usize = 1024;
+/// Nor may they hold more than one in so many of the process's descriptors, or they could leave none for the disk.
+const DESCRIPTORS_PER_STRANGER: usize = 16;
 /// The longest that one may stay.
 const MAX_STAY: Duration = Duration::from_secs(10);
 
 /// When it is full, the stranger that has waited longest is turned out. If the newest were, then idle connections could
 /// keep everybody else out. As it is, an honest caller needs only to be quicker than a thousand others.
-#[derive(Default)]
 pub(crate) struct Lobby {
+    room: usize,
     /// In order of arrival. Dropping a sender turns its stranger out.
     strangers: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     arrivals: AtomicU64,
+}
+
+impl Default for Lobby {
+    fn default() -> Self {
+        let room = MAX_STRANGERS.min(super::max_descriptors() / DESCRIPTORS_PER_STRANGER);
+        Self { room, strangers: Mutex::default(), arrivals: AtomicU64::new(0) }
+    }
 }
 
 impl Lobby {
@@ -38,7 +47,7 @@ impl Lobby {
         let (place, (sender, receiver)) = (self.arrivals.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         let mut strangers = self.strangers.lock();
         strangers.insert(place, sender);
-        if strangers.len() > MAX_STRANGERS {
+        if strangers.len() > self.room {
             strangers.pop_first();
         }
         (place, receiver)

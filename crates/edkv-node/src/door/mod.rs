@@ -99,7 +99,11 @@ pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, crew: 
 
 /// Half of the process's descriptors. If clients could take them all, the log could open no file, and the node would stop.
 fn max_clients() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(Semaphore::MAX_PERMITS, |limit| limit as usize / 2)
+    max_descriptors() / 2
+}
+
+fn max_descriptors() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(Semaphore::MAX_PERMITS, |limit| limit as usize)
 }
 
 /// Lets peers in, and gives each to the thread that will listen to it.

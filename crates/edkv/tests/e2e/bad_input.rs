@@ -75,14 +75,33 @@ fn a_wrong_command_changes_nothing_and_keeps_the_connection() -> Result<()> {
     Ok(())
 }
 
+const DESCRIPTORS: usize = 256;
+
+fn with_few_descriptors() -> Result<Cluster> {
+    let cluster = Cluster::prepare(single())?;
+    let (mut limited, serve) = (Command::new("sh"), serve(&cluster));
+    limited.args(["-c", &format!(r#"ulimit -n {DESCRIPTORS}; exec "$@""#), "sh"]);
+    cluster.node("a0").start_stand_in(limited.arg(serve.get_program()).args(serve.get_args()))?;
+    Ok(cluster)
+}
+
+#[test]
+fn strangers_leave_the_node_descriptors_for_its_disk() -> Result<()> {
+    let cluster = with_few_descriptors()?;
+    let (mut router, records) = (Router::new(&cluster), Records::large(0));
+    router.save(&Records::small(0..100))?;
+
+    let open = |_| TcpStream::connect(cluster.node("a0").addresses().http);
+    let _silent: Vec<_> = (0..2 * DESCRIPTORS).map(open).collect::<Result<_, _>>()?;
+    // This much needs a new segment.
+    router.save(&records)?;
+    router.check(&records)
+}
+
 #[test]
 fn clients_that_leak_connections_leave_the_node_descriptors_for_its_disk() -> Result<()> {
-    const DESCRIPTORS: usize = 256;
-    let cluster = Cluster::prepare(single())?;
-    let (node, serve) = (cluster.node("a0"), serve(&cluster));
-    let mut limited = Command::new("sh");
-    limited.args(["-c", &format!(r#"ulimit -n {DESCRIPTORS}; exec "$@""#), "sh"]);
-    node.start_stand_in(limited.arg(serve.get_program()).args(serve.get_args()))?;
+    let cluster = with_few_descriptors()?;
+    let node = cluster.node("a0");
     let (mut router, records) = (Router::new(&cluster), Records::large(0));
     router.save(&Records::small(0..100))?;
 
