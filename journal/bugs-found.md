@@ -346,9 +346,9 @@ Found by the independent checks. Held by `a_node_whose_gossip_neighbours_are_all
 
 Nothing bounded the number of clients. Once they held every file descriptor, the log could not open its next segment, and the node stopped as if its disk had failed. One
 application that leaked connections would have done that to each node in turn. Now clients may have half of the descriptors, and any more are told that there is no room.
-Those that have not yet been let in are bounded apart, at 1,024 for each port, so a limit of only a few thousand descriptors can still be reached by a flood.
+Callers that had not yet been let in could do the same to a node with few descriptors, so each port now holds no more of them than a sixteenth of the limit.
 
-Found by reading. Held by `clients_that_leak_connections_leave_the_node_descriptors_for_its_disk`.
+Found by reading. Held by `clients_that_leak_connections_leave_the_node_descriptors_for_its_disk` and `strangers_leave_the_node_descriptors_for_its_disk`.
 
 ## Client: a sync could outlast its timeout several times over
 
@@ -388,3 +388,10 @@ leader, which a setting has made 0.2. Each figure is of one run.
 The test written for this then failed for redis-rs, which asked the frozen node for all of its 90 s. Only a `MOVED` makes it refresh, so its recipe now provokes one from time to time.
 
 Found by pausing a leader under each recipe. Held by `libraries_leave_a_leader_that_has_frozen`, which is unchanged since it failed.
+
+## Node: a follower whose disk had hung said that it was ready
+
+A follower counts as caught up once it has the entries in memory. With a hung disk and little traffic it stayed so, and a rolling restart would have gone on to the next node and
+stopped the shard. No answer was wrong. Now a node is not ready while a write has waited ten leases for its disk, and `edkv status` says so.
+
+Found by reading. Held by `a_follower_whose_flush_hangs_is_not_ready_and_says_why`.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use ed_raft::{NodeId, Term};
 use edkv_cluster::{ClusterFile, Duty, Placement};
-use edkv_wire::status::NodeStatus;
+use edkv_wire::status::{NodeStatus, ReplicaStatus};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
@@ -24,6 +24,8 @@ use crate::storage::LogQueue;
 /// How far a shard's memory may drift before a client's thread, and not only its lane, updates the node's total. All
 /// threads share that counter, so it is not for every put.
 const UNCOUNTED_BYTES: u64 = 16 << 10;
+/// A disk is taken to have stopped when a write has waited for so many leases.
+const LEASES_FOR_A_FLUSH: u32 = 10;
 
 pub(crate) struct Node {
     /// This node's entry in the placement, as it was at the start.
@@ -199,12 +201,23 @@ impl Node {
     pub(crate) fn is_ready(&self) -> bool {
         let is_ready = |group| self.with_shard(group, |shard| shard.replica().is_ready(clock::now().time));
         !self.stopping.load(Ordering::Relaxed)
+            && self.disk_problem().is_none()
             && self.placement().groups_on(self.me.number).all(|group| is_ready(group) == Some(true))
     }
 
+    /// No replica would tell of this: a follower is caught up as soon as it has the entries in memory.
+    fn disk_problem(&self) -> Option<&'static str> {
+        (self.log.backlog() > Some(self.cluster.timing.lease * LEASES_FOR_A_FLUSH))
+            .then_some("this node's disk has all but stopped; stop no other node until it is mended")
+    }
+
     pub(crate) fn status(&self) -> NodeStatus {
-        let placement = self.placement();
+        let (placement, disk_problem) = (self.placement(), self.disk_problem());
         let name_of = |id: NodeId| placement.node(id.0).map(|node| node.id.clone());
+        let describe = |shard: &mut Shard| {
+            let status = shard.status(clock::now(), name_of);
+            ReplicaStatus { problem: disk_problem.map(str::to_owned).or(status.problem), ..status }
+        };
         NodeStatus {
             cluster: self.cluster.name.clone(),
             node: self.me.id.clone(),
@@ -217,9 +230,9 @@ impl Node {
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
-            registry: self.with_shard(self.registry_number(), |registry| registry.status(clock::now(), name_of)),
+            registry: self.with_shard(self.registry_number(), describe),
             copies: self.cluster.replicas,
-            replicas: self.each_shard(|shard| shard.status(clock::now(), name_of)).collect(),
+            replicas: self.each_shard(describe).collect(),
         }
     }
 }

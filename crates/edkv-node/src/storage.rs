@@ -31,8 +31,10 @@ pub(crate) struct LogQueue {
 struct Pending {
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
-    /// Whether the log thread has taken a batch that is not yet on disk.
-    flushing: bool,
+    /// When the first of `batch` was submitted.
+    waiting_since: Option<Instant>,
+    /// The same of the batch that the log thread has taken, until it is on disk.
+    flushing_since: Option<Instant>,
 }
 
 /// Few can wait. There is one `Checkpoint` at a time, chores come only as segments fill and checkpoints finish, and
@@ -56,6 +58,7 @@ impl LogQueue {
     pub(crate) fn submit(&self, batch: &mut Batch, tokens: &mut Vec<(u32, FlushToken)>) {
         if !batch.is_empty() {
             let mut pending = self.pending.lock();
+            pending.waiting_since.get_or_insert_with(Instant::now);
             pending.batch.append(batch);
             pending.tokens.append(tokens);
             drop(pending);
@@ -72,8 +75,13 @@ impl LogQueue {
 
     /// Whether all that was submitted is on disk.
     pub(crate) fn is_flushed(&self) -> bool {
+        self.backlog().is_none()
+    }
+
+    /// The age of the oldest submission that is not.
+    pub(crate) fn backlog(&self) -> Option<Duration> {
         let pending = self.pending.lock();
-        pending.batch.is_empty() && !pending.flushing
+        pending.flushing_since.or(pending.waiting_since).map(|since| since.elapsed())
     }
 
     fn assign(&self, job: Job) {
@@ -83,9 +91,9 @@ impl LogQueue {
     /// Waits for something to flush, and swaps it for the empty `batch` and `tokens`.
     fn take(&self, batch: &mut Batch, tokens: &mut Vec<(u32, FlushToken)>) {
         let mut pending = self.pending.lock();
-        pending.flushing = false;
+        pending.flushing_since = None;
         self.changed.wait_while(&mut pending, |pending| pending.batch.is_empty());
-        pending.flushing = true;
+        pending.flushing_since = pending.waiting_since.take();
         std::mem::swap(&mut pending.batch, batch);
         std::mem::swap(&mut pending.tokens, tokens);
     }

@@ -15,7 +15,7 @@ pub struct NodeStatus {
     pub node: String,
     /// The node's zone.
     pub zone: String,
-    /// Whether each of its replicas is proved and caught up, so that it is safe to restart another node.
+    /// Whether each of its replicas is proved and caught up, and its disk works, so that it is safe to restart another node.
     pub ready: bool,
     /// Whether it has been told to give up its replicas.
     pub draining: bool,

@@ -1,6 +1,7 @@
-//! A node whose lanes get no processor keeps its leaders for a while, by its express thread, but not for ever.
+//! A node whose lanes get no processor keeps its leaders for a while, by its express thread, but not for ever. And one
+//! whose disk has stopped is not ready.
 //!
-//! A signal would stop the whole process, so the lanes alone are held as a debugger holds threads. Only on x86-64 does the
+//! A signal would stop the whole process, so those threads alone are held as a debugger holds threads. Only on x86-64 does the
 //! kernel then tell which system call a thread was in.
 #![cfg(target_arch = "x86_64")]
 
@@ -10,7 +11,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Node, Options, Threads, wait_for};
 use edkv_wire::Receipt;
-use nix::libc::{SYS_epoll_pwait, SYS_epoll_wait};
+use nix::libc::{SYS_epoll_pwait, SYS_epoll_wait, SYS_fdatasync};
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
@@ -23,16 +24,31 @@ const KEY: &str = "trip";
 struct Held(Pid);
 
 impl Held {
-    /// Fails unless it was waiting for events. Anywhere else it might hold a lock that the express thread needs.
-    fn while_idle(thread: Pid) -> Result<Self> {
+    fn anywhere(thread: Pid) -> Result<Self> {
         ptrace::seize(thread, ptrace::Options::empty()).context("this test must be allowed to trace its children")?;
         let held = Self(thread);
         ptrace::interrupt(thread)?;
         waitpid(thread, Some(WaitPidFlag::__WALL))?;
-        let call = fs::read_to_string(format!("/proc/{thread}/syscall"))?;
-        let is_idle = [SYS_epoll_wait, SYS_epoll_pwait].iter().any(|wait| call.starts_with(&format!("{wait} ")));
-        ensure!(is_idle, "it is at work: {call}");
         Ok(held)
+    }
+
+    /// Fails unless it was waiting for events. Anywhere else it might hold a lock that the express thread needs.
+    fn while_idle(thread: Pid) -> Result<Self> {
+        let held = Self::anywhere(thread)?;
+        ensure!(held.is_in(SYS_epoll_wait)? || held.is_in(SYS_epoll_pwait)?, "it is at work");
+        Ok(held)
+    }
+
+    fn run_until(&self, call: i64) -> Result<()> {
+        while !self.is_in(call)? {
+            ptrace::syscall(self.0, None)?;
+            waitpid(self.0, Some(WaitPidFlag::__WALL))?;
+        }
+        Ok(())
+    }
+
+    fn is_in(&self, call: i64) -> Result<bool> {
+        Ok(fs::read_to_string(format!("/proc/{}/syscall", self.0))?.starts_with(&format!("{call} ")))
     }
 }
 
@@ -43,17 +59,21 @@ impl Drop for Held {
     }
 }
 
-fn stall_lanes(node: &Node) -> Result<Vec<Held>> {
-    let mut lanes = Vec::new();
+fn threads_named(prefix: &str, node: &Node) -> Result<Vec<Pid>> {
+    let mut threads = Vec::new();
     for task in fs::read_dir(format!("/proc/{}/task", node.pid().context("it is not running")?))? {
         let task = task?;
-        if fs::read_to_string(task.path().join("comm")).is_ok_and(|name| name.starts_with("lane-")) {
-            let thread = Pid::from_raw(task.file_name().to_string_lossy().parse()?);
-            lanes.push(wait_for("a lane to be idle", || Held::while_idle(thread))?);
+        if fs::read_to_string(task.path().join("comm")).is_ok_and(|name| name.starts_with(prefix)) {
+            threads.push(Pid::from_raw(task.file_name().to_string_lossy().parse()?));
         }
     }
-    ensure!(!lanes.is_empty(), "{} has no lanes", node.id());
-    Ok(lanes)
+    ensure!(!threads.is_empty(), "{} has no thread named {prefix}", node.id());
+    Ok(threads)
+}
+
+fn stall_lanes(node: &Node) -> Result<Vec<Held>> {
+    let stall = |lane| wait_for("a lane to be idle", || Held::while_idle(lane));
+    threads_named("lane-", node)?.into_iter().map(stall).collect()
 }
 
 /// A cluster in which `a0` leads every shard, with two lanes, and in which [`KEY`] is durably "old".
@@ -123,4 +143,20 @@ fn a_leader_whose_lanes_stay_stalled_is_replaced_after_ten_leases() -> Result<()
     assert!(is_lost(&router.call(&["ED.SYNC", KEY, &put])?));
     assert_eq!(router.call(&["GET", KEY])?, bulk("old"));
     Ok(())
+}
+
+/// It holds every entry in memory, but the shard would stop if another node were restarted.
+#[test]
+fn a_follower_whose_flush_hangs_is_not_ready_and_says_why() -> Result<()> {
+    let cluster = with_two_lanes()?;
+    let follower = cluster.node("b0");
+    let log_thread = Held::anywhere(threads_named("log", follower)?[0])?;
+    put_new(&cluster)?;
+    log_thread.run_until(SYS_fdatasync)?;
+
+    wait_until("it not to be ready", || Ok(!follower.status()?.ready))?;
+    let problem = follower.status()?.replicas.remove(0).problem.unwrap_or_default();
+    assert!(problem.contains("disk"), "{problem}");
+    drop(log_thread);
+    cluster.wait_ready()
 }
