@@ -395,3 +395,32 @@ A follower counts as caught up once it has the entries in memory. With a hung di
 stopped the shard. No answer was wrong. Now a node is not ready while a write has waited ten leases for its disk, and `edkv status` says so.
 
 Found by reading. Held by `a_follower_whose_flush_hangs_is_not_ready_and_says_why`.
+## Recovery: during a move, two histories could serve at once
+
+`recover` and `restore` ask for two of a shard's three nodes, so that the rest cannot keep the old history going. But they counted any replica, and a shard that is moving has
+two in one zone. With only that zone in reach, the recovery went ahead. The other two zones were still a majority of the old history: they confirmed a durable put, and it was
+gone when the histories met. Now all but one of the nodes that the placement names must run, both ends of a move included.
+
+Found by reading, and shown on real nodes. Held by `the_two_ends_of_a_move_do_not_begin_a_new_history_while_the_old_one_has_a_majority`.
+
+## Recovery: the command waited for a node that would never vote
+
+For the same reason, while a move waited for a node that was down, both commands waited for the node that the shard was leaving to become a voter. Every shard served, but they
+hung, and at the end of `--wait` would have reported a failure.
+
+Found by trying it. Held by `a_restore_does_not_wait_for_the_node_that_a_shard_is_leaving`.
+
+## Recovery: a shard that had moved and then lost every disk was said to be electing
+
+Two founders came back empty while nobody could tell them that the third had been replaced, so each took the founders for the voters. Once they heard of the removal, their status
+named two voters, both running. `edkv status` then blamed the network, and `recover` passed the shard over and reported success. Blank replicas now count as a quorum only if
+all of the founders are among them.
+
+Found by trying it. Held by `a_shard_that_has_moved_and_then_lost_every_disk_can_be_recovered`.
+
+## Node: new addresses never reached a node that was down
+
+A node that no cluster file lists took its addresses from its own disk. If it had been given others meanwhile, it listened on the old ones, and the news was sent to the new.
+No restart could mend that. It now asks a few nodes before it listens.
+
+Found by reading, and shown on real nodes. Held by `an_added_node_takes_up_the_address_that_it_was_given_while_it_was_down`.

@@ -125,11 +125,14 @@ impl Survey {
         missing.retain(|id| voters.iter().all(|voter| voter.node.id != *id));
 
         let is_forgotten = best.history.is_some() && 2 * count(|it| it.has_forgotten) >= best.voters.len();
+        // Only all of its founders together can begin a shard, and one that has moved has lost some of them.
+        let can_begin = best.history.is_some() || count(|it| !it.voters.is_empty()) >= self.copies();
+        let is_whole = missing.is_empty() && !voters.is_empty() && can_begin;
         if is_forgotten || count(|it| it.suspects_data_loss) > 0 {
             Outlook::DisksLost
         } else if count(|it| it.leader.is_some()) > 0 {
             Outlook::Led
-        } else if 2 * count(|it| it.proved) > best.voters.len() || (missing.is_empty() && !voters.is_empty()) {
+        } else if 2 * count(|it| it.proved) > best.voters.len() || is_whole {
             Outlook::Electing
         } else if best.history.is_none() && !missing.is_empty() {
             Outlook::Blank(missing)

@@ -55,7 +55,9 @@ impl Charter {
 
     /// The charter that node `id` should start with.
     pub(crate) async fn find(origin: &Origin, id: &str, data: &Path, tls: Option<&PeerTls>) -> Result<Self, Error> {
-        let charter = match (origin, Self::load(data)?) {
+        let saved = Self::load(data)?;
+        let is_restart = saved.is_some();
+        let mut charter = match (origin, saved) {
             (Origin::Join(_), Some(saved)) => saved,
             (Origin::Join(addresses), None) => Self::join(addresses, id, tls).await,
             (Origin::File(file), saved) => {
@@ -70,7 +72,24 @@ impl Charter {
                 Self { settings: ClusterFile::clone(file), placement }
             }
         };
+        if is_restart && charter.settings.node(id).is_none() {
+            charter.ask_for_addresses(id, tls).await;
+        }
         if charter.placement.has_removed(id) { Err(Error::Removed(id.to_owned())) } else { Ok(charter) }
+    }
+
+    /// A node that no cluster file lists may have been given new addresses while it was down. Gossip could never tell
+    /// it so, because that is sent to the new ones.
+    async fn ask_for_addresses(&mut self, id: &str, tls: Option<&PeerTls>) {
+        let Self { settings, placement } = self;
+        let others = placement.nodes.iter().filter(|other| other.id != id).map(|other| &other.peer);
+        let later = ask_some(others, settings, id, tls, placement.version + 1).await.into_values().flatten();
+        let latest = later.filter(|later| later.identity == placement.identity).max_by_key(|later| later.version);
+        if let Some(told) = latest.as_ref().and_then(|latest| latest.node_named(id)).cloned()
+            && let Some(me) = placement.nodes.iter_mut().find(|node| node.id == id)
+        {
+            (me.client, me.peer, me.http) = (told.client, told.peer, told.http);
+        }
     }
 
     /// Asks until some node has heard that `id` was added.

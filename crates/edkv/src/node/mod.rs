@@ -2,7 +2,7 @@
 //!
 //! Each gives one order, and then only watches. The cluster does the work, so interrupting the command stops nothing.
 
-mod placement;
+pub(crate) mod placement;
 mod progress;
 
 use std::ops::RangeInclusive;

@@ -16,6 +16,13 @@ use crate::remote::{Exit, Failure};
 const NODE_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
+/// The latest placement that the running nodes know of, if any answers.
+pub(crate) async fn latest(client: &Client, patience: Duration) -> Option<Placement> {
+    let mut cluster = PlacementClient::new(client.clone(), patience);
+    cluster.catch_up().await.ok()?;
+    Some(cluster.look().await.ok()?.0)
+}
+
 pub(super) struct PlacementClient {
     client: Client,
     patience: Duration,

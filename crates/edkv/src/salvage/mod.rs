@@ -11,13 +11,15 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_client::{Client, Connection, NodeInfo};
+use edkv_cluster::Placement;
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use crate::node::placement;
 use crate::remote::{Exit, Remote, Report, line};
-use crate::survey::Survey;
+use crate::survey::{Replica, Survey};
 
 /// The pause before a command is sent again, to a node that said to try again.
 const RETRY_PAUSE: Duration = Duration::from_millis(2);
@@ -51,6 +53,7 @@ impl Refounding {
     }
 
     /// Waits until each new history serves, and all its nodes that are running vote. Before that it can spare none.
+    /// A node that it is moving from will never vote.
     async fn wait_until_serving(
         &self,
         client: &Client,
@@ -60,12 +63,14 @@ impl Refounding {
     ) -> Result<Report> {
         let deadline = Instant::now() + self.wait;
         loop {
-            let survey = Survey::take(client, remote.timeout).await;
+            let (placement, survey) = look(client, remote).await?;
             let has = |group, history| survey.replicas(group).any(|it| it.state.history.as_ref() == Some(history));
             let serves = |group, history| {
-                let running = survey.replicas(group).count().min(survey.copies());
+                let mut running = placement.replicas(group).filter(|node| is_running(&survey, group, &node.id));
                 let leader = survey.leader(group).map(|leader| leader.state);
-                leader.is_some_and(|it| it.history.as_ref() == Some(history) && it.voters.len() >= running)
+                leader.is_some_and(|it| {
+                    it.history.as_ref() == Some(history) && running.all(|node| it.voters.contains(&node.id))
+                })
             };
             let Some((&group, history)) = histories.iter().find(|&(&group, history)| !serves(group, history)) else {
                 let text = line(format!("{verb}: {}. All of it serves again.", names(histories.keys(), survey.shards)));
@@ -84,11 +89,22 @@ impl Refounding {
     }
 }
 
+/// Where the groups should be, and how they stand.
+async fn look(client: &Client, remote: &Remote) -> Result<(Placement, Survey)> {
+    let placement = placement::latest(client, remote.timeout).await.context("no node answers")?;
+    Ok((placement, Survey::take(client, remote.timeout).await))
+}
+
+fn is_running(survey: &Survey, group: u32, id: &str) -> bool {
+    survey.replicas(group).any(|Replica { node, .. }| node.id == id)
+}
+
 /// Fails unless so many of a group's nodes answer that a new history could serve. Those that do not are then too few
 /// to keep the old one going.
-fn require_nodes(survey: &Survey, group: u32) -> Result<()> {
-    // Two of three, or four of five.
-    let (running, needed) = (survey.replicas(group).count(), (survey.copies() / 2 * 2).max(1));
+fn require_nodes(placement: &Placement, survey: &Survey, group: u32) -> Result<()> {
+    // All but one: two of three, or four of five. During a move either end may be a voter, so both count.
+    let needed = placement.holders(group).count() - usize::from(survey.copies() > 1);
+    let running = placement.holders(group).filter(|node| is_running(survey, group, &node.id)).count();
     ensure!(
         running >= needed,
         "{} needs {needed} of its nodes running, and has {running}, so nothing changed. Start a machine with an empty \

@@ -5,8 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_client::Client;
+use edkv_cluster::Placement;
 
-use super::{Histories, NodeConnection, Refounding, latest_term, names, require_nodes};
+use super::{Histories, NodeConnection, Refounding, latest_term, look, names, require_nodes};
 use crate::remote::{Remote, Report};
 use crate::survey::{Outlook, Replica, Survey};
 use crate::text::{shard_range, table};
@@ -34,7 +35,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
 async fn recover(args: &Args, client: &Client) -> Result<Report> {
     let Args { refounding, remote, .. } = args;
-    let before = Survey::take(client, remote.timeout).await;
+    let (placement, before) = look(client, remote).await?;
     let mut groups: Vec<u32> = match args.shards[..] {
         [] => (0..=before.shards).filter(|&group| is_stuck(&before, group)).collect(),
         _ => args.shards.iter().cloned().flatten().collect(),
@@ -42,13 +43,13 @@ async fn recover(args: &Args, client: &Client) -> Result<Report> {
     groups.sort_unstable();
     groups.dedup();
     ensure!(!groups.is_empty(), "no shard has lost its quorum, so nothing changed");
-    let sources = groups.iter().map(|&group| source_for(&before, group)).collect::<Result<Vec<_>>>()?;
+    let sources = groups.iter().map(|&group| source_for(&placement, &before, group)).collect::<Result<Vec<_>>>()?;
     refounding.confirm(warning(&before, &sources), before.cluster()).await?;
 
     // The operator may have taken long, and a better replica may have come back meanwhile.
-    let now = Survey::take(client, remote.timeout).await;
+    let (placement, now) = look(client, remote).await?;
     for Replica { state: shown, .. } in &sources {
-        let best = source_for(&now, shown.shard)?.state;
+        let best = source_for(&placement, &now, shown.shard)?.state;
         let is_same = (best.last_term, best.last_index) == (shown.last_term, shown.last_index);
         ensure!(is_same, "the replicas are no longer as shown, so nothing changed; run this again");
     }
@@ -68,12 +69,12 @@ fn is_stuck(survey: &Survey, group: u32) -> bool {
 }
 
 /// The replica to go on from, if the group may be recovered.
-fn source_for(survey: &Survey, group: u32) -> Result<Replica<'_>> {
+fn source_for<'a>(placement: &Placement, survey: &'a Survey, group: u32) -> Result<Replica<'a>> {
     ensure!(group <= survey.shards, "there is no shard {group}");
     if !is_stuck(survey, group) {
         bail!("{} has not lost its quorum, so nothing changed", names([&group], survey.shards));
     }
-    require_nodes(survey, group)?;
+    require_nodes(placement, survey, group)?;
     survey.best(group).context("no replica answers")
 }
 

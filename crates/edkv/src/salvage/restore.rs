@@ -10,7 +10,7 @@ use edkv_client::Client;
 use edkv_node::backup::{self, Label, Reader};
 use indicatif::ProgressBar;
 
-use super::{Histories, NodeConnection, Refounding, latest_term, names, require_nodes};
+use super::{Histories, NodeConnection, Refounding, latest_term, look, names, require_nodes};
 use crate::remote::{Remote, Report};
 use crate::survey::Survey;
 
@@ -64,10 +64,10 @@ fn check_file(path: &Path) -> Result<Label> {
 
 async fn restore(args: &Args, client: &Client, files: &Files) -> Result<Report> {
     let Args { refounding, remote, .. } = args;
-    let survey = Survey::take(client, remote.timeout).await;
+    let (placement, survey) = look(client, remote).await?;
     for (&shard, (_, Label { shards, .. })) in files {
         ensure!(*shards == survey.shards, "the backup is of {shards} shards, and this cluster has {}", survey.shards);
-        require_nodes(&survey, shard)?;
+        require_nodes(&placement, &survey, shard)?;
     }
     refounding.confirm(warning(&survey, files), survey.cluster()).await?;
 

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::net::TcpStream;
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::{Order, Placement};
+use edkv_cluster::{NodeEntry, Order, Placement};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
@@ -217,6 +218,17 @@ fn an_added_node_with_an_empty_disk_and_the_old_cluster_file_waits_for_those_who
     wait_until("a1 to have asked", || Ok(added.log().contains("has no [[node]]")))?;
     cluster.nodes().iter().try_for_each(Node::start)?;
     cluster.wait_ready()
+}
+
+#[test]
+fn an_added_node_takes_up_the_address_that_it_was_given_while_it_was_down() -> Result<()> {
+    let cluster = growing()?;
+    let (added, unused) = (cluster.add_node("a")?, cluster.node("b1"));
+    cluster.wait_ready()?;
+    added.kill();
+    cluster.order(&Order::Add(NodeEntry { client: unused.entry().client, ..added.entry() }))?;
+    added.start()?;
+    wait_for("a1 to listen at its new address", || Ok(TcpStream::connect(unused.addresses().client).map(drop)?))
 }
 
 /// Another build may deal the same cluster file's shards otherwise. The digest of the dealing stands for that here.

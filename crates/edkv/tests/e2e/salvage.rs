@@ -6,7 +6,8 @@ use std::path::Path;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Cluster, DiskFile, Options, wait_for};
+use edkv_cluster::Order;
+use edkv_lab::{Cluster, DiskFile, Node, Options, wait_for, wait_until};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use serde_json::Value;
@@ -164,6 +165,65 @@ fn a_backup_holds_no_speculation() -> Result<()> {
     assert!(chunk.as_bytes().is_some_and(|bytes| bytes.ends_with(b"settled")), "{chunk:?}");
     assert_eq!(client.call(&["ED.BACKUP", "NEXT"])?, Reply::Nil);
     Ok(())
+}
+
+/// Shard 0 is on its way from `a0` to `a1`, which has not started.
+fn with_a_stalled_move() -> Result<Cluster> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    cluster.order(&Order::Add(cluster.node("a1").entry()))?;
+    let has_heard = |node: &Node| node.placement().is_ok_and(|placement| placement.shards[0].is_moving());
+    wait_until("the move to begin", || Ok(cluster.nodes().iter().all(has_heard)))?;
+    Ok(cluster)
+}
+
+/// `b0` and `c0` would go on confirming puts, all of which the new history would later erase.
+#[test]
+fn the_two_ends_of_a_move_do_not_begin_a_new_history_while_the_old_one_has_a_majority() -> Result<()> {
+    let cluster = with_a_stalled_move()?;
+    edkv(&cluster, &["backup", "monday", "--timeout=60s"], "", 0)?;
+    ["b0", "c0"].iter().for_each(|id| cluster.node(id).kill());
+    let new = cluster.start_spare("a")?;
+    wait_for("a1 to listen", || new.status())?;
+    wait_until("a0 to give up", || Ok(cluster.node("a0").status()?.replicas[0].leader.is_none()))?;
+
+    for command in [["recover", "--yes", "--shards=0"], ["restore", "--yes", "monday/shard-00000.backup"]] {
+        let refusal = edkv(&cluster, &command, "", 1)?;
+        assert!(refusal.contains("needs 3 of its nodes running, and has 2"), "{refusal}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restore_does_not_wait_for_the_node_that_a_shard_is_leaving() -> Result<()> {
+    let cluster = with_a_stalled_move()?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    edkv(&cluster, &["backup", "monday", "--timeout=60s"], "", 0)?;
+    edkv(&cluster, &["restore", "--yes", "monday", "--wait=60s"], "", 0)?;
+    router.check(&records)
+}
+
+/// The founders start on the cluster file's word, and take themselves for voters. But one of the three has gone.
+#[test]
+fn a_shard_that_has_moved_and_then_lost_every_disk_can_be_recovered() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
+    cluster.order(&Order::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
+    a0.wait_for_exit()?;
+    cluster.order(&Order::Home { shards: (0..6).collect(), zone: "b".to_owned() })?;
+    cluster.wait_ready()?;
+
+    cluster.kill_all();
+    let charter = fs::read(a1.data_dir().join("charter"))?;
+    [a1, b0, c0].iter().try_for_each(|node| node.wipe_disk())?;
+    fs::create_dir_all(a1.data_dir()).and_then(|()| fs::write(a1.data_dir().join("charter"), charter))?;
+    for node in [b0, c0, a1] {
+        node.start()?;
+        wait_for("the node to listen", || node.status())?;
+    }
+    wait_for_advice(&cluster, "`edkv recover`")?;
+    assert!(edkv(&cluster, &["recover", "--yes"], "", 0)?.contains("Recovered: shards 0-5 and the registry"));
+    cluster.wait_ready()
 }
 
 #[test]
