@@ -424,3 +424,10 @@ A node that no cluster file lists took its addresses from its own disk. If it ha
 No restart could mend that. It now asks a few nodes before it listens.
 
 Found by reading, and shown on real nodes. Held by `an_added_node_takes_up_the_address_that_it_was_given_while_it_was_down`.
+
+## Planner: a move to another zone could not be undone
+
+The runbook says that `edkv home` with the old zone undoes a change of home, and `undrain` a drain. But only moves within a zone turned back. If the node in the other zone was
+dead, the undoing command waited for ever, and only removing that node helped. Both orders now turn such moves back.
+
+Found by trying it. Held by `moves_to_another_zone_turn_back_when_their_order_is_undone`.

@@ -101,14 +101,24 @@ impl Placement {
         if std::mem::replace(&mut node.duty, Duty::Active) == Duty::Active {
             return Ok(());
         }
-        let (number, zone) = (node.number, node.zone.clone());
-        for group in self.groups_on(number).collect::<Vec<_>>() {
-            let in_its_place = self.replicas(group).find(|other| other.zone == zone && other.number != number);
-            if let Some(other) = in_its_place.map(|other| other.number) {
-                self.group_mut(group).begin_move(other, number);
+        let node = node.clone();
+        for group in self.groups_on(node.number).collect::<Vec<_>>() {
+            if let Some(other) = self.in_place_of(&node, group).filter(|&other| other != node.number) {
+                self.group_mut(group).begin_move(other, node.number);
             }
         }
         Ok(())
+    }
+
+    /// The replica of `group` in the zone of `node`. If there is none, it is on its way to another zone.
+    fn in_place_of(&self, node: &Node, group: u32) -> Option<u32> {
+        let placed = self.group(group);
+        let is_new_zone = |zone: &String| {
+            *zone != placed.home_zone
+                && self.holders(group).all(|it| it.zone != *zone || !placed.leaving.contains(&it.number))
+        };
+        let elsewhere = || self.replicas(group).find(|it| placed.joining.contains(&it.number) && is_new_zone(&it.zone));
+        self.replicas(group).find(|other| other.zone == node.zone).or_else(elsewhere).map(|other| other.number)
     }
 
     fn remove(&mut self, id: &str) -> Result<(), BadOrder> {
@@ -138,11 +148,23 @@ impl Placement {
             return refuse(format!("there is no active node in zone {zone:?}"));
         }
         for &shard in shards {
-            match self.shards.get_mut(shard as usize) {
-                Some(placed) => zone.clone_into(&mut placed.home_zone),
-                None => return refuse(format!("there is no shard {shard}")),
+            let Some(placed) = self.shards.get_mut(shard as usize) else {
+                return refuse(format!("there is no shard {shard}"));
+            };
+            let old_home = std::mem::replace(&mut placed.home_zone, zone.to_owned());
+            if old_home != zone {
+                self.turn_back_from(&old_home, shard);
             }
         }
         Ok(())
+    }
+
+    /// Turns back the move, if there is one, that was bringing `shard` to a zone that is no longer its home.
+    fn turn_back_from(&mut self, old_home: &str, shard: u32) -> Option<()> {
+        let to = self.replicas(shard).find(|it| it.zone == old_home && self.group(shard).joining.contains(&it.number));
+        let is_given_up = |node: &&Node| node.is_active() && self.replicas(shard).all(|other| other.zone != node.zone);
+        let (to, from) = (to?.number, self.holders(shard).find(is_given_up)?.number);
+        self.group_mut(shard).begin_move(to, from);
+        Some(())
     }
 }

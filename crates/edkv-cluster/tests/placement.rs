@@ -137,6 +137,20 @@ fn any_run_of_orders_keeps_zones_apart_and_ends_even() {
     }
 }
 
+/// The node that they were going to may be dead, and then they would never end.
+#[test]
+fn moves_to_another_zone_turn_back_when_their_order_is_undone() {
+    let obey = |placement: Placement, order| placement.obey(&order).unwrap().unwrap();
+    let home = |zone: &str| Order::Home { shards: vec![0], zone: zone.to_owned() };
+    let before = obey(Placement::founding(&cluster(2, 3, &[1; 3], &["a"])), Order::Add(newcomer("d", 0)));
+    for (order, undoing) in [(home("d"), home("a")), (Order::Drain("b0".to_owned()), Order::Undrain("b0".to_owned()))] {
+        let moving = obey(before.clone(), order).advance(|_, _| false).unwrap();
+        assert_ne!(moving.shards[0].replicas, before.shards[0].replicas);
+        let undone = obey(moving, undoing);
+        assert!(undone.groups().all(|(group, placed)| placed.replicas == before.group(group).replicas), "{undone:?}");
+    }
+}
+
 fn some_order(placement: &Placement, step: u32, rng: &mut fastrand::Rng) -> Order {
     let Node { id, zone, .. } = rng.choice(&placement.nodes).unwrap().clone();
     match rng.u8(..6) {
