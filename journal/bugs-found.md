@@ -431,3 +431,10 @@ The runbook says that `edkv home` with the old zone undoes a change of home, and
 dead, the undoing command waited for ever, and only removing that node helped. Both orders now turn such moves back.
 
 Found by trying it. Held by `moves_to_another_zone_turn_back_when_their_order_is_undone`.
+
+## Command line: a recovery passed shards over, and reported success
+
+A leader that nobody can replace [stays for ten leases](waiting-out-a-full-link.md#before-the-run-a-leader-that-nobody-can-replace). In that time `edkv recover` took its shard for
+sound, recovered the others, and said that all of it served. No data was lost, but the shard stayed stuck. Now the command waits for such a leader to step down.
+
+Found by the independent checks. Held by `a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down`.

@@ -47,6 +47,8 @@ pub(crate) struct Replica<'a> {
 pub(crate) enum Outlook {
     /// It has a leader.
     Led,
+    /// It has one, but the replicas that answered make no quorum. Unless others answer that leader, it will step down.
+    Lapsing,
     /// The replicas that answered make a quorum.
     Electing,
     /// They do not. These voters are missing.
@@ -128,11 +130,12 @@ impl Survey {
         // Only all of its founders together can begin a shard, and one that has moved has lost some of them.
         let can_begin = best.history.is_some() || count(|it| !it.voters.is_empty()) >= self.copies();
         let is_whole = missing.is_empty() && !voters.is_empty() && can_begin;
+        let is_quorum = 2 * count(|it| it.proved) > best.voters.len() || is_whole;
         if is_forgotten || count(|it| it.suspects_data_loss) > 0 {
             Outlook::DisksLost
         } else if count(|it| it.leader.is_some()) > 0 {
-            Outlook::Led
-        } else if 2 * count(|it| it.proved) > best.voters.len() || is_whole {
+            if is_quorum { Outlook::Led } else { Outlook::Lapsing }
+        } else if is_quorum {
             Outlook::Electing
         } else if best.history.is_none() && !missing.is_empty() {
             Outlook::Blank(missing)
@@ -179,7 +182,7 @@ impl Outlook {
     /// For a group that nobody serves.
     pub(crate) fn advice(&self) -> String {
         match self {
-            Self::Led => "its leader is not serving at the moment; see what its replicas say.".into(),
+            Self::Led | Self::Lapsing => "its leader is not serving at the moment; see what its replicas say.".into(),
             Self::Electing => {
                 "enough replicas are running to elect a leader. If this lasts, check the network between them.".into()
             }

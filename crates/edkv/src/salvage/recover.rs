@@ -2,12 +2,14 @@
 
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_client::Client;
 use edkv_cluster::Placement;
+use tokio::time::sleep;
 
-use super::{Histories, NodeConnection, Refounding, latest_term, look, names, require_nodes};
+use super::{Histories, NodeConnection, POLL_EVERY, Refounding, latest_term, look, names, require_nodes};
 use crate::remote::{Remote, Report};
 use crate::survey::{Outlook, Replica, Survey};
 use crate::text::{shard_range, table};
@@ -35,7 +37,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
 async fn recover(args: &Args, client: &Client) -> Result<Report> {
     let Args { refounding, remote, .. } = args;
-    let (placement, before) = look(client, remote).await?;
+    let (placement, before) = look_after_lapses(args, client).await?;
     let mut groups: Vec<u32> = match args.shards[..] {
         [] => (0..=before.shards).filter(|&group| is_stuck(&before, group)).collect(),
         _ => args.shards.iter().cloned().flatten().collect(),
@@ -64,8 +66,29 @@ async fn recover(args: &Args, client: &Client) -> Result<Report> {
     refounding.wait_until_serving(client, remote, histories, "Recovered").await
 }
 
+/// A leader may stay ten leases after it has lost its quorum. To pass its shard over would leave that stuck, without a word.
+async fn look_after_lapses(args: &Args, client: &Client) -> Result<(Placement, Survey)> {
+    let is_meant = |group: &u32| args.shards.is_empty() || args.shards.iter().any(|range| range.contains(group));
+    let (deadline, mut has_said) = (Instant::now() + args.refounding.wait, false);
+    loop {
+        let (placement, survey) = look(client, &args.remote).await?;
+        let is_lapsing = |&group: &u32| survey.leader(group).is_none() && survey.outlook(group) == Outlook::Lapsing;
+        let Some(group) = (0..=survey.shards).filter(is_meant).find(is_lapsing) else { return Ok((placement, survey)) };
+        let name = names([&group], survey.shards);
+        ensure!(
+            Instant::now() < deadline,
+            "{name} still has a leader, so nothing changed; `--shards` can leave it out"
+        );
+        if !std::mem::replace(&mut has_said, true) {
+            eprintln!("Waiting for the leader of {name} to find a quorum, or to step down.");
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
+
 fn is_stuck(survey: &Survey, group: u32) -> bool {
-    survey.leader(group).is_none() && !matches!(survey.outlook(group), Outlook::Led | Outlook::Electing)
+    survey.leader(group).is_none()
+        && !matches!(survey.outlook(group), Outlook::Led | Outlook::Lapsing | Outlook::Electing)
 }
 
 /// The replica to go on from, if the group may be recovered.

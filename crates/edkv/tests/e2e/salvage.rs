@@ -120,6 +120,26 @@ fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set
     Ok(())
 }
 
+/// A leader that nobody could replace stays for ten leases after its last follower has gone.
+#[test]
+fn a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    router.save(&records)?;
+    c0.kill();
+    std::thread::sleep(small().timing.lease * 2);
+    b0.kill();
+    b0.wipe_disk()?;
+    b0.start()?;
+    wait_for("b0 to listen", || b0.status())?;
+    wait_until("a0's lease to run out", || Ok(a0.serving()?.is_empty()))?;
+
+    edkv(&cluster, &["recover", "--yes"], "", 0)?;
+    assert_eq!(a0.serving()?.len(), cluster.file().shards as usize);
+    router.check(&records)
+}
+
 #[test]
 fn a_backup_is_restored_under_a_new_history_each_time_and_in_a_cluster_of_another_shape() -> Result<()> {
     let (cluster, large) = (start(small())?, Records::large(1));
