@@ -438,3 +438,16 @@ A leader that nobody can replace [stays for ten leases](waiting-out-a-full-link.
 sound, recovered the others, and said that all of it served. No data was lost, but the shard stayed stuck. Now the command waits for such a leader to step down.
 
 Found by the independent checks. Held by `a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down`.
+
+## Node: during a move, a new history served while the old one still had a quorum
+
+The command counts the nodes that *it* can reach, and the node only waited for a second voter. A moving shard has four nodes, and two and two may be cut off from each other
+while the command reaches them. Both halves then confirmed durable puts, after a restore and after a recovery, and the old half's were dropped when they met.
+
+Counting the absent before serving would have stopped a shard in ordinary moves, however long ago it was refounded. So the count comes before *promoting*: a new history adds both ends
+of every move as learners, and promotes none until those that have not joined are too few to be a majority. Its roster then remembers that this was once so.
+
+Two gaps are left, which we reasoned out and have not tried. A shard of one replica promotes nobody, so it serves at once. And a node that has not heard of a move cannot count its new end.
+
+Found by reading, and shown on real nodes. Held by `a_restore_does_not_serve_on_two_nodes_of_a_move_while_the_other_two_are_a_majority` and
+`a_recovery_does_not_serve_on_the_two_ends_of_a_move_while_their_zone_is_cut_off`.

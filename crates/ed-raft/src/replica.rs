@@ -420,6 +420,12 @@ impl Replica {
         self.as_leader().ok()?.lag(&self.local, id)
     }
 
+    /// As a leader, whether it could rely on the member `id` at once, as it must before it promotes a learner.
+    pub fn is_fit(&self, now: Time, id: NodeId) -> bool {
+        let member = self.roster().member(id);
+        self.as_leader().is_ok_and(|leader| member.is_some_and(|member| leader.is_fit(&self.local, now, member)))
+    }
+
     /// The size of the entries that it holds in memory.
     pub fn log_bytes(&self) -> u64 {
         self.local.log.bytes(Index(0), self.last().index)

@@ -79,7 +79,7 @@ impl Leader {
 
     /// Whether the group could rely on `member` at once: it is proved, answers, can vote, and has flushed nearly
     /// all that is committed.
-    pub(super) fn is_fit(&self, local: &Local, now: Time, member: &Member) -> bool {
+    pub(crate) fn is_fit(&self, local: &Local, now: Time, member: &Member) -> bool {
         let Some(progress) = self.followers.get(&member.id) else {
             return member.is_proved_by(local.standing()) && !local.retiring;
         };

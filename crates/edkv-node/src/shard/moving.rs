@@ -26,6 +26,12 @@ pub struct Target {
     pub rate: Option<u64>,
 }
 
+impl Target {
+    fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().chain(&self.leaving).copied()
+    }
+}
+
 /// A leader's word that the addressee is not in the roster that stood committed at `commit`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Dismissal {
@@ -70,11 +76,7 @@ impl Shard {
 
     /// Whether this replica only waits for leave to go.
     pub fn is_unwanted(&self) -> bool {
-        let me = self.replica.id();
-        self.moving
-            .target
-            .as_ref()
-            .is_some_and(|Target { members, leaving, .. }| !members.contains(&me) && !leaving.contains(&me))
+        self.moving.target.as_ref().is_some_and(|target| target.holders().all(|id| id != self.replica.id()))
     }
 
     /// Whether it has been dismissed, and the order to forget its records has been collected. The host should drop it.
@@ -105,7 +107,8 @@ impl Shard {
     /// As a leader, takes the next step towards the target. As a replica that is not wanted, asks to go.
     pub(super) fn move_on(&mut self, now: Now) {
         // The protocol refuses a step for as long as it would be unsafe, or would stop the shard.
-        if self.leading.is_some() && self.steps().into_iter().any(|step| self.replica.change(now.time, step).is_ok()) {
+        if self.leading.is_some() && self.steps(now).into_iter().any(|step| self.replica.change(now.time, step).is_ok())
+        {
             self.moving.changed_by = None;
         }
         if self.is_unwanted() && !self.is_halted() {
@@ -125,16 +128,27 @@ impl Shard {
     }
 
     /// The changes that would bring the roster nearer to the target. No voter goes before all the new ones vote.
-    fn steps(&self) -> Vec<Change> {
+    fn steps(&self, now: Now) -> Vec<Change> {
         let Some(target) = &self.moving.target else { return Vec::new() };
         let roster = self.replica.roster();
+        if self.has_room_for_a_rival(now, target) {
+            return target.holders().filter(|&id| roster.member(id).is_none()).map(Change::Add).collect();
+        }
         let coming = target.members.iter().filter_map(|&id| match roster.member(id) {
             None => Some(Change::Add(id)),
             Some(member) => (!member.voter).then_some(Change::Promote(id)),
         });
-        let may_go =
-            |member: &&Member| !target.members.contains(&member.id) && (!member.voter || self.has_all_voters(target));
+        let is_spare =
+            |member: &Member| if member.voter { self.has_all_voters(target) } else { !self.is_short_handed() };
+        let may_go = |member: &&Member| !target.members.contains(&member.id) && is_spare(member);
         coming.chain(roster.members().iter().filter(may_go).map(|member| Change::Remove(member.id))).collect()
+    }
+
+    /// Whether this history is new, and the nodes that have not joined it could be a quorum of the old one. Either end
+    /// of a move may vote in that. So all are added as learners, and none is promoted, which keeps the shard from serving.
+    fn has_room_for_a_rival(&self, now: Now, target: &Target) -> bool {
+        let absent = target.holders().filter(|&id| !self.replica.is_fit(now.time, id));
+        self.is_short_handed() && 2 * absent.count() > target.members.len()
     }
 
     pub(super) fn let_go(&mut self, now: Now, asker: NodeId) {

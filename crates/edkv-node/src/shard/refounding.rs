@@ -3,7 +3,7 @@
 //! One replica **refounds** the shard. In a single write it takes a new history, of which it is the only member, and
 //! keeps its own keys or takes a backup's. No receipt of the old history means anything in the new one. It then leads,
 //! and [moves](super::moving) the shard onto the other nodes like any shard that is short of members. It serves nobody
-//! until a commit makes as many copies as it always did.
+//! until a commit makes as many copies as it always did, and too few nodes are left to keep the old history going.
 //!
 //! Replicas of different histories ignore each other, except to compare [`Pedigree`]s. One that finds its history
 //! **superseded** falls silent. Its host saves its [remains](Shard::remains), and only then lets it give way to a blank

@@ -8,8 +8,8 @@ use std::process::Stdio;
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::Order;
 use edkv_lab::{Cluster, DiskFile, Node, Options, wait_for, wait_until};
-use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, key_for_shard};
 use serde_json::Value;
 
 use crate::support::{Records, Router, bulk, is_lost, led_by_a0, ok, ready_to_lose, receipt, single, small, start};
@@ -211,6 +211,61 @@ fn the_two_ends_of_a_move_do_not_begin_a_new_history_while_the_old_one_has_a_maj
         assert!(refusal.contains("needs 3 of its nodes running, and has 2"), "{refusal}");
     }
     Ok(())
+}
+
+/// Fails if the new history of shard 0 on `new` serves while the old one, on `c0`, still confirms puts. Then heals the cut.
+fn check_that_one_history_serves(cluster: &Cluster, new: [&str; 2]) -> Result<()> {
+    let has_joined = |id| cluster.node(id).status().is_ok_and(|it| it.replicas[0].refounded_in.is_some());
+    wait_until("the new history to spread", || Ok(new.into_iter().all(has_joined)))?;
+    let key = key_for_shard(0, cluster.file().shards);
+    let confirms = |id| {
+        let reply = cluster.node(id).connect().and_then(|mut it| it.call(&["ED.SET", &key, id, "DURABLE"]));
+        reply.is_ok_and(|reply| receipt(&reply).is_ok())
+    };
+    let mut old = ["a0", "b0", "c0"].into_iter().filter(|id| !new.contains(id));
+    wait_until("the old history to confirm a put", || Ok(old.clone().any(confirms)))?;
+    // A replica that has just begun cannot vote for a lease.
+    std::thread::sleep(small().timing.lease * 3);
+    ensure!(!new.into_iter().any(confirms), "the new history confirms too; the old one does: {}", old.any(confirms));
+
+    cluster.heal();
+    wait_until("the new history to serve", || Ok(["a1", "b0", "c0"].into_iter().all(has_joined)))?;
+    cluster.wait_ready()
+}
+
+/// The command reaches all four nodes, but they do not reach each other.
+#[test]
+fn a_restore_does_not_serve_on_two_nodes_of_a_move_while_the_other_two_are_a_majority() -> Result<()> {
+    let cluster = with_a_stalled_move()?;
+    edkv(&cluster, &["backup", "monday", "--timeout=60s"], "", 0)?;
+    cluster.change_network(|network| network.cut_off(&["a1", "b0"]));
+    let new = cluster.start_spare("a")?;
+    wait_for("a1 to listen", || new.status())?;
+    let printed = edkv(&cluster, &["restore", "--yes", "--wait=0s", "monday/shard-00000.backup"], "", 1)?;
+    assert!(printed.contains("not on all of its nodes yet"), "{printed}");
+    check_that_one_history_serves(&cluster, ["a1", "b0"])
+}
+
+/// The command reaches three of the four nodes, and `c0` comes back after it.
+#[test]
+fn a_recovery_does_not_serve_on_the_two_ends_of_a_move_while_their_zone_is_cut_off() -> Result<()> {
+    let cluster = with_a_stalled_move()?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    let (mut router, key) = (Router::new(&cluster), key_for_shard(0, cluster.file().shards));
+    // With b0 gone, a0 gets a longer log than it. A reboot then leaves a0 unproved, so the two are no quorum.
+    b0.kill();
+    wait_for("a durable put", || receipt(&router.call(&["ED.SET", &key, "1250", "DURABLE"])?))?;
+    cluster.kill_all();
+    a0.forget_witness()?;
+    cluster.change_network(|network| network.cut_off(&["a"]));
+    [a0, b0].iter().try_for_each(|node| node.start())?;
+    for node in [a0, b0, cluster.start_spare("a")?] {
+        wait_for("the node to listen", || node.status())?;
+    }
+    let printed = edkv(&cluster, &["recover", "--yes", "--wait=0s", "--shards=0"], "", 1)?;
+    assert!(printed.contains("not on all of its nodes yet"), "{printed}");
+    c0.start()?;
+    check_that_one_history_serves(&cluster, ["a0", "a1"])
 }
 
 #[test]
