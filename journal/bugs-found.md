@@ -451,3 +451,11 @@ Two gaps are left, which we reasoned out and have not tried. A shard of one repl
 
 Found by reading, and shown on real nodes. Held by `a_restore_does_not_serve_on_two_nodes_of_a_move_while_the_other_two_are_a_majority` and
 `a_recovery_does_not_serve_on_the_two_ends_of_a_move_while_their_zone_is_cut_off`.
+## Node: nodes that were written into the cluster file founded a shard a second time
+
+Three nodes were appended to the file of a cluster that had never had an order, and started before `edkv node add`. They saw that the others had been founded otherwise, and went by their
+own file. The others then answered their roll call, since they knew of no later placement. That file gave one shard of eight to the newcomers alone, so they founded it. Through them,
+synced keys read as missing, and `DURABLE` puts were confirmed that the real shard never saw. Now such a node writes nothing and waits to be added, and a roll call counts only nodes
+of the same founding.
+
+Found by reading, and shown on real nodes. Held by `nodes_that_were_only_written_into_the_cluster_file_wait_to_be_added` and `nodes_that_were_founded_otherwise_do_not_answer_a_roll_call`.

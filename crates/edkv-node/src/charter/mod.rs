@@ -125,15 +125,22 @@ fn knows(placement: &Placement, id: &str) -> bool {
 }
 
 /// A founder waits for nobody. A node that was added later is in no cluster file, and those who know of it may be down.
+/// One that has only been written into the file must not take itself for a founder.
 async fn wait_to_be_known(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Placement {
     let mut has_complained = false;
     loop {
-        let placement = ask_founders(file, id, tls).await;
-        if file.node(id).is_some() || knows(&placement, id) {
+        if let Some(placement) = ask_founders(file, id, tls).await.filter(|placement| knows(placement, id)) {
             return placement;
         }
-        if !std::mem::replace(&mut has_complained, true) {
-            tracing::warn!("the cluster file has no [[node]] whose id is {id:?}; waiting to hear that it was added");
+        match (std::mem::replace(&mut has_complained, true), file.node(id)) {
+            (true, _) => {}
+            (false, None) => {
+                tracing::warn!("the cluster file has no [[node]] whose id is {id:?}; waiting to hear that it was added")
+            }
+            (false, Some(_)) => tracing::warn!(
+                "the nodes that are running began with another cluster file; waiting for `edkv node add {id}`, \
+                 or if this node is no newcomer, start it with their file"
+            ),
         }
         tokio::time::sleep(JOIN_PAUSE).await;
     }
@@ -142,8 +149,9 @@ async fn wait_to_be_known(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -
 /// The latest placement that some of the other founders have, or else the one that `file` gives.
 ///
 /// Their word counts even for the founding placement, which another build may have dealt otherwise. But if they founded
-/// it with other nodes or homes, the files differ, and that must show.
-async fn ask_founders(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Placement {
+/// it with other nodes or homes, the files differ, and that must show. There is none to go by if this file would
+/// make a second cluster beside theirs.
+async fn ask_founders(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Option<Placement> {
     let outline = |placement: &Placement| -> (Vec<_>, Vec<_>) {
         let nodes = placement.nodes.iter().map(|node| (node.id.clone(), node.zone.clone()));
         (nodes.collect(), placement.shards.iter().map(|placed| placed.home_zone.clone()).collect())
@@ -151,14 +159,17 @@ async fn ask_founders(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Pl
     let ours = Placement::founding(file);
     let others = file.nodes.iter().filter(|other| other.id != id).map(|other| &other.peer);
     let theirs = ask_some(others, file, id, tls, 0).await.into_values().flatten();
-    let credible = theirs.filter(|placement| placement.version > 0 || outline(placement) == outline(&ours));
-    credible.max_by_key(|placement| placement.version).unwrap_or(ours)
+    let (credible, doubtful): (Vec<_>, Vec<_>) =
+        theirs.partition(|placement| placement.version > 0 || outline(placement) == outline(&ours));
+    let latest = credible.into_iter().max_by_key(|placement| placement.version).unwrap_or(ours);
+    (latest.version > 0 || doubtful.iter().all(|other| other.identity == latest.identity)).then_some(latest)
 }
 
 /// Lets the node found its shards once it has the word of a majority of the cluster, or of [`MAX_ASKED`] others, that
-/// they know of no later placement than it does. A node that has nothing to found asks nobody.
+/// they know of no later placement than it does. One that was founded with other nodes is no witness to that. A node
+/// that has nothing to found asks nobody.
 pub(crate) async fn call_the_roll(node: Arc<Node>) {
-    let (mut present, mut is_first_round) = (BTreeSet::new(), true);
+    let (mut present, mut strangers, mut is_first_round) = (BTreeSet::new(), BTreeSet::new(), true);
     while node.each_group(|shard| shard.replica().last().index == Index(0)).any(|is_blank| is_blank) {
         let placement = node.placement();
         if present.len() >= MAX_ASKED.min(placement.nodes.len() / 2) {
@@ -173,9 +184,13 @@ pub(crate) async fn call_the_roll(node: Arc<Node>) {
         let others = placement.nodes.iter().filter(|other| other.number != node.me.number);
         let absent = others.map(|other| &other.peer).filter(|address| !present.contains(*address));
         let tls = node.security.peer_tls.as_ref();
-        for (address, later) in ask_some(absent, &node.cluster, &node.me.id, tls, placement.version + 1).await {
-            later.into_iter().for_each(|placement| node.learn(placement));
-            present.insert(address);
+        for (address, theirs) in ask_some(absent, &node.cluster, &node.me.id, tls, placement.version).await {
+            if theirs.as_ref().is_none_or(|theirs| theirs.identity == placement.identity) {
+                present.insert(address);
+            } else if strangers.insert(address.clone()) {
+                tracing::warn!("the cluster at {address} was founded with other nodes than this node's file lists");
+            }
+            theirs.into_iter().for_each(|placement| node.learn(placement));
         }
     }
 }

@@ -5,15 +5,16 @@ use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use anyhow::Result;
-use edkv_cluster::ClusterFile;
-use edkv_lab::Cluster;
+use anyhow::{Context, Result};
+use edkv_cluster::{ClusterFile, NodeEntry, Order};
+use edkv_lab::{Cluster, Options};
 
 use crate::support::{EDKV, Process, Records, Router, complaint, single, small, start, wait_until};
 
 /// Flags that keep a second process off the first one's ports.
 const ANY_PORTS: [&str; 6] =
     ["--listen-client", "127.0.0.1:0", "--listen-peer", "127.0.0.1:0", "--listen-http", "127.0.0.1:0"];
+const NEWCOMERS: [&str; 3] = ["a1", "b1", "c1"];
 
 /// `edkv serve` with `text` for a cluster file, and with its witness in the directory of `cluster`.
 fn serve_with(cluster: &Cluster, text: &str, node: &str, data: &Path) -> Result<Command> {
@@ -105,4 +106,56 @@ fn a_peer_from_another_cluster_is_refused_by_name() -> Result<()> {
     router.save(&records)?;
     router.sync_from(&marks)?;
     router.check(&records)
+}
+
+/// A cluster of three that has never had an order, and its file with three more nodes written in. If that file were a
+/// new cluster's, the newcomers would found some shards by themselves.
+fn with_longer_file() -> Result<(Cluster, String)> {
+    let cluster = start(Options { shards: 8, spares_per_zone: 1, ..small() })?;
+    let mut file = cluster.file().clone();
+    for spare in NEWCOMERS.map(|id| cluster.node(id)) {
+        file.nodes.push(NodeEntry { peer: spare.addresses().listen_peer.to_string(), ..spare.entry() });
+    }
+    Ok((cluster, file.to_toml()))
+}
+
+fn start_newcomers(cluster: &Cluster, text: &str) -> Result<()> {
+    let commands = NEWCOMERS.map(|id| serve_with(cluster, text, id, &cluster.node(id).data_dir()));
+    NEWCOMERS.into_iter().zip(commands).try_for_each(|(id, command)| cluster.node(id).start_stand_in(&mut command?))
+}
+
+/// Waits until each newcomer has logged `words`, and fails if any has served a shard.
+fn wait_for_newcomers_to_say(cluster: &Cluster, words: &str) -> Result<()> {
+    let logs = || NEWCOMERS.map(|id| cluster.node(id).log());
+    let has_served = || logs().iter().any(|log| log.contains("serving shard"));
+    wait_until(words, || Ok(has_served() || logs().iter().all(|log| log.contains(words))))?;
+    assert!(!has_served(), "a shard has been founded a second time");
+    Ok(())
+}
+
+#[test]
+fn nodes_that_were_only_written_into_the_cluster_file_wait_to_be_added() -> Result<()> {
+    let (cluster, text) = with_longer_file()?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    start_newcomers(&cluster, &text)?;
+    wait_for_newcomers_to_say(&cluster, "waiting for `edkv node add")?;
+
+    let file: ClusterFile = text.parse()?;
+    for id in NEWCOMERS {
+        assert!(!cluster.node(id).data_dir().exists());
+        cluster.order(&Order::Add(file.node(id).context("it was written in")?.clone()))?;
+    }
+    cluster.wait_ready()?;
+    router.check(&records)
+}
+
+#[test]
+fn nodes_that_were_founded_otherwise_do_not_answer_a_roll_call() -> Result<()> {
+    let (cluster, text) = with_longer_file()?;
+    cluster.stop_all()?;
+    start_newcomers(&cluster, &text)?;
+    wait_for_newcomers_to_say(&cluster, "this node has empty replicas")?;
+    cluster.nodes().iter().try_for_each(|founder| founder.start())?;
+    wait_for_newcomers_to_say(&cluster, "was founded with other nodes")
 }
