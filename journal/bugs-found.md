@@ -447,7 +447,7 @@ while the command reaches them. Both halves then confirmed durable puts, after a
 Counting the absent before serving would have stopped a shard in ordinary moves, however long ago it was refounded. So the count comes before *promoting*: a new history adds both ends
 of every move as learners, and promotes none until those that have not joined are too few to be a majority. Its roster then remembers that this was once so.
 
-Two gaps are left, which we reasoned out and have not tried. A shard of one replica promotes nobody, so it serves at once. And a node that has not heard of a move cannot count its new end.
+One gap is left, which we reasoned out and have not tried: a node that has not heard of a move cannot count its new end.
 
 Found by reading, and shown on real nodes. Held by `a_restore_does_not_serve_on_two_nodes_of_a_move_while_the_other_two_are_a_majority` and
 `a_recovery_does_not_serve_on_the_two_ends_of_a_move_while_their_zone_is_cut_off`.
@@ -459,3 +459,10 @@ synced keys read as missing, and `DURABLE` puts were confirmed that the real sha
 of the same founding.
 
 Found by reading, and shown on real nodes. Held by `nodes_that_were_only_written_into_the_cluster_file_wait_to_be_added` and `nodes_that_were_founded_otherwise_do_not_answer_a_roll_call`.
+
+## Command line: a lone replica that was moving could be restored beside itself
+
+A shard of one replica promotes nobody, so the rule above does not hold it back. The backup went to the new end of the move, which served at once. If that could not reach the old
+end, both confirmed durable puts. The backup now goes to the end that leads. The command chooses that before it asks the operator, so a move that ends meanwhile could still mislead it.
+
+Found by reading, and shown on real nodes. Held by `a_restore_of_a_lone_replica_that_is_moving_leaves_one_history_serving`.

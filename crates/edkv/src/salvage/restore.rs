@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 
 use super::{Histories, NodeConnection, Refounding, latest_term, look, names, require_nodes};
 use crate::remote::{Remote, Report};
-use crate::survey::Survey;
+use crate::survey::{Replica, Survey};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -81,18 +81,25 @@ async fn restore(args: &Args, client: &Client, files: &Files) -> Result<Report> 
 
 /// Returns the shard's new history.
 async fn send(client: &Client, remote: &Remote, survey: &Survey, shard: u32, path: &Path) -> Result<String> {
-    // This replica's keys are overwritten, whereas the others set theirs aside. So take the one that has least to lose.
-    let placed = client.shards().swap_remove(shard as usize).replicas;
-    let members = survey.replicas(shard).filter(|replica| placed.contains(&replica.node.id));
-    let target = members.min_by_key(|it| (it.state.last_term, it.state.last_index, !it.state.is_home));
-    let mut connection =
-        NodeConnection::open(client, target.context("no replica answers")?.node, remote.timeout).await?;
+    let receiver = receiver(client, survey, shard).context("no replica answers")?;
+    let mut connection = NodeConnection::open(client, receiver.node, remote.timeout).await?;
     let mut file = Reader::open(path)?;
     connection.call(&[b"ED.RESTORE", b"BEGIN", shard.to_string().as_bytes()]).await?;
     while let Some(chunk) = file.next_chunk()? {
         connection.call(&[b"ED.RESTORE", b"KEYS", &chunk]).await?;
     }
     connection.ask(&["ED.RESTORE", "END", &latest_term(survey, shard)]).await
+}
+
+/// This replica's keys are overwritten, whereas the others set theirs aside. So it is the one that has least to lose.
+fn receiver<'a>(client: &Client, survey: &'a Survey, shard: u32) -> Option<Replica<'a>> {
+    if survey.copies() == 1 {
+        // A lone replica serves at once. During a move, it must be the end without which the old history cannot.
+        return survey.leader(shard).or_else(|| survey.best(shard));
+    }
+    let placed = client.shards().swap_remove(shard as usize).replicas;
+    let members = survey.replicas(shard).filter(|replica| placed.contains(&replica.node.id));
+    members.min_by_key(|it| (it.state.last_term, it.state.last_index, !it.state.is_home))
 }
 
 fn warning(survey: &Survey, files: &Files) -> String {

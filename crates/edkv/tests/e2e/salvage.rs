@@ -268,6 +268,33 @@ fn a_recovery_does_not_serve_on_the_two_ends_of_a_move_while_their_zone_is_cut_o
     check_that_one_history_serves(&cluster, ["a0", "a1"])
 }
 
+/// A lone replica waits for nobody. If the backup went to the new end of the move, both ends would serve.
+#[test]
+fn a_restore_of_a_lone_replica_that_is_moving_leaves_one_history_serving() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 2, ..single() })?;
+    cluster.add_node("a")?;
+    cluster.wait_ready()?;
+    edkv(&cluster, &["backup", "monday"], "", 0)?;
+    cluster.change_network(|network| network.cut("a0", "a2"));
+    let (old, new) = (cluster.node("a0"), cluster.add_node("a")?);
+    let shard = wait_for("a move to stall", || {
+        let (serving, mut joining) = (old.serving()?, new.status()?.replicas.into_iter().map(|it| it.shard));
+        joining.find(|shard| serving.contains(shard)).context("none has")
+    })?;
+
+    let file = format!("monday/shard-{shard:05}.backup");
+    assert!(edkv(&cluster, &["restore", "--yes", "--wait=0s", &file], "", 1)?.contains("not on all of its nodes yet"));
+    wait_until("the new history to serve", || {
+        let mut replicas = old.status()?.replicas.into_iter().chain(new.status()?.replicas);
+        Ok(replicas.any(|it| it.serving && it.refounded_in.is_some()))
+    })?;
+    let key = key_for_shard(shard, cluster.file().shards);
+    let confirms = |node: &Node| anyhow::Ok(receipt(&node.connect()?.call(&["ED.SET", &key, "1", "DURABLE"])?).is_ok());
+    assert_eq!((confirms(old)?, confirms(new)?), (true, false));
+    cluster.heal();
+    cluster.wait_ready()
+}
+
 #[test]
 fn a_restore_does_not_wait_for_the_node_that_a_shard_is_leaving() -> Result<()> {
     let cluster = with_a_stalled_move()?;
