@@ -466,3 +466,10 @@ A shard of one replica promotes nobody, so the rule above does not hold it back.
 end, both confirmed durable puts. The backup now goes to the end that leads. The command chooses that before it asks the operator, so a move that ends meanwhile could still mislead it.
 
 Found by reading, and shown on real nodes. Held by `a_restore_of_a_lone_replica_that_is_moving_leaves_one_history_serving`.
+
+## Command line: one silent node could stop a recovery
+
+To count both ends of a move, `recover` and `restore` had begun to ask for the placement, one node after another. With `--timeout 1s`, a paused node at the head of the line used
+up all the time, and the command said that no node answered. Nothing was changed. It now asks five, however short the timeout.
+
+Found by the independent checks, a quarter of an hour after it was made. Held by `a_silent_node_does_not_use_up_a_recoverys_patience`.

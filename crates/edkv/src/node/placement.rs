@@ -15,6 +15,8 @@ use crate::remote::{Exit, Failure};
 /// A node that takes longer than this to answer is passed over.
 const NODE_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// How many nodes are asked for the placement, however little patience there is. One that is silent could use it all up.
+const LEAST_ASKED: usize = 5;
 
 /// The latest placement that the running nodes know of, if any answers.
 pub(crate) async fn latest(client: &Client, patience: Duration) -> Option<Placement> {
@@ -79,8 +81,9 @@ impl PlacementClient {
 
     /// The placement, and who leads each shard.
     pub(super) async fn look(&mut self) -> Result<(Placement, Vec<ShardInfo>), Failure> {
-        let deadline = self.deadline();
-        while Instant::now() < deadline {
+        let (deadline, mut asked) = (self.deadline(), 0);
+        while asked < LEAST_ASKED || Instant::now() < deadline {
+            asked += 1;
             let look = async |node: &mut Connection| Ok((read_placement(node).await?, node.shards().await?));
             match self.ask(look).await {
                 Ok((placement, shards)) if placement.version >= self.version => {

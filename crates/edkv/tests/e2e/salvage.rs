@@ -120,6 +120,15 @@ fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set
     Ok(())
 }
 
+#[test]
+fn a_silent_node_does_not_use_up_a_recoverys_patience() -> Result<()> {
+    let cluster = start(small())?;
+    cluster.node("a0").pause();
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout", "1s"], "", 1)?;
+    assert!(printed.contains("no shard has lost its quorum"), "{printed}");
+    Ok(())
+}
+
 /// A leader that nobody could replace stays for ten leases after its last follower has gone.
 #[test]
 fn a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down() -> Result<()> {
