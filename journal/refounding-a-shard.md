@@ -22,6 +22,19 @@ A new history needs no new rule for receipts. The price is that a client learns 
 A shard of one would confirm syncs on one disk, and could serve beside the history that it replaces. So it serves nobody until it has
 two voters of three, or four of five. Three of five would be a majority, but would commit on two copies.
 
+## Later: two of three is not enough during a move
+
+That rule took a shard to have three nodes. One that is moving has four, and two pairs of them can each be a quorum, of the new history and of the old. On real nodes
+[both confirmed durable puts](bugs-found.md#node-during-a-move-a-new-history-served-while-the-old-one-still-had-a-quorum), and one side's were dropped. Neither the simulator nor torture had found it.
+
+| Where to count the fourth node | |
+|---|---|
+| In the command, before it begins (`e12bc8d`) | Built first, and kept, since it tells the operator at once. We took it for the whole fix. But the command may reach nodes that cannot reach each other. |
+| In the node, before it serves | A shard that was refounded years ago would stop in an ordinary move. Not built. |
+| **In the node, before it promotes its second voter** (`a1bd16d`) | The roster remembers that the count was once met, so no new state is needed. |
+
+A node that has not heard of a move still cannot count its new end. So the runbook says to mend the network and let moves finish first, if that can be done.
+
 ## Telling which history is later
 
 We first meant to compare current terms, since the new history starts far higher. That is wrong: a blank replica listens to both

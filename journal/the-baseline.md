@@ -21,3 +21,8 @@ than 2.4 million of 3 million requests in each run; later comparisons give it ni
 
 So sync met its budget from the start, and put did not. Two numbers said where to look: the three nodes made about 7,000
 flushes and sent 110,000 packets to each other every second, and they used three times the floor's CPU.
+
+## Later: one benchmark for both
+
+The lab soon wrote cluster files and asked questions that this commit does not know, so for a while we ran it under its own benchmark and client. That compared three things at
+once. But its `edkv dev` still starts it, and today's `edkv bench --addr` drives it like any other cluster. [`benchmarks/run`](../benchmarks/run) now does that, and meters its nodes from `/proc`.
