@@ -3,7 +3,7 @@
 `edkv torture` and the simulator share their authors' picture of the system. So the promises were also judged by a second
 checker, written apart from the code, from the five promises and the documents. It has its own RESP client, relay and faults,
 and is kept out of this repository so that it stays apart. The first check went up to `ce4b094`. It has been
-repeated after each round of fixes, [most lately on `f801fcc`](#again-at-f801fcc).
+repeated after each round of fixes, [most lately on `0a9bd3e`](#a-fresh-list-and-the-last-check-at-0a9bd3e).
 
 ## What it found
 
@@ -428,3 +428,64 @@ though a fifth might now be home to a watched shard. That was mended as the read
 2,486,323 calls, kept every promise. One had only those two faults, on five replicas, and one was the run that used to fail. The checker's test of itself, on a trial record of `8895eb5`, rejected all 19 falsified records.
 
 **Not covered:** clocks that drift, torn writes, a disk that really fills, `edkv recover`, scans, TLS, our client libraries beyond the benchmark's use of one, and clusters of over seven nodes.
+
+## A fresh list, and the last check at `0a9bd3e`
+
+The list of promises was drawn up again from the documents, and the checker grew to match. It now also records our Rust, Python and command-line clients, and backups, restores and
+recoveries under load. It rejected all 73 records that were falsified to test it.
+
+On `f801fcc` it found the five promises kept in 4.7 million calls, and three [bugs](bugs-found.md) that cost time: an added node that gave up, a drain that hung, and a recovery that passed shards over.
+It later caught a fourth, which one of the fixes had brought in. **It did not find the worst bugs of this round.** Those came from reading the code where two features meet, and then trying it on real nodes:
+two histories of a moving shard that served at once, and a shard that was founded twice. We had taken the operator's commands for well tested, since each was, alone.
+
+Then it was run on the final code. Each record covers four shards. The separate machines had two cores a node, in zones 4 to 8 ms apart, and were offered Kestrel's load, of which they carried 123,000 to
+145,000 puts a second, outages included. They lost power as a minority, a majority and all together, and had partitions, pauses, SIGTERM, slow and empty disks, and clocks that jumped.
+
+| | | One machine | Separate machines | Verdict |
+|---|---|---:|---:|---|
+| | Records | 18 | 8 | |
+| | Calls | 3,341,604 | 4,177,462 | |
+| | Writes acknowledged | 1,078,192 | 1,406,600 | |
+| 1 | Syncs that succeeded | 29,389 | 41,990 | Kept |
+| 2 | Writes lost | 6,685 | 684 | Kept |
+| 2 | The longest loss, of 250 ms | 247 | 165 | Kept |
+| 3 | Reads of puts that were then lost | 3,859 | 353 | Kept |
+| 4 | Syncs that failed | 9,376 | 8,425 | Kept |
+| 5 | Syncs with no majority, and to a lone node | 550, 939 | 885, 323 | Kept |
+| | Calls through our own clients, in further records | 1,518,589 | 2,939,259 | Kept, but see below |
+
+Four more local records had 16 backups, 23 restores and 15 recoveries. The seeds that had failed before all passed. After a power loss of all, every shard served 2.5 to 4.6 s from the restart.
+
+### Two checks failed
+
+**One slow follower does not slow writers.** In one local run of five replicas, two had flushes of 1.5 s, and the other three refused 13% of their writes for 4 s. The checker allows 5%. No answer was wrong.
+Those three were slow too, with syncs of up to 166 ms, probably because compilers and the simulator shared the machine. The documents say that writers then wait sooner, and the check had left that out.
+A trial on the separate machines agreed with the documents:
+
+| Slow | Median sync, ms | Writes refused, 3 replicas | 5 replicas |
+|---|---|---|---|
+| Nobody | 7 | 0 | 0 |
+| A minority's disks | 8 | 0 | 0 |
+| The majority's network | 81 | 0 | 0 |
+| Both | 115-117 | 646, to 2,649 calls taken | 652, to 2,653 |
+
+The check now probes the machine's disk and scheduler, and says so if they were slow, which is still no pass. Run once with the same seed on a quieter machine, it saw no refusal. Its reviewer
+pointed out that this amounts to running it again, so **the first run stays a failure**, and its cause an inference.
+
+It does show a cost of [narrow windows](catching-up-in-an-overload.md) that we had made light of. While one follower has a bad disk, a shard rides out a hiccup of 50 ms and not 250, though narrowing
+cannot help that follower. Narrowing only when the delay is in our own queues would be better. That is not built.
+
+**A sync is never `Rejected`.** In three of six records from separate machines, eleven Rust syncs were. Each was of a scope with a put that nobody had awaited and that was not there afterwards. The client's manual
+has said so since `91bc4fe`, and the check was older. It now allows that case, and the same three records pass. Its reviewer found it a little too loose: it cannot tell a dropped put that failed from one that was
+lost, so it would let `Rejected` stand for `Lost` there. It still catches a sync that succeeds.
+
+### Other changes to the checker
+
+Each was read by someone who had not made it.
+
+- Two faults now wait until their node leads all that it should, and count the times that they give up. There were none.
+- When `recover` passed shards over, the check was first changed to run it twice. We mended the command instead, and put the check back.
+- A new script killed a majority of the registry by mistake, and another wiped a directory that did not exist yet. Both were mended after they had failed.
+
+**Not covered:** restoring or recovering a shard while it moves, and nodes that were only written into the cluster file. Those fixes have only our own tests. Nor were the limits on connections, stock Redis libraries, TLS,
+torn writes, clocks that drift, or more than eight servers. On separate machines there were no old disks, moves or recoveries.

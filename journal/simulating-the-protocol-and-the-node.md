@@ -125,6 +125,7 @@ At 2dc0455, from seed 0, 1,000,000 seeds of `raft` passed in 117 s on 32 threads
 
 At 8895eb5, with machines that fall behind as one more fault, 1,000,000 seeds of `raft` passed in 83 s and reached 1,023,875 lost puts. So did 60,000 each
 of `node` and `salvage`, and 5,000 of `cluster`. As many of each passed at f801fcc, with late threads and narrow windows.
+And again at 0a9bd3e, on new seeds (`--from 1000000`).
 
 ## Threads that are late
 

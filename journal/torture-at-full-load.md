@@ -251,6 +251,7 @@ At 8895eb5, a release build, all 22 scenarios passed at the first try with 3 rep
 44 the clients reached only 139,000 to 147,000 puts a second.
 
 At f801fcc, with narrow windows and the new rules for elections, all 44 passed at the first try again, run in the same way. In twelve the clients reached only 137,000 to 147,000.
+And so did all 44 at 0a9bd3e, ten of them at 138,000 to 147,000.
 
 ## What the checking costs
 
