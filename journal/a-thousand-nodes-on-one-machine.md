@@ -14,6 +14,9 @@ TCP's headers. Memory is what is resident, and in brackets the node's share of t
 | | 300 | 4.4 s | 29 (32) | 2.1% | 5.5 kB/s | 14.6 MiB (3.8) | 0 |
 | | 1,000 | 24 s | 32 (40) | 1.7% | 5.8 kB/s | 18.3 MiB (7.5) | **38** |
 | `af89dba`, with the change of `92c1765` | 1,000 | 8.9 s | 32 (40) | 1.1% | 5.5 kB/s | 18.8 MiB (7.6) | 0 |
+| `0a9bd3e`, later, with no other work | 30 | 0.4 s | 26 (28) | 1.0% | 5.4 kB/s | 12.7 MiB (2.4) | 0 |
+| | 300 | 1.2 s | 29 (32) | 1.0% | 5.4 kB/s | 15.1 MiB (4.5) | 0 |
+| | 1,000 | 7.4 s | 32 (40) | 1.0% | 5.6 kB/s | 19.7 MiB (9.0) | 0 |
 
 Nothing grows in proportion, so we changed nothing. A node has four connections with each peer, and at most two peers for each replica. Memory rises by 5 KiB for each node of the
 cluster. The executor adds 1.2 MiB. We did not trace the 38 elections. A few minutes later the machine's host was taking 40% of its processor.
@@ -51,7 +54,10 @@ which is what this machine's limit on descriptors came to anyway, so that a high
 
 That is one success, and it needs the machine. Once it was ready and idle, the relay took 4.2 cores, and the machine was using 23 in all, other work included. We had expected nice 19 to be enough beside compilers too, and in those
 two runs the workers waited though four to eight cores were idle. Our guess is that Linux woke them on the compilers' cores, which it takes for idle because those ran at idle priority, but in
-another scheduling group, against which our own priorities count for nothing. We did not check that, nor try a machine with nothing else on it.
+another scheduling group, against which our own priorities count for nothing. We did not check that.
+
+At `0a9bd3e` we tried once more, with nothing else on the machine. **It was not ready in 90 s.** So free cores are not enough, and the one success may have been luck or the raised priority.
+The same number of nodes without the relay had just been ready in 7.4 s. We have not traced it further.
 
 ## Elections on slow disks
 

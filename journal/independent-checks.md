@@ -485,7 +485,8 @@ Each was read by someone who had not made it.
 
 - Two faults now wait until their node leads all that it should, and count the times that they give up. There were none.
 - When `recover` passed shards over, the check was first changed to run it twice. We mended the command instead, and put the check back.
-- A new script killed a majority of the registry by mistake, and another wiped a directory that did not exist yet. Both were mended after they had failed.
+- A new script killed a majority of the registry by mistake, and another wiped a directory that did not exist yet. Both were mended after they had failed. The mending also gave an order 20 s
+  where it had had twenty tries, which the reviewer found looser. It now has both bounds, and the four runs of that part passed again under them.
 
 **Not covered:** restoring or recovering a shard while it moves, and nodes that were only written into the cluster file. Those fixes have only our own tests. Nor were the limits on connections, stock Redis libraries, TLS,
 torn writes, clocks that drift, or more than eight servers. On separate machines there were no old disks, moves or recoveries.

@@ -213,6 +213,18 @@ That run's 10,449 timeouts look like case (b), but nothing is left to show it.
 There was no election, no missed request and no wrong answer. The slowest put took 1.5 s, in a stall of zone b's links. Disks stayed between 165
 and 184 MiB. Memory stood at 137 to 153 MiB, rose in the seconds after that stall, and stayed between 199 and 234 for the last 15 minutes.
 
+### Again, at `f801fcc`
+
+One run of thirty minutes at Kestrel's load, on three servers of six cores with a load machine each, and the same delays:
+
+    edkv bench --addr HOST:7000 --duration 30m --zone a --home-only
+
+There was no election, no missed request and no wrong answer. Each node's disk stayed between 249 and 255 MiB, and its memory between 152 and 173 MiB. From the
+first reading to the last, the three nodes' memory changed by +16, +3 and -9.
+
+Put p99 was 4.9 to 7.8 ms in the three zones, and sync p99 15.6 to 17.4. That network is slow: its floor has been 4 to 5.5 ms, and was not measured beside this run.
+Each zone's client also met a stall of 0.5 to 1.1 s, at a different time from the others. No node logged a warning, so we take those for [the network's](#stalls-that-were-unexplained).
+
 ## Moves and backups
 
 `edkv bench --start --duration 21s --event drain` adds a node and drains a leading one into it, which takes about 12 s. `--event backup`
