@@ -310,7 +310,7 @@ the new one none. Held by `a_probe_finds_a_listener_and_does_not_get_in_the_way_
 
 ## lab: a thousand nodes starved the relay between them
 
-Its twelve threads got no more of a saturated machine than any twelve of the nodes' thousands, so heartbeats took longer than a lease, and `edkv dev` never became ready. So many nodes now run at the lowest priority.
+Its twelve threads got no more of a saturated machine than any twelve of the nodes' thousands, so heartbeats took longer than a lease, and `edkv dev` never became ready. So many nodes now run at the lowest priority. **That is no cure:** it has worked once, and failed since.
 
 Found by [running a thousand](a-thousand-nodes-on-one-machine.md#the-relay-was-starved). No test is that large, but `every_thread_of_a_node_keeps_the_low_priority_that_it_was_started_with` holds the means.
 
