@@ -479,6 +479,9 @@ cannot help that follower. Narrowing only when the delay is in our own queues wo
 has said so since `91bc4fe`, and the check was older. It now allows that case, and the same three records pass. Its reviewer found it a little too loose: it cannot tell a dropped put that failed from one that was
 lost, so it would let `Rejected` stand for `Lost` there. It still catches a sync that succeeds.
 
+A side check also disagreed once. In one record from separate machines, two reads saw a key after its expiry by the checker's clock. By the nodes' clocks, which expiry goes by, they were in time. Those
+differed by up to 15 ms, which probably explains it.
+
 ### Other changes to the checker
 
 Each was read by someone who had not made it.
