@@ -89,7 +89,7 @@ impl Post {
         }
         let letter = postcard::from_bytes(&bytes).ok()?;
         // A connection vouches for its sender, but a liar may be any node.
-        let (from, to) = if let Letter::Raft(it) = &letter { (it.header.from, it.to) } else { (self.from, self.to) };
+        let (from, to) = if let Letter::Raft(it, _) = &letter { (it.header.from, it.to) } else { (self.from, self.to) };
         Some(Self { from, to, letter })
     }
 }

@@ -7,7 +7,7 @@ use crate::placing::News;
 use crate::shard::Letter;
 
 /// Raised whenever a frame's encoding changes. Nodes of different versions refuse each other.
-pub(super) const VERSION: u32 = 3;
+pub(super) const VERSION: u32 = 4;
 /// Room for the largest entry, twice over.
 const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
 

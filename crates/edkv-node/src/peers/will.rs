@@ -48,7 +48,10 @@ impl Will {
         let mut frames = BTreeMap::<NodeId, Vec<Frame>>::new();
         for (shard, will) in node.each_group(|shard: &mut Shard| (shard.number(), shard.replica().will())) {
             for message in will {
-                frames.entry(message.to).or_default().push(Frame::Letter { shard, letter: Letter::Raft(message) });
+                frames
+                    .entry(message.to)
+                    .or_default()
+                    .push(Frame::Letter { shard, letter: Letter::Raft(message, None) });
             }
         }
         let placement = node.placement();

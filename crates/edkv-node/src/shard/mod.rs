@@ -10,12 +10,14 @@ mod moving;
 mod output;
 mod records;
 mod refounding;
+mod reports;
 mod restoring;
 mod serving;
 mod status;
 mod steering;
 mod transfer;
 mod waiting;
+mod wall_clock;
 
 use std::task::Waker;
 
@@ -31,6 +33,8 @@ pub use self::output::Output;
 use self::records::Record;
 pub use self::records::{RecoveryError, Start};
 pub use self::refounding::{Export, Pedigree};
+use self::reports::Reports;
+pub use self::reports::{Report, Shortage};
 pub use self::restoring::RestoreError;
 use self::steering::Steering;
 use self::transfer::{Incoming, Outgoing};
@@ -46,11 +50,17 @@ pub struct Now {
     pub unix_ms: u64,
 }
 
+impl Now {
+    fn monotonic_ms(self) -> u64 {
+        self.time.0 / 1_000_000
+    }
+}
+
 /// What one replica of a shard says to another. Any letter may be lost, repeated or overtaken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Letter {
-    /// The protocol's own.
-    Raft(Message),
+    /// The protocol's own, with a report on the sender's node unless that node is dead.
+    Raft(Message, Option<Report>),
     /// A piece of a snapshot.
     Part {
         /// The snapshot's transfer.
@@ -78,7 +88,7 @@ pub enum Letter {
 impl Letter {
     /// Whether it should pass any entries and snapshots that are on their way. See [`Body::is_express`].
     pub fn is_express(&self) -> bool {
-        matches!(self, Self::Raft(message) if message.body.is_express())
+        matches!(self, Self::Raft(message, _) if message.body.is_express())
     }
 }
 
@@ -115,6 +125,7 @@ pub struct Shard {
     leading: Option<Term>,
     steering: Steering,
     moving: Moving,
+    reports: Reports,
     /// Once set, the replica stores and sends nothing more.
     knows_later_history: bool,
     /// Why it serves nobody, even when the protocol would let it.
@@ -160,14 +171,17 @@ impl Shard {
 
     /// Takes in a letter from the replica on node `from`.
     pub fn receive(&mut self, now: Now, from: NodeId, letter: Letter) {
-        let is_routine = matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. })) && self.is_serving(now);
+        self.reports.note_time(now);
+        let is_routine =
+            matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. }, _)) && self.is_serving(now);
         match letter {
             _ if self.is_halted() => return,
-            Letter::Raft(message) if message.header.from == from && can_apply(&message) => {
+            Letter::Raft(message, report) if message.header.from == from && can_apply(&message) => {
                 self.notice_history(message.header);
                 self.replica.step(now.time, message);
+                report.into_iter().for_each(|report| self.hear_report(now, from, report));
             }
-            Letter::Raft(_) => {}
+            Letter::Raft(..) => {}
             Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
             Letter::Stored { transfer, parts } => self.parts_stored(now, transfer, parts),
             Letter::Leaving => self.let_go(now, from),
@@ -183,11 +197,12 @@ impl Shard {
         if !self.is_halted() {
             self.replica.poll_express(&mut messages);
         }
-        messages.into_iter().map(|message| (message.to, Letter::Raft(message))).collect()
+        messages.into_iter().map(|message| self.reports.attach(message)).collect()
     }
 
     /// The same, with pulses if it leads and a collection is overdue.
     pub fn pulse(&mut self, now: Now) -> Vec<(NodeId, Letter)> {
+        self.reports.note_time(now);
         if !self.is_halted() {
             self.replica.pulse(now.time);
         }
@@ -234,6 +249,7 @@ impl Shard {
     /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.
     /// Returns the time by which to call again. It starts to send a snapshot only if `may_transfer`.
     pub fn collect(&mut self, now: Now, may_transfer: bool, output: &mut Output) -> Time {
+        self.reports.note_time(now);
         self.move_on(now);
         let due = if self.is_halted() { Time::NEVER } else { self.work(now, may_transfer) };
         let wake_at = self.wake_sleepers(now);
@@ -254,7 +270,9 @@ impl Shard {
         let expire_at = self.expire(now);
         let next_part_at = self.drive_transfers(now, may_transfer);
         self.gather_writes();
-        self.replica.poll_messages(now.time, &mut self.output.messages);
+        let Output { messages, letters, .. } = &mut self.output;
+        self.replica.poll_messages(now.time, messages);
+        letters.splice(..0, messages.drain(..).map(|message| self.reports.attach(message)));
         self.replica.deadline().min(expire_at).min(next_part_at)
     }
 

@@ -16,6 +16,7 @@ use super::{FlushToken, Letter};
 pub struct Output {
     pub(super) log: Vec<LogEntry>,
     pub(super) token: Option<FlushToken>,
+    /// Empty between calls. Kept for its capacity.
     pub(super) messages: Vec<Message>,
     pub(super) letters: Vec<(NodeId, Letter)>,
     /// Each stands for the next part of a snapshot.
@@ -44,7 +45,6 @@ impl Output {
         mut send: impl FnMut(NodeId, Letter),
     ) -> Option<FlushToken> {
         self.woken.drain(..).for_each(Waker::wake);
-        self.messages.drain(..).for_each(|message| send(message.to, Letter::Raft(message)));
         let parts = self.parts.drain(..).filter_map(|source| source.next_part());
         self.letters.drain(..).chain(parts).for_each(|(to, letter)| send(to, letter));
         for entry in self.log.drain(..) {

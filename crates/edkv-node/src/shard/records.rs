@@ -11,7 +11,7 @@ use edkv_store::{Malformed, Store};
 use serde::{Deserialize, Serialize};
 
 use super::refounding::apply_all;
-use super::{Moving, Now, Output, Shard, Steering, Urgency};
+use super::{Moving, Now, Output, Reports, Shard, Steering, Urgency};
 
 /// The variants' order is the format on disk: add new ones at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
@@ -107,14 +107,16 @@ impl Shard {
             log.records(start.shard).try_for_each(|record| replay.take(record))?;
         }
         let boot = Boot { seed: rng.u64(..), ..start.boot };
+        let now = now();
         let mut shard = Self {
             number: start.shard,
             instance: rng.u64(..),
-            replica: Replica::start(start.node, start.config, replay.stored, boot, now().time),
+            replica: Replica::start(start.node, start.config, replay.stored, boot, now.time),
             store: replay.store,
             leading: None,
             steering: Steering::default(),
             moving: Moving::default(),
+            reports: Reports::new(now),
             knows_later_history: false,
             withholding: None,
             outgoing: None,

@@ -12,7 +12,7 @@ fn append(group: &Group, from: usize, to: u32, entry: Entry) -> Letter {
     let (previous, commit) = (sender.last(), sender.last().index + 1);
     let append = Append { stamp: Stamp::default(), previous, entries: vec![entry], commit, floor: commit };
     let header = Header { from: sender.id(), term, standing, history };
-    Letter::Raft(Message { to: NodeId(to), header, body: Body::Append(append) })
+    Letter::Raft(Message { to: NodeId(to), header, body: Body::Append(append) }, None)
 }
 
 /// Whether the addressee takes the entry that `make` makes of the current term.

@@ -5,5 +5,6 @@ mod impossible;
 mod late;
 mod moving;
 mod refounding;
+mod reports;
 mod steering;
 mod waiting;

@@ -111,7 +111,7 @@ impl Host for Node {
     }
 
     fn packet(shard: usize, message: Message) -> Packet {
-        Packet(shard, Letter::Raft(message))
+        Packet(shard, Letter::Raft(message, None))
     }
 
     fn receive(&mut self, from: NodeId, Packet(number, letter): Packet, io: &mut Io<Packet>) {
@@ -298,7 +298,7 @@ impl fmt::Display for Packet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "shard {}, ", self.0)?;
         match &self.1 {
-            Letter::Raft(message) => Words(message).fmt(f),
+            Letter::Raft(message, _) => Words(message).fmt(f),
             Letter::Part { number, .. } => write!(f, "part {number} of a snapshot"),
             Letter::Pedigree(pedigree) => write!(f, "{pedigree:?}"),
             Letter::Stored { parts, .. } => write!(f, "has stored {parts} parts of a snapshot"),

@@ -1,0 +1,94 @@
+//! What each replica tells the others about its node.
+//!
+//! A [`Report`] rides on every Raft message, so it costs no packet. A leader therefore hears from each follower that
+//! it can reach once in a heartbeat, and has heard from a quorum before it serves. A follower hears from its leader.
+
+use std::time::Duration;
+
+use ed_raft::{Message, NodeId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::wall_clock::ClockBounds;
+use super::{Letter, Now, Shard};
+
+/// What a node is short of. Its host tells each replica, with [`Shard::set_shortage`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortage {
+    /// The node has no memory for more data.
+    pub memory: bool,
+    /// The node has no disk space for more data.
+    pub disk: bool,
+}
+
+/// The state of a message's sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    shortage: Shortage,
+    /// The sender's wall clock.
+    unix_ms: u64,
+    /// The sender's monotonic clock, for the receiver to echo.
+    sent_ms: u64,
+    /// The `sent_ms` of the last report from the receiver. The sender read its wall clock later than that.
+    echo_ms: Option<u64>,
+}
+
+/// The last word of another replica.
+pub(super) struct Heard {
+    pub(super) from: NodeId,
+    pub(super) at: Time,
+    pub(super) clock: Option<ClockBounds>,
+    report: Report,
+}
+
+pub(super) struct Reports {
+    shortage: Shortage,
+    /// The latest clock reading that the replica has been given. Readings may be given out of order.
+    latest: Now,
+    /// At most one for each member.
+    pub(super) heard: Vec<Heard>,
+}
+
+impl Reports {
+    pub(super) fn new(now: Now) -> Self {
+        Self { shortage: Shortage::default(), latest: now, heard: Vec::new() }
+    }
+
+    pub(super) fn note_time(&mut self, now: Now) {
+        if now.time >= self.latest.time {
+            self.latest = now;
+        }
+    }
+
+    /// Adds this node's report to `message`.
+    pub(super) fn attach(&self, message: Message) -> (NodeId, Letter) {
+        let echo_ms = self.heard.iter().find(|heard| heard.from == message.to).map(|heard| heard.report.sent_ms);
+        let (unix_ms, sent_ms) = (self.latest.unix_ms, self.latest.monotonic_ms());
+        (message.to, Letter::Raft(message, Some(Report { shortage: self.shortage, unix_ms, sent_ms, echo_ms })))
+    }
+}
+
+impl Shard {
+    /// Sets what this replica reports about its node from now on.
+    pub fn set_shortage(&mut self, shortage: Shortage) {
+        self.reports.shortage = shortage;
+    }
+
+    /// What each other member last reported, learners too, and how long ago. A member that is down stays listed.
+    pub fn shortages(&self, now: Now) -> impl Iterator<Item = (NodeId, Shortage, Duration)> {
+        self.reports.heard.iter().map(move |heard| (heard.from, heard.report.shortage, now.time - heard.at))
+    }
+
+    /// Records the report that came with a message, after the protocol has taken the message.
+    pub(super) fn hear_report(&mut self, now: Now, sender: NodeId, report: Report) {
+        let (replica, heard) = (&self.replica, &mut self.reports.heard);
+        let lease = replica.config().lease;
+        let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);
+        let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
+        let clock = measured.map(|measured| measured.narrowed_by(earlier)).or(earlier);
+
+        // A follower hears only its leader, so what it once heard from the others can only grow stale.
+        let is_following = replica.leader() == Some(sender);
+        heard.retain(|it| replica.roster().member(it.from).is_some() && !(is_following && now.time - it.at > lease));
+        heard.push(Heard { from: sender, at: now.time, clock, report });
+    }
+}
