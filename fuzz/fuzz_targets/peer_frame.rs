@@ -26,10 +26,6 @@ impl Host for Listener {
         NodeId(0)
     }
 
-    fn settings(&self) -> &ClusterFile {
-        &FILE
-    }
-
     fn now(&self) -> Now {
         Now { time: Default::default(), unix_ms: 0 }
     }

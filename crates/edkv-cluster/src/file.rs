@@ -1,15 +1,13 @@
 //! The cluster file: the TOML that every node of a cluster is started with.
 
 use std::collections::BTreeSet;
-use std::hash::Hasher;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::time::Duration;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::size;
+use crate::{Settings, Timing, Window, size};
 
 /// Why a cluster file was refused.
 #[derive(Debug, thiserror::Error)]
@@ -65,44 +63,6 @@ pub struct ClusterFile {
     pub nodes: Vec<NodeEntry>,
 }
 
-/// The bounds on a shard's speculative tail. At any one of them, its leader takes no more writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Window {
-    /// The age of the oldest entry, and so the longest span of acknowledgements that one failure can erase.
-    #[serde(with = "humantime_serde")]
-    pub age: Duration,
-    /// The number of entries.
-    pub entries: u64,
-    /// Their total size.
-    #[serde(with = "size")]
-    pub bytes: u64,
-}
-
-impl Default for Window {
-    fn default() -> Self {
-        Self { age: Duration::from_millis(250), entries: 50_000, bytes: 16 * bytesize::MIB }
-    }
-}
-
-/// The protocol's two clocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Timing {
-    /// How long a leader may serve on one answer from a quorum, and so how long a failover has to wait.
-    #[serde(with = "humantime_serde")]
-    pub lease: Duration,
-    /// How often a leader with nothing else to send renews its lease.
-    #[serde(with = "humantime_serde")]
-    pub heartbeat: Duration,
-}
-
-impl Default for Timing {
-    fn default() -> Self {
-        Self { lease: Duration::from_millis(200), heartbeat: Duration::from_millis(40) }
-    }
-}
-
 /// One `[[node]]` of the file. Addresses are `host:port`, where the host may be a DNS name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -123,7 +83,12 @@ pub struct NodeEntry {
 impl ClusterFile {
     /// The [`Self::move_rate`] of a file that gives none.
     pub fn usual_move_rate() -> u64 {
-        25 * bytesize::MIB
+        Settings::default().move_rate
+    }
+
+    /// The settings that a cluster made from this file begins with.
+    pub fn settings(&self) -> Settings {
+        Settings { max_memory: self.max_memory, move_rate: self.move_rate, window: self.window, timing: self.timing }
     }
 
     /// Reads and validates the file at `path`.
@@ -146,17 +111,6 @@ impl ClusterFile {
     pub fn zones(&self) -> Vec<&str> {
         let zones: BTreeSet<&str> = self.nodes.iter().map(|node| node.zone.as_str()).collect();
         zones.into_iter().collect()
-    }
-
-    /// A digest of what two nodes must agree on before they may work together, the same on every build and machine.
-    ///
-    /// The lease is in it because a follower that promised less than its leader assumes would let two epochs serve at
-    /// once. Addresses and the list of nodes are not: they change during a cluster's life.
-    pub fn fingerprint(&self) -> u64 {
-        let agreed = format!("{} {} {} {}", self.name, self.shards, self.replicas, self.timing.lease.as_nanos());
-        let mut hasher = fnv::FnvHasher::default();
-        hasher.write(agreed.as_bytes());
-        hasher.finish()
     }
 }
 

@@ -39,7 +39,8 @@ impl Placement {
         }
         // On the same nodes as a shard, the registry needs no connections of its own.
         let (identity, registry) = (digest(&nodes, &shards), shards[0].clone());
-        Self { identity, version: 0, pace: FOUNDING_PACE, nodes, removed: Vec::new(), shards, registry }
+        let (name, settings) = (file.name.clone(), file.settings());
+        Self { name, identity, version: 0, pace: FOUNDING_PACE, settings, nodes, removed: Vec::new(), shards, registry }
     }
 }
 

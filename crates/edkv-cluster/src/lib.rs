@@ -26,19 +26,22 @@
 //! # Ok::<(), edkv_cluster::Error>(())
 //! ```
 
+mod drift;
 mod file;
 mod founding;
 mod homes;
 mod order;
 mod placement;
 mod plan;
+mod settings;
 mod size;
 mod update;
 mod validate;
 
-pub use file::{ClusterFile, Error, NodeEntry, Timing, Window};
+pub use file::{ClusterFile, Error, NodeEntry};
 pub use homes::Homes;
 pub use order::{BadOrder, Order};
 pub use placement::{Duty, Node, Placement, RemovedNode, ShardPlacement};
+pub use settings::{Settings, Timing, Window};
 pub use update::Update;
 pub use validate::MAX_SHARDS;

@@ -127,7 +127,7 @@ impl Placement {
         }
         let node = self.node_mut(id)?;
         node.duty = Duty::Removing;
-        let (zone, needed) = (node.zone.clone(), self.registry.replicas.len());
+        let (zone, needed) = (node.zone.clone(), self.copies());
         let staying = self.nodes.iter().filter(|node| node.duty != Duty::Removing);
         let zones: BTreeSet<&String> = staying.map(|node| &node.zone).collect();
         if !zones.contains(&zone) && self.shards.iter().any(|placed| placed.home_zone == zone) {

@@ -10,11 +10,13 @@ use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, NodeEntry};
+use crate::{ClusterFile, NodeEntry, Settings};
 
 /// The nodes of a cluster, and the replicas of each shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
+    /// What people, and the nodes' certificates, call the cluster.
+    pub name: String,
     /// A digest of the founding placement, which names the cluster for life. Under another, a node's number would
     /// mean another node.
     pub identity: u32,
@@ -22,6 +24,8 @@ pub struct Placement {
     pub version: u64,
     /// How many moves one node may take part in at once. At zero, none begins.
     pub pace: u32,
+    /// The cluster's settings. No node takes them from anywhere else.
+    pub settings: Settings,
     /// In order of number.
     pub nodes: Vec<Node>,
     /// The nodes that there once were, in the order in which they went.
@@ -153,6 +157,11 @@ impl Placement {
     /// The number that the next node to be added will get.
     pub fn next_number(&self) -> u32 {
         (self.nodes.len() + self.removed.len()) as u32
+    }
+
+    /// How many replicas each group has when no move is under way.
+    pub fn copies(&self) -> usize {
+        self.registry.replicas.len()
     }
 
     /// The registry's number as a group.

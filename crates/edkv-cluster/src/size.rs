@@ -1,9 +1,12 @@
-//! Numbers of bytes in the cluster file, such as `"16MiB"`. They are written back exactly, never rounded.
+//! Numbers of bytes, such as `"16MiB"`. As text they are written back exactly, never rounded.
 
 use bytesize::{ByteSize, GIB, KIB, MIB};
 use serde::{Deserialize, Deserializer, Serializer};
 
 pub(crate) fn serialize<S: Serializer>(bytes: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    if !serializer.is_human_readable() {
+        return serializer.serialize_u64(*bytes);
+    }
     let units = [(GIB, "GiB"), (MIB, "MiB"), (KIB, "KiB")];
     let (unit, name) = units.into_iter().find(|&(unit, _)| bytes.is_multiple_of(unit)).unwrap_or((1, "B"));
     serializer.collect_str(&format_args!("{}{name}", bytes / unit))
@@ -13,18 +16,36 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
     ByteSize::deserialize(deserializer).map(|size| size.as_u64())
 }
 
-/// The same, for a field that may be left out.
+/// The same, for a setting that may have no value. As text, that is written `"unset"`.
 pub(crate) mod optional {
-    use serde::{Deserializer, Serializer};
+    use serde::de::value::StrDeserializer;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    const UNSET: &str = "unset";
+
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a size, such as \"4GiB\"")]
+    enum Written {
+        Bytes(u64),
+        Text(String),
+    }
 
     pub(crate) fn serialize<S: Serializer>(bytes: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
         match bytes {
+            _ if !serializer.is_human_readable() => bytes.serialize(serializer),
             Some(bytes) => super::serialize(bytes, serializer),
-            None => serializer.serialize_none(),
+            None => serializer.serialize_str(UNSET),
         }
     }
 
     pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
-        super::deserialize(deserializer).map(Some)
+        if !deserializer.is_human_readable() {
+            return Option::deserialize(deserializer);
+        }
+        match Written::deserialize(deserializer)? {
+            Written::Bytes(bytes) => Ok(Some(bytes)),
+            Written::Text(text) if text == UNSET => Ok(None),
+            Written::Text(text) => super::deserialize(StrDeserializer::new(&text)).map(Some),
+        }
     }
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Node, Placement, RemovedNode, ShardPlacement};
+use crate::{Node, Placement, RemovedNode, Settings, ShardPlacement};
 
 /// No cluster ever gets this far, so there is always room for the next version.
 const UNREACHABLE_VERSION: u64 = 1 << 62;
@@ -16,6 +16,7 @@ pub struct Update {
     since: u64,
     version: u64,
     pace: u32,
+    settings: Settings,
     nodes: Vec<Node>,
     removed: Vec<RemovedNode>,
     groups: Vec<(u32, ShardPlacement)>,
@@ -29,6 +30,7 @@ impl Placement {
             since,
             version: self.version,
             pace: self.pace,
+            settings: self.settings,
             nodes: self.nodes.iter().filter(|node| node.revision > since).cloned().collect(),
             removed: self.removed.iter().filter(|node| node.revision > since).cloned().collect(),
             groups: groups.map(|(number, placed)| (number, placed.clone())).collect(),
@@ -40,7 +42,7 @@ impl Placement {
         if !(update.since..update.version).contains(&self.version) {
             return None;
         }
-        let mut next = Self { version: update.version, pace: update.pace, ..self.clone() };
+        let mut next = Self { version: update.version, pace: update.pace, settings: update.settings, ..self.clone() };
         for node in update.nodes {
             match next.nodes.binary_search_by_key(&node.number, |node| node.number) {
                 Ok(position) => next.nodes[position] = node,
@@ -62,7 +64,9 @@ impl Placement {
         let is_placed = |placed: &ShardPlacement| {
             !placed.replicas.is_empty() && placed.holders().all(|number| self.node(number).is_some())
         };
-        self.version < UNREACHABLE_VERSION && self.groups().all(|(_, placed)| is_placed(placed))
+        self.version < UNREACHABLE_VERSION
+            && self.settings.validate().is_ok()
+            && self.groups().all(|(_, placed)| is_placed(placed))
     }
 
     /// Makes `draft` the next version, unless it is the same as this one.

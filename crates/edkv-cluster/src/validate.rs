@@ -11,38 +11,15 @@ pub const MAX_SHARDS: u32 = 16_384;
 /// Names go into greetings, file names and metric labels, all of which are bounded.
 const MAX_NAME_BYTES: usize = 64;
 
-/// A lease must outlast one lost heartbeat and still leave time for the next one's answer.
-const MIN_HEARTBEATS_PER_LEASE: u32 = 3;
-
 impl ClusterFile {
     /// Checks that a cluster could run with this file.
     pub fn validate(&self) -> Result<(), Error> {
         check_name("name", &self.name)?;
         require((1..=MAX_SHARDS).contains(&self.shards), "shards", format!("must be from 1 to {MAX_SHARDS}"))?;
         require(matches!(self.replicas, 1 | 3 | 5), "replicas", "must be 3 or 5, or 1 for trying edkv out")?;
-        self.check_bounds()?;
+        self.settings().validate()?;
         self.check_nodes()?;
         self.check_zones()
-    }
-
-    fn check_bounds(&self) -> Result<(), Error> {
-        let zero = [
-            ("max_memory", self.max_memory == Some(0)),
-            ("move_rate", self.move_rate == 0),
-            ("window.age", self.window.age.is_zero()),
-            ("window.entries", self.window.entries == 0),
-            ("window.bytes", self.window.bytes == 0),
-            ("timing.lease", self.timing.lease.is_zero()),
-            ("timing.heartbeat", self.timing.heartbeat.is_zero()),
-        ];
-        for (field, is_zero) in zero {
-            require(!is_zero, field, "must be more than zero")?;
-        }
-        require(
-            self.timing.heartbeat <= self.timing.lease / MIN_HEARTBEATS_PER_LEASE,
-            "timing.heartbeat",
-            format!("must fit at least {MIN_HEARTBEATS_PER_LEASE} times into timing.lease"),
-        )
     }
 
     fn check_nodes(&self) -> Result<(), Error> {
@@ -116,10 +93,10 @@ fn is_address(address: &str) -> bool {
     host_is_valid && port.parse::<u16>().is_ok_and(|port| port != 0)
 }
 
-fn require(holds: bool, field: &str, problem: impl Into<String>) -> Result<(), Error> {
+pub(crate) fn require(holds: bool, field: &str, problem: impl Into<String>) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(invalid(field, problem.into())) }
 }
 
-fn invalid(field: &str, problem: String) -> Error {
+pub(crate) fn invalid(field: &str, problem: String) -> Error {
     Error::Invalid { field: field.to_owned(), problem }
 }

@@ -70,7 +70,8 @@ fn a_refusal_names_the_field() {
         (with("[window]\nage = \"0s\""), "`window.age`"),
         (with("[window]\nage = 250"), "age = 250"),
         (with("[window]\nsize = 1"), "`size`"),
-        (with("[timing]\nheartbeat = \"150ms\""), "`timing.heartbeat`"),
+        (with("[timing]\nheartbeat = \"1us\""), "`timing.heartbeat`"),
+        (with("[timing]\nlease = \"200s\""), "`timing.lease`"),
         (replacing("id = \"b0\"", "id = \"a0\""), "`node[1].id`"),
         (replacing("id = \"b0\"", "id = \"../b0\""), "`node[1].id`"),
         (replacing("zone = \"c\"", "zone = \"\""), "`node[2].zone`"),
@@ -83,16 +84,4 @@ fn a_refusal_names_the_field() {
         let message = text.parse::<ClusterFile>().expect_err(&text).to_string();
         assert!(message.contains(field), "no {field} in: {message}");
     }
-}
-
-#[test]
-fn the_fingerprint_covers_only_what_nodes_must_agree_on() {
-    let fingerprint = |text: String| parse(&text).fingerprint();
-    let original = fingerprint(with(""));
-    assert_eq!(original, fingerprint(replacing("127.0.0.1:7100", "10.0.0.1:9")));
-    assert_eq!(original, fingerprint(with("[window]\nentries = 7")));
-    assert_ne!(original, fingerprint(replacing("kestrel", "falcon")));
-    assert_ne!(original, fingerprint(replacing("shards = 64", "shards = 65")));
-    assert_ne!(original, fingerprint(replacing("replicas = 3", "replicas = 1")));
-    assert_ne!(original, fingerprint(with("[timing]\nlease = \"201ms\"")));
 }

@@ -88,12 +88,14 @@ pub fn publish(draft: &Path, path: &Path) -> io::Result<()> {
 }
 
 /// Writes all of `export` to a file in `directory`, which it returns. Its name is that of no other state of any shard.
-pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::ClusterFile, directory: &Path) -> io::Result<PathBuf> {
+pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, directory: &Path) -> io::Result<PathBuf> {
     let Export { as_of, .. } = export;
     let path = directory.join(format!("{as_of}.{EXTENSION}"));
     let unix_ms = crate::clock::now().unix_ms;
-    let mut writer =
-        Writer::create(&path, Label { cluster: cluster.name.clone(), shards: cluster.shards, as_of, unix_ms })?;
+    let mut writer = Writer::create(
+        &path,
+        Label { cluster: cluster.name.clone(), shards: cluster.shards.len() as u32, as_of, unix_ms },
+    )?;
     let mut chunk = Vec::new();
     while export.keys.next_chunk(&mut chunk) {
         writer.write(std::mem::take(&mut chunk))?;

@@ -46,7 +46,7 @@ impl Express {
 
 pub(crate) async fn run(node: Arc<Node>, Queue(mut queue): Queue) {
     let mut links = Links::new(node.clone(), AS_LANE);
-    let mut looks = interval(node.cluster.timing.lease / LOOKS_IN_A_LEASE);
+    let mut looks = interval(node.settings().timing.lease / LOOKS_IN_A_LEASE);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {

@@ -39,7 +39,7 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
     let name_of = |id: NodeId| Some(charter.as_ref()?.placement.node(id.0)?.id.clone());
     let node = files.owner.as_ref().map(|owner| NodeId(owner.node));
     let export_to = match export_to.map(|directory| (directory, &charter)) {
-        Some((directory, Some(charter))) => Some((directory, &charter.settings)),
+        Some((directory, Some(charter))) => Some((directory, &charter.placement)),
         Some((_, None)) => Err(std::io::Error::other("cannot export without the file `charter`: copy another node's"))?,
         None => None,
     };
@@ -52,12 +52,13 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
             Err(error) => unreadable.push(format!("shard {group}: {error}")),
             Ok(mut shard) => {
                 replicas.push(ReplicaStatus { problem: None, ..shard.status(clock::now(), name_of) });
-                if let Some((directory, cluster)) = export_to.filter(|(_, cluster)| group < cluster.shards) {
+                if let Some((directory, cluster)) = export_to.filter(|(_, cluster)| group < cluster.registry_number()) {
                     exported.extend(shard.remains().map(|it| backup::save(it, cluster, directory)).transpose()?);
                 }
             }
         }
     }
-    let (node, shards) = (node.and_then(name_of), charter.as_ref().map(|charter| charter.settings.shards));
+    let (node, shards) =
+        (node.and_then(name_of), charter.as_ref().map(|charter| charter.placement.shards.len() as u32));
     Ok(Inspection { node, shards, files, replicas, unreadable, superseded: backup::list(data)?, exported })
 }

@@ -6,7 +6,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use ed_raft::{NodeId, Term};
-use edkv_cluster::{ClusterFile, Duty, Placement};
+use edkv_cluster::{Duty, Placement, Settings};
 use edkv_wire::status::{NodeStatus, ReplicaStatus};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
@@ -30,7 +30,11 @@ const LEASES_FOR_A_FLUSH: u32 = 10;
 pub(crate) struct Node {
     /// This node's entry in the placement, as it was at the start.
     pub(crate) me: edkv_cluster::Node,
-    pub(crate) cluster: ClusterFile,
+    /// The cluster's name and its number of shards, which never change.
+    pub(crate) cluster_name: String,
+    pub(crate) shards: u32,
+    /// A copy of the setting, or `u64::MAX`, that a put can read without a lock.
+    max_memory: AtomicU64,
     pub(crate) security: Security,
     /// How long a thread waits, for a lock or for the next request, before it sleeps.
     pub(crate) linger: Duration,
@@ -81,7 +85,6 @@ impl Node {
     /// A node that holds no replica yet.
     pub(crate) fn new(
         me: edkv_cluster::Node,
-        cluster: ClusterFile,
         options: &Options,
         placement: Placement,
         lanes: Lanes,
@@ -97,8 +100,10 @@ impl Node {
             memory: AtomicU64::new(0),
             stopping: AtomicBool::new(false),
             removed: Notify::new(),
+            cluster_name: placement.name.clone(),
+            shards: placement.shards.len() as u32,
+            max_memory: AtomicU64::new(placement.settings.max_memory.unwrap_or(u64::MAX)),
             placement: watch::Sender::new(Arc::new(placement)),
-            cluster,
             security: options.security.clone(),
             linger: options.linger,
             me,
@@ -113,6 +118,11 @@ impl Node {
         self.placement.borrow().clone()
     }
 
+    /// The cluster's settings as they are now. This takes a lock that all threads share, so it is not for every put.
+    pub(crate) fn settings(&self) -> Settings {
+        self.placement.borrow().settings
+    }
+
     /// For waiting on the next placement.
     pub(crate) fn placements(&self) -> watch::Receiver<Arc<Placement>> {
         self.placement.subscribe()
@@ -120,7 +130,7 @@ impl Node {
 
     /// The registry's number as a group.
     pub(crate) fn registry_number(&self) -> u32 {
-        self.cluster.shards
+        self.shards
     }
 
     /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its lane if that left work to do.
@@ -166,7 +176,7 @@ impl Node {
 
     /// Runs `visit` on each of this node's replicas, one at a time.
     pub(crate) fn each_shard<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
-        (0..self.cluster.shards).filter_map(move |shard| self.with_shard(shard, &mut visit))
+        (0..self.shards).filter_map(move |shard| self.with_shard(shard, &mut visit))
     }
 
     /// The same, with the registry too.
@@ -176,7 +186,7 @@ impl Node {
 
     /// Whether writes may take more memory.
     pub(crate) fn may_grow(&self) -> bool {
-        self.cluster.max_memory.is_none_or(|limit| self.memory.load(Ordering::Relaxed) < limit)
+        self.memory.load(Ordering::Relaxed) < self.max_memory.load(Ordering::Relaxed)
     }
 
     /// The latest epoch of `shard` that this node knows of, and its leader unless it is known to be gone.
@@ -207,7 +217,7 @@ impl Node {
 
     /// No replica would tell of this: a follower is caught up as soon as it has the entries in memory.
     fn disk_problem(&self) -> Option<&'static str> {
-        (self.log.backlog() > Some(self.cluster.timing.lease * LEASES_FOR_A_FLUSH))
+        (self.log.backlog() > Some(self.settings().timing.lease * LEASES_FOR_A_FLUSH))
             .then_some("this node's disk has all but stopped; stop no other node until it is mended")
     }
 
@@ -219,19 +229,19 @@ impl Node {
             ReplicaStatus { problem: disk_problem.map(str::to_owned).or(status.problem), ..status }
         };
         NodeStatus {
-            cluster: self.cluster.name.clone(),
+            cluster: self.cluster_name.clone(),
             node: self.me.id.clone(),
             zone: self.me.zone.clone(),
             ready: self.is_ready(),
             draining: placement.node(self.me.number).is_some_and(|me| me.duty != Duty::Active),
             memory_bytes: self.memory.load(Ordering::Relaxed),
-            max_memory_bytes: self.cluster.max_memory.unwrap_or(0),
+            max_memory_bytes: self.settings().max_memory.unwrap_or(0),
             log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
             registry: self.with_shard(self.registry_number(), describe),
-            copies: self.cluster.replicas,
+            copies: placement.copies(),
             replicas: self.each_shard(describe).collect(),
         }
     }
@@ -240,10 +250,6 @@ impl Node {
 impl Host for Node {
     fn id(&self) -> NodeId {
         self.id()
-    }
-
-    fn settings(&self) -> &ClusterFile {
-        &self.cluster
     }
 
     fn now(&self) -> Now {
@@ -266,13 +272,17 @@ impl Host for Node {
         self.with_shard(group, visit)
     }
 
-    fn learn(&self, mut placement: Placement) {
-        placement.take_addresses(&self.cluster);
+    fn learn(&self, placement: Placement) {
         if placement.has_removed(&self.me.id) {
             self.removed.notify_one();
         }
         self.placement.send_if_modified(|known| {
-            (placement.version > known.version).then(|| *known = Arc::new(placement)).is_some()
+            let is_later = placement.version > known.version;
+            if is_later {
+                self.max_memory.store(placement.settings.max_memory.unwrap_or(u64::MAX), Ordering::Relaxed);
+                *known = Arc::new(placement);
+            }
+            is_later
         });
     }
 

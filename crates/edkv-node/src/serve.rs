@@ -103,10 +103,12 @@ pub enum Error {
 pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
     let runtime = threads::runtime()?;
     let tls = options.security.peer_tls.as_ref();
-    let Charter { settings, placement } =
-        runtime.block_on(Charter::find(&options.origin, &options.node, &options.data, tls))?;
-    if let Some(other) = tls.map(PeerTls::cluster).filter(|&certified| certified != settings.name) {
-        return Err(Error::OtherCluster(other.to_owned(), settings.name));
+    let Charter { placement } = runtime.block_on(Charter::find(&options.origin, &options.node, &options.data, tls))?;
+    if let Some(other) = tls.map(PeerTls::cluster).filter(|&certified| certified != placement.name) {
+        return Err(Error::OtherCluster(other.to_owned(), placement.name));
+    }
+    if let Origin::File(file) = &options.origin {
+        placement.unused_in(file).iter().for_each(|line| tracing::warn!("not used: {line}"));
     }
     let me = placement.node_named(&options.node).ok_or_else(|| Error::UnknownNode(options.node.clone()))?.clone();
 
@@ -122,10 +124,10 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
             None => None,
         };
 
-        let lanes = (options.threads.get() * (settings.replicas - 1)).div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_LANES);
+        let lanes = (options.threads.get() * (placement.copies() - 1)).div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_LANES);
         let lanes = Lanes::new(lanes, placement.groups().count())?;
         let (express, express_queue) = Express::new();
-        let node = Arc::new(Node::new(me, settings, &options, placement, lanes, express));
+        let node = Arc::new(Node::new(me, &options, placement, lanes, express));
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
         tokio::spawn(admit_peers(node.clone(), peer_listener, start_peer_threads(&node, express_queue)?));
@@ -189,8 +191,8 @@ fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error>
 
 fn open(node: &Node, options: &Options) -> edkv_log::Result<(Log, Recovered)> {
     // With other shards or other node numbers, the same records would mean something else.
-    let (settings, identity) = (&node.cluster, node.placement().identity);
-    let cluster = format!("{} ({} shards, layout {identity:08x})", settings.name, settings.shards);
+    let identity = node.placement().identity;
+    let cluster = format!("{} ({} shards, layout {identity:08x})", node.cluster_name, node.shards);
     let owner = Owner { cluster, node: node.me.number };
     let disk = RealDisk::create(&options.data)?;
     let witness = Witness::find(&options.witness, &owner, &disk);

@@ -36,7 +36,7 @@ pub(crate) struct Steward {
 impl Steward {
     /// Puts the node's placement in its data directory, before anything is done that rests on it.
     pub(crate) fn new(node: Arc<Node>, data: PathBuf, log: &Recovered) -> io::Result<Self> {
-        let charter = Charter::new(&node.cluster, &node.placement());
+        let charter = Charter::new(&node.placement());
         charter.save(&data)?;
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
         Ok(Self { node, data, boot, saved: charter.placement.version })
@@ -54,7 +54,7 @@ impl Steward {
             let placement = placements.borrow_and_update().clone();
             // News of other nodes can wait for a lull.
             if placement.version > self.saved && (is_quiet || placing::concerns(&*self.node, &placement, self.saved)) {
-                let (charter, data) = (Charter::new(&self.node.cluster, &placement), self.data.clone());
+                let (charter, data) = (Charter::new(&placement), self.data.clone());
                 tokio::task::spawn_blocking(move || charter.save(&data)).await??;
                 self.saved = placement.version;
             }
@@ -73,7 +73,8 @@ impl Steward {
             let remains = self.node.with_shard(group, |shard| shard.remains().filter(|_| !shard.store().is_empty()));
             if let Some(remains) = remains.flatten() {
                 let (node, data) = (self.node.clone(), self.data.clone());
-                let file = tokio::task::spawn_blocking(move || backup::save(remains, &node.cluster, &data)).await??;
+                let file =
+                    tokio::task::spawn_blocking(move || backup::save(remains, &node.placement(), &data)).await??;
                 tracing::warn!(shard = group, "the shard has a new history; the old keys are in {}", file.display());
             }
             self.node.with_shard(group, Shard::give_way);

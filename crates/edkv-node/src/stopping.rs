@@ -16,12 +16,12 @@ use crate::shard::Shard;
 pub(crate) async fn stop(node: &Node) {
     tracing::info!("stopping");
     node.stopping.store(true, Ordering::Relaxed);
-    let lease = node.cluster.timing.lease;
+    let lease = node.settings().timing.lease;
     let has_retired = || node.each_group(|shard| shard.has_retired()).all(|retired| retired);
 
     node.each_group(Shard::retire).for_each(drop);
     // A replica that has just started is no use as a successor for a lease, so wait for several.
-    if node.cluster.replicas > 1 {
+    if node.placement().copies() > 1 {
         wait_until(lease * 8, has_retired).await;
     }
     node.each_group(Shard::close).for_each(drop);

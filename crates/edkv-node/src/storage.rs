@@ -110,7 +110,7 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
         log.write([&batch])?;
         let took = began.elapsed();
         node.metrics.flushes.observe(took);
-        if took > node.cluster.timing.lease / 2 {
+        if took > node.settings().timing.lease / 2 {
             tracing::warn!(
                 bytes = batch.len(),
                 "a flush took {took:.0?}: syncs, votes and handovers wait for the disk"

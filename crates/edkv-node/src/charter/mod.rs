@@ -34,7 +34,7 @@ const ROLL_PAUSE: Duration = Duration::from_millis(50);
 /// Where a node looks for its cluster.
 #[derive(Clone, Debug)]
 pub enum Origin {
-    /// In a cluster file. Its settings and addresses always hold, and its list of nodes only at the founding.
+    /// In a cluster file. Its settings and its list of nodes hold only at the founding.
     File(Box<ClusterFile>),
     /// At the peer addresses of some running nodes, whose settings it inherits.
     Join(Vec<String>),
@@ -43,14 +43,12 @@ pub enum Origin {
 /// All that a node must know of its cluster to start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Charter {
-    pub(crate) settings: ClusterFile,
     pub(crate) placement: Placement,
 }
 
 impl Charter {
-    /// The founding nodes are left out: the placement knows better.
-    pub(crate) fn new(settings: &ClusterFile, placement: &Placement) -> Self {
-        Self { settings: ClusterFile { nodes: Vec::new(), ..settings.clone() }, placement: placement.clone() }
+    pub(crate) fn new(placement: &Placement) -> Self {
+        Self { placement: placement.clone() }
     }
 
     /// The charter that node `id` should start with.
@@ -62,17 +60,14 @@ impl Charter {
             (Origin::Join(addresses), None) => Self::join(addresses, id, tls).await,
             (Origin::File(file), saved) => {
                 let mut placement = match saved {
-                    Some(saved) => {
-                        outwait_promises(saved.settings.timing.lease, file.timing.lease).await;
-                        saved.placement
-                    }
+                    Some(saved) => saved.placement,
                     None => wait_to_be_known(file, id, tls).await,
                 };
                 placement.take_addresses(file);
-                Self { settings: ClusterFile::clone(file), placement }
+                Self { placement }
             }
         };
-        if is_restart && charter.settings.node(id).is_none() {
+        if is_restart && !matches!(origin, Origin::File(file) if file.node(id).is_some()) {
             charter.ask_for_addresses(id, tls).await;
         }
         if charter.placement.has_removed(id) { Err(Error::Removed(id.to_owned())) } else { Ok(charter) }
@@ -81,9 +76,9 @@ impl Charter {
     /// A node that no cluster file lists may have been given new addresses while it was down. Gossip could never tell
     /// it so, because that is sent to the new ones.
     async fn ask_for_addresses(&mut self, id: &str, tls: Option<&PeerTls>) {
-        let Self { settings, placement } = self;
+        let Self { placement } = self;
         let others = placement.nodes.iter().filter(|other| other.id != id).map(|other| &other.peer);
-        let later = ask_some(others, settings, id, tls, placement.version + 1).await.into_values().flatten();
+        let later = ask_some(others, &placement.name, id, tls, placement.version + 1).await.into_values().flatten();
         let latest = later.filter(|later| later.identity == placement.identity).max_by_key(|later| later.version);
         if let Some(told) = latest.as_ref().and_then(|latest| latest.node_named(id)).cloned()
             && let Some(me) = placement.nodes.iter_mut().find(|node| node.id == id)
@@ -108,15 +103,6 @@ impl Charter {
             }
             tokio::time::sleep(JOIN_PAUSE).await;
         }
-    }
-}
-
-/// A replica that starts keeps out of elections for a lease, in case it made a promise in its last run. That is too short
-/// if the lease was longer then: a leader that has not been restarted may still be serving on that promise.
-async fn outwait_promises(old_lease: Duration, lease: Duration) {
-    if old_lease > lease {
-        tracing::warn!("the lease has been shortened, so this start waits for the old one ({old_lease:?}) to run out");
-        tokio::time::sleep(old_lease).await;
     }
 }
 
@@ -158,7 +144,7 @@ async fn ask_founders(file: &ClusterFile, id: &str, tls: Option<&PeerTls>) -> Op
     };
     let ours = Placement::founding(file);
     let others = file.nodes.iter().filter(|other| other.id != id).map(|other| &other.peer);
-    let theirs = ask_some(others, file, id, tls, 0).await.into_values().flatten();
+    let theirs = ask_some(others, &file.name, id, tls, 0).await.into_values().flatten();
     let (credible, doubtful): (Vec<_>, Vec<_>) =
         theirs.partition(|placement| placement.version > 0 || outline(placement) == outline(&ours));
     let latest = credible.into_iter().max_by_key(|placement| placement.version).unwrap_or(ours);
@@ -184,7 +170,7 @@ pub(crate) async fn call_the_roll(node: Arc<Node>) {
         let others = placement.nodes.iter().filter(|other| other.number != node.me.number);
         let absent = others.map(|other| &other.peer).filter(|address| !present.contains(*address));
         let tls = node.security.peer_tls.as_ref();
-        for (address, theirs) in ask_some(absent, &node.cluster, &node.me.id, tls, placement.version).await {
+        for (address, theirs) in ask_some(absent, &node.cluster_name, &node.me.id, tls, placement.version).await {
             if theirs.as_ref().is_none_or(|theirs| theirs.identity == placement.identity) {
                 present.insert(address);
             } else if strangers.insert(address.clone()) {
@@ -199,18 +185,17 @@ pub(crate) async fn call_the_roll(node: Arc<Node>) {
 /// version `least` or later.
 async fn ask_some(
     addresses: impl Iterator<Item = &String>,
-    settings: &ClusterFile,
+    cluster: &str,
     id: &str,
     tls: Option<&PeerTls>,
     least: u64,
 ) -> BTreeMap<String, Option<Placement>> {
     let ask = |address: &String| {
-        let (address, tls, cluster, id) = (address.clone(), tls.cloned(), settings.name.clone(), id.to_owned());
+        let (address, tls, cluster, id) = (address.clone(), tls.cloned(), cluster.to_owned(), id.to_owned());
         async move { Some((peers::inquire(&address, tls.as_ref(), Some(&cluster), &id, least).await.ok()?, address)) }
     };
     let asked = fastrand::Rng::with_seed(clock::entropy()).choose_multiple(addresses, MAX_ASKED);
     let answers = asked.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await;
-    let is_ours = |charter: &Charter| charter.settings.fingerprint() == settings.fingerprint();
-    let ours = answers.into_iter().flatten().filter(|(charter, _)| charter.as_ref().is_none_or(is_ours));
+    let ours = answers.into_iter().flatten();
     ours.map(|(charter, address)| (address, charter.map(|charter| charter.placement))).collect()
 }

@@ -58,6 +58,7 @@ struct Charge {
 /// What a lane keeps count of during a round.
 struct Round {
     now: Now,
+    heartbeat: Duration,
     lanes_in_use: usize,
     is_narrow: bool,
     /// How many snapshots it is sending.
@@ -103,7 +104,7 @@ impl Lane {
     /// Slow syncs after a stall are no fault of the network's, and the operator needs to know which it was.
     fn report_stall(&self, due: Time) {
         let late = clock::now().time - due;
-        if late > self.node.cluster.timing.lease / 2 {
+        if late > self.node.settings().timing.lease / 2 {
             tracing::warn!(lane = self.number, "stalled for {late:.0?}: the machine is paused or short of processor");
         }
     }
@@ -154,7 +155,8 @@ impl Lane {
         let lanes_in_use = lanes.spread.lock().lanes();
         let is_narrow = now.time < *lanes.narrow_until.lock();
         let transfers = self.shards.values().filter(|charge| charge.is_transferring).count();
-        Round { now, lanes_in_use, is_narrow, transfers, longest_wait: Duration::ZERO, leaving: Vec::new() }
+        let heartbeat = self.node.settings().timing.heartbeat_interval();
+        Round { now, heartbeat, lanes_in_use, is_narrow, transfers, longest_wait: Duration::ZERO, leaving: Vec::new() }
     }
 
     /// Stragglers go first, or the others' new writes would have congested their links in every round.
@@ -191,7 +193,7 @@ impl Lane {
         self.deliver(number);
 
         let lanes = &self.node.lanes;
-        Some(if now.time - charge.arrived_at < self.node.cluster.timing.heartbeat {
+        Some(if now.time - charge.arrived_at < round.heartbeat {
             self.number
         } else if !leadership.leads_here() {
             lanes.heard_on(number)

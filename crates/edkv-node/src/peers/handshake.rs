@@ -67,7 +67,7 @@ pub(super) async fn dial(node: &Node, to: NodeId, lane: usize, mut failed: impl 
 async fn call(node: &Node, to: NodeId, lane: usize) -> io::Result<(Stream, u64)> {
     let placement = node.placement();
     let peer = placement.node(to.0).ok_or(io::ErrorKind::NotFound)?;
-    let (tls, names) = (node.security.peer_tls.as_ref(), [&*node.cluster.name, &node.me.id, &peer.id]);
+    let (tls, names) = (node.security.peer_tls.as_ref(), [&*node.cluster_name, &node.me.id, &peer.id]);
     let mut stream = place_call(&peer.peer, tls, names, &details(node, lane)).await?;
     // If it does not like this node's certificate, this is where that shows.
     let answer = read_line(&mut stream).await.map_err(|error| blame_tls("the call", error))?;
@@ -111,7 +111,7 @@ pub(crate) async fn answer(node: &Node, tcp: TcpStream) -> io::Result<Option<(St
     let placement = node.placement();
     if is_to_any {
         let is_of_use = details.parse().is_ok_and(|least| placement.version >= least);
-        let charter = is_of_use.then(|| Charter::new(&node.cluster, &placement));
+        let charter = is_of_use.then(|| Charter::new(&placement));
         send(&mut stream, format!("welcome {}\n", serde_json::to_string(&charter)?)).await?;
         return Ok(None);
     }
@@ -128,7 +128,7 @@ fn recognize(node: &Node, placement: &Placement, from: &str, details: &str) -> R
     let details = details.strip_prefix(&format!("{:x} ", fingerprint(node))).and_then(|rest| rest.split_once(' '));
     let Some((Ok(lane), Ok(number))) = details.map(|(lane, number)| (lane.parse(), number.parse())) else {
         let to = &node.me.id;
-        return Err(format!("the cluster files of {from} and {to} differ in their shards, replicas, nodes or lease"));
+        return Err(format!("the cluster files of {from} and {to} differ in their shards, replicas or nodes"));
     };
     // A node that is newer than this one's placement may be the very one to bring the news.
     match placement.node_named(from).map_or(number >= placement.next_number(), |known| known.number == number) {
@@ -140,5 +140,5 @@ fn recognize(node: &Node, placement: &Placement, from: &str, details: &str) -> R
 
 /// Nodes that disagreed about any of this could found one shard twice, or serve it twice at once.
 fn fingerprint(node: &Node) -> u64 {
-    node.cluster.fingerprint() ^ u64::from(node.placement().identity)
+    node.placement().identity.into()
 }

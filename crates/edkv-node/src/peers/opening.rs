@@ -97,8 +97,8 @@ fn check<'a>(node: &Node, greeting: &'a str) -> Result<(&'a str, &'a str), Strin
     if version != VERSION.to_string() {
         return Err(format!("the caller speaks version {version:?} of the peer protocol, and this node {VERSION}"));
     }
-    if cluster != node.cluster.name && [cluster, to] != [ANY, ANY] {
-        return Err(format!("the caller is of cluster {cluster:?}, and this node of {:?}", node.cluster.name));
+    if cluster != node.cluster_name && [cluster, to] != [ANY, ANY] {
+        return Err(format!("the caller is of cluster {cluster:?}, and this node of {:?}", node.cluster_name));
     }
     if to != node.me.id && to != ANY {
         return Err(format!("the caller wants node {to:?}, and this is {:?}", node.me.id));

@@ -59,10 +59,10 @@ impl Will {
             placement.node(to.0).map(|peer| Bequest { to: peer.id.clone(), address: peer.peer.clone(), frames })
         };
         Self {
-            cluster: node.cluster.name.clone(),
+            cluster: node.cluster_name.clone(),
             from: node.me.id.clone(),
             details: details(node, 0),
-            lease: node.cluster.timing.lease,
+            lease: node.settings().timing.lease,
             bequests: frames.into_iter().filter_map(bequest).collect(),
         }
     }

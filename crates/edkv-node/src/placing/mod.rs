@@ -15,7 +15,7 @@ mod replicas;
 use std::sync::Arc;
 
 use ed_raft::NodeId;
-use edkv_cluster::{ClusterFile, Placement};
+use edkv_cluster::Placement;
 
 pub use self::leaders::{Leaders, Reign};
 pub use self::news::{Briefing, News, neighbours};
@@ -27,8 +27,6 @@ use crate::shard::{Now, Shard};
 pub trait Host {
     /// Its number in the placement.
     fn id(&self) -> NodeId;
-    /// The cluster's settings.
-    fn settings(&self) -> &ClusterFile;
     /// Its clocks.
     fn now(&self) -> Now;
     /// A fresh seed.

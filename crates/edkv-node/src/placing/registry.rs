@@ -105,7 +105,7 @@ fn write(host: &impl Host, mark: Receipt, placement: &Placement) -> Result<(), R
 }
 
 fn visit<T>(host: &impl Host, visit: impl FnOnce(&mut Shard) -> Result<T, Refusal>) -> Result<T, Refusal> {
-    host.with_shard(host.settings().shards, visit).unwrap_or(Err(Refusal::NotLeader(None)))
+    host.with_shard(host.placement().registry_number(), visit).unwrap_or(Err(Refusal::NotLeader(None)))
 }
 
 fn run(registry: &mut Shard, now: Now, args: &[&[u8]], out: &mut Writer) -> Result<Receipt, Refusal> {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use ed_raft::{Boot, Config, NodeId, Window};
-use edkv_cluster::{ClusterFile, Node, Placement};
+use edkv_cluster::{Node, Placement, Settings};
 use edkv_log::Recovered;
 
 use super::Host;
@@ -36,11 +36,11 @@ pub fn start_replica(
         shard: group,
         node: host.id(),
         founders: if founders.contains(&host.id().0) { ids(founders) } else { Vec::new() },
-        config: protocol_config(host.settings()),
+        config: protocol_config(placement.settings),
         boot: Boot { seed: host.entropy(), ..boot },
     };
     let mut shard = Shard::recover(start, log, || host.now())?;
-    direct(&mut shard, placement, placement.home_node(group), host.settings());
+    direct(&mut shard, placement, placement.home_node(group));
     host.adopt(shard);
     Ok(())
 }
@@ -53,7 +53,7 @@ pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
             host.disown(group);
             tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
         }
-        let tend = |shard: &mut Shard| direct(shard, placement, homes.node_of(group), host.settings());
+        let tend = |shard: &mut Shard| direct(shard, placement, homes.node_of(group));
         let is_there = host.with_shard(group, tend).is_some();
         if !is_there && placed.is_held_by(host.id().0) {
             start_replica(host, group, placement, boot, None).expect("there is nothing to misread");
@@ -62,22 +62,21 @@ pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
     }
 }
 
-fn direct(shard: &mut Shard, placement: &Placement, home: &Node, settings: &ClusterFile) {
+fn direct(shard: &mut Shard, placement: &Placement, home: &Node) {
     let placed = placement.group(shard.number());
     shard.set_home(NodeId(home.number));
     let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
-    shard.aim(Target { members, leaving, revision: placed.revision, rate: Some(settings.move_rate) });
+    shard.aim(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });
 }
 
 fn ids(numbers: &[u32]) -> Vec<NodeId> {
     numbers.iter().copied().map(NodeId).collect()
 }
 
-fn protocol_config(cluster: &ClusterFile) -> Config {
-    let (timing, window) = (&cluster.timing, &cluster.window);
+fn protocol_config(Settings { timing, window, .. }: Settings) -> Config {
     Config {
         lease: timing.lease,
-        heartbeat: timing.heartbeat,
+        heartbeat: timing.heartbeat_interval(),
         stagger: timing.lease / 4,
         window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
         may_found: false,

@@ -25,7 +25,7 @@ struct Household<'p> {
 impl Session<'_> {
     /// `ED.SHARDS [shard ...]`
     pub(super) fn list_shards(&mut self, args: Args) -> Result<(), Stop> {
-        let (placement, shards) = (self.node.placement(), self.node.cluster.shards);
+        let (placement, shards) = (self.node.placement(), self.node.shards);
         let number = |word: &&[u8]| str::from_utf8(word).ok()?.parse().ok().filter(|&shard| shard < shards);
         let asked: Option<BTreeSet<u32>> = match &args[1..] {
             [] => Some((0..shards).collect()),
@@ -81,7 +81,7 @@ impl Session<'_> {
             let here = placement.holders(shard).find(|replica| replica.number == self.node.me.number);
             leader.or(here).unwrap_or_else(|| homes.node_of(shard))
         };
-        (0..self.node.cluster.shards).map(master).collect()
+        (0..self.node.shards).map(master).collect()
     }
 
     /// The shards for which that is this node.
@@ -97,7 +97,7 @@ impl Session<'_> {
         let mut households = BTreeMap::new();
         for (shard, &master) in (0..).zip(&masters) {
             let empty = Household { master, slots: Vec::new(), replicas: Vec::new() };
-            households.entry(master.number).or_insert(empty).slots.push(slots_of(shard, self.node.cluster.shards));
+            households.entry(master.number).or_insert(empty).slots.push(slots_of(shard, self.node.shards));
         }
         for node in &placement.nodes {
             if !households.contains_key(&node.number) {
@@ -111,7 +111,7 @@ impl Session<'_> {
     /// Followers serve nothing, but a client whose master has died needs someone to ask. So those that it would not
     /// know as masters are listed as replicas.
     fn cluster_slots(&mut self, placement: &Placement) {
-        let (masters, shards) = (self.masters(placement), self.node.cluster.shards);
+        let (masters, shards) = (self.masters(placement), self.node.shards);
         let leading: BTreeSet<_> = masters.iter().map(|master| master.number).collect();
         let out = self.out();
         out.array(masters.len());
@@ -165,7 +165,7 @@ impl Session<'_> {
 
     /// The state is always `ok`: shards fail one by one, and a client that saw `fail` would stop using all of them.
     fn cluster_info(&mut self, placement: &Placement) {
-        let (nodes, shards) = (placement.nodes.len(), self.node.cluster.shards);
+        let (nodes, shards) = (placement.nodes.len(), self.node.shards);
         self.out().verbatim(&format!(
             "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
              cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{nodes}\r\ncluster_size:{shards}\r\n"

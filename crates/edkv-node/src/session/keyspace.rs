@@ -70,7 +70,7 @@ impl Session<'_> {
     /// If the list changes then some shard may be scanned on neither node, so the scan fails.
     pub(super) fn scan(&mut self, args: Args) -> Result<(), Stop> {
         let ((cursor, scan), shards) = (cursor_and_options(&args[1..])?, self.shards_mastered());
-        let places = u64::from(self.node.cluster.shards);
+        let places = u64::from(self.node.shards);
         let bytes: Vec<u8> = shards.iter().flat_map(|shard| shard.to_le_bytes()).collect();
         let digest = u64::from(crc32fast::hash(&bytes)) % ((1 << (u64::BITS - CURSOR_BITS)) / places);
         let (upper, mut within) = (cursor >> CURSOR_BITS, cursor % (1 << CURSOR_BITS));
@@ -166,7 +166,7 @@ impl Session<'_> {
         writes: bool,
         visit: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
     ) -> Result<T, Stop> {
-        let slot = *slots_of(shard, self.node.cluster.shards).start();
+        let slot = *slots_of(shard, self.node.shards).start();
         self.on_shard(slot, writes, |shard, now, _| visit(shard, now)).map_err(|stop| match stop {
             Stop::Error(ErrorReply::Moved { .. }) => moved_away(shard),
             other => other,

@@ -34,7 +34,7 @@ impl Session<'_> {
     }
 
     pub(super) fn shard_of(&self, slot: u16) -> u32 {
-        shard_of(slot, self.node.cluster.shards)
+        shard_of(slot, self.node.shards)
     }
 
     /// Runs `visit` on the shard that owns `slot`. If that refuses, the command is held, redirected or refused.

@@ -91,7 +91,7 @@ impl Session<'_> {
             (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.accept(args),
             _ => return Err(bad_input("edkv is configured by its cluster file; only CONFIG GET is supported")),
         }
-        let limit = self.node.cluster.max_memory.unwrap_or(0).to_string();
+        let limit = self.node.settings().max_memory.unwrap_or(0).to_string();
         let settings = [("appendonly", "yes"), ("maxmemory", &limit), ("maxmemory-policy", "noeviction"), ("save", "")];
         let is_asked =
             |name: &str| args[2..].iter().any(|asked| *asked == b"*" || asked.eq_ignore_ascii_case(name.as_bytes()));
@@ -108,7 +108,7 @@ impl Session<'_> {
     /// `INFO`, whatever sections are asked for.
     pub(super) fn info(&mut self, _: Args) -> Result<(), Stop> {
         let (version, node) = (env!("CARGO_PKG_VERSION"), &self.node.me.id);
-        let (used, limit) = (self.node.memory.load(Ordering::Relaxed), self.node.cluster.max_memory.unwrap_or(0));
+        let (used, limit) = (self.node.memory.load(Ordering::Relaxed), self.node.settings().max_memory.unwrap_or(0));
         let text = format!(
             "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nedkv_version:{version}\r\n\
              edkv_node:{node}\r\n\r\n# Memory\r\nused_memory:{used}\r\nmaxmemory:{limit}\r\n\r\n\

@@ -153,7 +153,7 @@ impl Cluster {
         self.trace(format_args!("n{id} ({name}) starts with version {}", placement.version));
         let machine = self.machines.get_mut(&id).expect("it was just looked at");
         machine.charter = Some(placement.clone());
-        machine.process = Some(Process::start(id, &self.file, placement, &machine.disk, self.now, &mut self.rng));
+        machine.process = Some(Process::start(id, placement, &machine.disk, self.now, &mut self.rng));
     }
 
     fn turn(&mut self, id: NodeId) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ed_raft::{Boot, NodeId, Time};
-use edkv_cluster::{ClusterFile, Placement};
+use edkv_cluster::Placement;
 use edkv_log::{Batch, Chores, Log, Options};
 use edkv_node::peers::Frame;
 use edkv_node::placing::{self, Host, Leaders, Planning, Reign};
@@ -28,7 +28,6 @@ pub(super) struct Process {
 /// What the threads of a real node share.
 pub(super) struct Node {
     id: NodeId,
-    settings: ClusterFile,
     pub(super) time: Cell<Time>,
     rng: RefCell<Rng>,
     placement: RefCell<Arc<Placement>>,
@@ -37,19 +36,11 @@ pub(super) struct Node {
 }
 
 impl Process {
-    pub(super) fn start(
-        id: NodeId,
-        settings: &ClusterFile,
-        placement: Arc<Placement>,
-        disk: &NodeDisk,
-        time: Time,
-        rng: &mut Rng,
-    ) -> Self {
+    pub(super) fn start(id: NodeId, placement: Arc<Placement>, disk: &NodeDisk, time: Time, rng: &mut Rng) -> Self {
         let (log, recovered) = disk.open(id, LOG, rng);
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let node = Node {
             id,
-            settings: settings.clone(),
             time: time.into(),
             rng: rng.fork().into(),
             leaders: Leaders::new(placement.groups().count()),
@@ -125,10 +116,6 @@ impl Process {
 impl Host for Node {
     fn id(&self) -> NodeId {
         self.id
-    }
-
-    fn settings(&self) -> &ClusterFile {
-        &self.settings
     }
 
     fn now(&self) -> Now {

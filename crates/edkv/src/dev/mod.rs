@@ -21,9 +21,6 @@ use self::console::{Request, say};
 /// How often we look for nodes that have ended of their own accord.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A lease that is too short for the usual heartbeat gets this many.
-const HEARTBEATS_PER_SHORT_LEASE: u32 = 4;
-
 /// How many nodes `add` can give each zone.
 const SPARES_PER_ZONE: usize = 4;
 
@@ -76,7 +73,7 @@ fn run_cluster(args: Args) -> Result<()> {
     ensure!(rtt.shortest < lease, "no leader could renew its lease over a round trip of {rtt}; give a longer --lease");
     let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
     let threads = threads.map_or(Threads::FairShare, Threads::Each);
-    let timing = Timing { lease, heartbeat: Timing::default().heartbeat.min(lease / HEARTBEATS_PER_SHORT_LEASE) };
+    let timing = Timing { lease, ..Timing::default() };
     let low_priority = replicas.saturating_mul(nodes_per_zone) > MANY_NODES;
     let defaults =
         Options { timing, low_priority, spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };

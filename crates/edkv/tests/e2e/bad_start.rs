@@ -73,7 +73,7 @@ fn a_port_in_use_is_named() -> Result<()> {
 }
 
 #[test]
-fn a_data_directory_takes_one_process_of_one_node_of_one_cluster() -> Result<()> {
+fn a_data_directory_takes_one_process_of_one_node() -> Result<()> {
     let cluster = start(small())?;
     let (owner, mut router, records) = (cluster.node("a0"), Router::new(&cluster), Records::small(0..100));
     router.save(&records)?;
@@ -84,8 +84,6 @@ fn a_data_directory_takes_one_process_of_one_node_of_one_cluster() -> Result<()>
     assert_says(&refusal(cluster.file(), "a0")?, "locked");
     owner.stop()?;
     assert_says(&refusal(cluster.file(), "b0")?, "belongs to");
-    assert_says(&refusal(&ClusterFile { name: "other".to_owned(), ..cluster.file().clone() }, "a0")?, "belongs to");
-    assert_says(&refusal(&ClusterFile { shards: 7, ..cluster.file().clone() }, "a0")?, "shards");
 
     owner.start()?;
     cluster.wait_ready()?;

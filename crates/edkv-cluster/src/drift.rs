@@ -1,0 +1,44 @@
+//! Where a cluster file no longer says what its cluster does. After `edkv init` the file only tells a node where to
+//! find the cluster, so an operator who has edited anything else must hear that the edit is not used.
+
+use crate::{ClusterFile, Placement};
+
+impl Placement {
+    /// One line for each thing in `file` that is not used, with the command that would make the change, if any does.
+    pub fn unused_in(&self, file: &ClusterFile) -> Vec<String> {
+        let mut lines = Vec::new();
+        let mut compare = |what: &str, in_file: &str, in_force: &str, advice: &str| {
+            if in_file != in_force {
+                lines.push(format!("{what} is {in_file} by the cluster file, but {in_force} in the cluster; {advice}"));
+            }
+        };
+        let fixed = "only a new cluster can have another: `edkv backup`, then `edkv init --from`";
+        compare("`name`", &file.name, &self.name, fixed);
+        compare("`shards`", &file.shards.to_string(), &self.shards.len().to_string(), fixed);
+        compare("`replicas`", &file.replicas.to_string(), &self.copies().to_string(), fixed);
+        for ((name, in_file), in_force) in file.settings().list().iter().zip(self.settings.list().values()) {
+            compare(&format!("`{name}`"), in_file, in_force, &format!("`edkv config set {name}` changes it"));
+        }
+
+        let homes = self.shards.iter().map(|placed| &placed.home_zone);
+        if let Some((shard, (in_file, in_force))) =
+            file.leader_zones.iter().cycle().zip(homes).enumerate().find(|(_, (in_file, in_force))| in_file != in_force)
+        {
+            compare(
+                &format!("the home of shard {shard} (`leader_zones`)"),
+                in_file,
+                in_force,
+                "`edkv home` changes it",
+            );
+        }
+        for entry in &file.nodes {
+            let what = format!("node {}", entry.id);
+            match self.node_named(&entry.id) {
+                Some(node) => compare(&format!("the zone of {what}"), &entry.zone, &node.zone, "it cannot change"),
+                None if self.has_removed(&entry.id) => compare(&what, "a member", "removed", "take it out of the file"),
+                None => compare(&what, "a member", "unknown", "`edkv node add` adds it"),
+            }
+        }
+        lines
+    }
+}

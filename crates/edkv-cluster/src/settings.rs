@@ -1,0 +1,134 @@
+//! The settings that can change while a cluster runs. `edkv init` copies them from the cluster file into the
+//! placement, and from then on only `edkv config set` changes them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
+
+use crate::validate::{invalid, require};
+use crate::{Error, size};
+
+/// Below this range no majority answers in time. A lease cannot be taken back, so a mistyped one must not be long.
+const LEASES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_secs(60);
+/// A lease then outlasts a few lost heartbeats, and still leaves time for a round trip.
+const MIN_HEARTBEATS_PER_LEASE: u32 = 5;
+
+/// A cluster's settings. Each has the same name and form as in the cluster file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// The bytes of data at which a node refuses writes that would add more.
+    #[serde(with = "size::optional")]
+    pub max_memory: Option<u64>,
+    /// The bytes a second at which one move copies its shard.
+    #[serde(with = "size")]
+    pub move_rate: u64,
+    /// How much a shard may acknowledge ahead of replication.
+    pub window: Window,
+    /// How fast failures are noticed.
+    pub timing: Timing,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { max_memory: None, move_rate: 25 * bytesize::MIB, window: Window::default(), timing: Timing::default() }
+    }
+}
+
+/// The bounds on a shard's speculative tail. At any one of them, its leader takes no more writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Window {
+    /// The age of the oldest entry, and so the longest span of acknowledgements that one failure can erase.
+    #[serde(with = "humantime_serde")]
+    pub age: Duration,
+    /// The number of entries.
+    pub entries: u64,
+    /// Their total size.
+    #[serde(with = "size")]
+    pub bytes: u64,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { age: Duration::from_millis(250), entries: 50_000, bytes: 16 * bytesize::MIB }
+    }
+}
+
+/// The protocol's two clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timing {
+    /// How long a leader may serve on one answer from a quorum, and so how long a failover has to wait.
+    #[serde(with = "humantime_serde")]
+    pub lease: Duration,
+    /// The longest that a leader with nothing else to send waits before it renews its lease.
+    #[serde(with = "humantime_serde")]
+    pub heartbeat: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self { lease: Duration::from_millis(200), heartbeat: Duration::from_millis(40) }
+    }
+}
+
+impl Timing {
+    /// How often heartbeats are sent: every `heartbeat`, or more often if the lease is short.
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.heartbeat.min(self.lease / MIN_HEARTBEATS_PER_LEASE)
+    }
+}
+
+impl Settings {
+    /// The value of each setting, by its name, such as `window.age`.
+    pub fn list(&self) -> BTreeMap<String, String> {
+        let text = |value: Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        let flatten = |(name, value)| match value {
+            Value::Table(section) => section.into_iter().map(|(key, it)| (format!("{name}.{key}"), text(it))).collect(),
+            value => vec![(name, text(value))],
+        };
+        self.to_table().into_iter().flat_map(flatten).collect()
+    }
+
+    /// These settings with one changed. `text` is written as in the cluster file, without quotation marks.
+    pub fn with(&self, name: &str, text: &str) -> Result<Self, Error> {
+        let mut table = self.to_table();
+        let setting = match name.split_once('.') {
+            Some((section, key)) => table.get_mut(section).and_then(|section| section.get_mut(key)),
+            None => table.get_mut(name).filter(|value| !value.is_table()),
+        };
+        let names = || self.list().into_keys().collect::<Vec<_>>().join(", ");
+        let setting = setting.ok_or_else(|| invalid(name, format!("cannot be set; the settings are {}", names())))?;
+        *setting = match text.parse() {
+            Ok(number) if setting.is_integer() => Value::Integer(number),
+            _ => Value::String(text.to_owned()),
+        };
+        let changed: Self =
+            table.try_into().map_err(|error| invalid(name, format!("cannot be {text:?}: {}", error.message())))?;
+        changed.validate().map(|()| changed)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let zero = [
+            ("max_memory", self.max_memory == Some(0)),
+            ("move_rate", self.move_rate == 0),
+            ("window.age", self.window.age.is_zero()),
+            ("window.entries", self.window.entries == 0),
+            ("window.bytes", self.window.bytes == 0),
+        ];
+        zero.into_iter().try_for_each(|(name, is_zero)| require(!is_zero, name, "must be more than zero"))?;
+        let (shortest, longest) = LEASES.into_inner();
+        let range = format!("must be from {shortest:?} to {longest:?}");
+        require(LEASES.contains(&self.timing.lease), "timing.lease", range)?;
+        let least = shortest / MIN_HEARTBEATS_PER_LEASE;
+        require(self.timing.heartbeat >= least, "timing.heartbeat", format!("must be at least {least:?}"))
+    }
+
+    fn to_table(self) -> Table {
+        Table::try_from(self).expect("every setting has a TOML form")
+    }
+}
