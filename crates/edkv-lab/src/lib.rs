@@ -1,8 +1,8 @@
 //! A whole edkv cluster on one Linux machine, and the means to hurt it.
 //!
 //! Every [`Node`] of a [`Cluster`] is a real `edkv serve` process, which knows nothing of the lab. Faults reach it from
-//! outside: by signals, through its files, and through a [`Relay`] that stands at its peer address and plays the
-//! [`Network`] between zones.
+//! outside: by signals, through its files, through a preloaded library, and through a [`Relay`] that stands at its peer
+//! address and plays the [`Network`] between zones.
 //!
 //! ```no_run
 //! use edkv_lab::{Cluster, Options};
@@ -38,8 +38,8 @@ mod wait;
 pub use addresses::Addresses;
 pub use cluster::Cluster;
 pub use connection::Connection;
-pub use network::{Congestion, Network};
-pub use node::{DiskFile, Metrics, Node, Slowness, State, Usage};
+pub use network::{Congestion, LinkLimit, Network};
+pub use node::{DiskFile, Flushes, Metrics, Node, Slowness, State, Usage};
 pub use options::{Options, Rtt, Threads};
 pub use relay::{Relay, Route, serve_relay};
 pub use secrets::{Authority, Issued, Secrets};

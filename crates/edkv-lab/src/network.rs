@@ -16,6 +16,17 @@ pub struct Network {
     round_trips: HashMap<String, HashMap<String, Duration>>,
     partitions: Vec<Partition>,
     congested: HashMap<String, Congestion>,
+    /// Each with the places that it leads from and to.
+    limits: Vec<(String, String, LinkLimit)>,
+}
+
+/// What one direction of a half-broken link can carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkLimit {
+    /// The most that each connection carries.
+    pub bytes_per_second: Option<u64>,
+    /// As in a path-MTU black hole, a larger write never arrives. Its connection stalls, and breaks two seconds later.
+    pub largest_write: Option<usize>,
 }
 
 /// What a congested host's traffic suffers, in both directions.
@@ -28,11 +39,12 @@ pub struct Congestion {
 }
 
 /// What becomes of the bytes that one host sends to another.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Conditions {
     pub(crate) is_cut: bool,
     pub(crate) delay: Duration,
     pub(crate) bytes_per_second: Option<u64>,
+    pub(crate) largest_write: Option<usize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,8 +88,14 @@ impl Network {
         self.partitions.push(Partition::Around(places.iter().map(|place| place.as_ref().to_owned()).collect()));
     }
 
-    /// Ends every partition.
+    /// Limits what `from` sends to `to`. The other direction is unharmed.
+    pub fn limit(&mut self, from: &str, to: &str, limit: LinkLimit) {
+        self.limits.push((from.to_owned(), to.to_owned(), limit));
+    }
+
+    /// Ends every partition, and lifts every [limit](Self::limit).
     pub fn heal(&mut self) {
+        self.limits.clear();
         self.partitions.clear();
     }
 
@@ -97,10 +115,14 @@ impl Network {
 
     pub(crate) fn conditions(&self, from: &str, to: &str) -> Conditions {
         let ends = [from, to].map(|host| self.congested.get(host).copied().unwrap_or_default());
+        let limits = self.limits.iter().filter(|(start, end, _)| self.is_in(from, start) && self.is_in(to, end));
+        let limits = limits.map(|(_, _, limit)| limit);
+        let rates = ends.iter().map(|end| end.bytes_per_second).chain(limits.clone().map(|it| it.bytes_per_second));
         Conditions {
             is_cut: self.partitions.iter().any(|partition| self.is_across(partition, from, to)),
             delay: self.round_trip(from, to) / 2 + ends.iter().map(|end| end.extra_delay).sum::<Duration>(),
-            bytes_per_second: ends.iter().filter_map(|end| end.bytes_per_second).min(),
+            bytes_per_second: rates.flatten().min(),
+            largest_write: limits.filter_map(|limit| limit.largest_write).min(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use edkv_lab::{Congestion, Network, PATIENCE, Relay, Route};
+use edkv_lab::{Congestion, LinkLimit, Network, PATIENCE, Relay, Route};
 
 /// Long enough that a relay which let something through would have done so.
 const QUIET: Duration = Duration::from_millis(200);
@@ -152,4 +152,17 @@ fn a_target_that_is_down_closes_the_caller() {
     let relay = Relay::with_round_trip(Duration::from_millis(2)).unwrap();
     let nobody_listens = "127.0.0.1:1".parse().unwrap();
     expect_end(&mut TcpStream::connect(relay.front(nobody_listens).unwrap()).unwrap());
+}
+
+#[test]
+fn a_link_that_drops_large_writes_passes_small_ones_and_then_breaks() {
+    let (relay, mut caller, mut target) = fixed(0);
+    let limit = LinkLimit { largest_write: Some(1400), ..LinkLimit::default() };
+    relay.change(|network| network.limit(Relay::CALLER, Relay::TARGET, limit));
+    caller.write_all(&pattern(1400)).unwrap();
+    expect(&mut target, &pattern(1400));
+    target.write_all(&pattern(3000)).unwrap();
+    expect(&mut caller, &pattern(3000));
+    caller.write_all(&pattern(3000)).unwrap();
+    expect_end(&mut target);
 }

@@ -3,6 +3,7 @@
 mod disk;
 mod metrics;
 mod observe;
+mod preload;
 mod slow;
 
 use std::fmt;
@@ -22,6 +23,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 pub use self::disk::DiskFile;
 pub use self::metrics::Metrics;
 pub use self::observe::Usage;
+pub use self::preload::Flushes;
 pub use self::slow::Slowness;
 use self::slow::Throttle;
 use crate::rig::Rig;
@@ -259,6 +261,7 @@ impl Node {
 
         let mut command = Command::new("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]);
+        self.preload_into(&mut command);
         if options.low_priority {
             command.args(["nice", "-n", "19"]);
         }

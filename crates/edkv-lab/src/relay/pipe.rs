@@ -22,6 +22,9 @@ const CONGESTED_READ_BYTES: usize = 4 << 10;
 
 const MAX_CHUNKS_PER_WRITE: usize = 64;
 
+/// How long a write that is too large holds up its connection, before that breaks.
+const BREAKS_AFTER: Duration = Duration::from_secs(2);
+
 /// What one read returned. As there, no bytes means the end of the stream.
 struct Chunk {
     sent: Instant,
@@ -59,7 +62,7 @@ impl Pipe {
     /// A pipe that is cut until it is told otherwise.
     pub(super) fn new() -> Self {
         Self {
-            conditions: Conditions { is_cut: true, delay: Duration::ZERO, bytes_per_second: None },
+            conditions: Conditions { is_cut: true, ..Conditions::default() },
             chunks: VecDeque::new(),
             held_bytes: 0,
             busy_until: Instant::now(),
@@ -130,13 +133,14 @@ impl Pipe {
         if self.first_due().is_none_or(|due| due > now) {
             return;
         }
-        if self.chunks[0].bytes.is_empty() {
+        if self.chunks[0].bytes.is_empty() || self.is_too_large(&self.chunks[0]) {
             // It fails only if the receiver has gone, and then it has nothing to learn.
             let _ = receiver.shutdown(Shutdown::Write);
             return self.receiver = Receiver::Finished;
         }
         let most = if self.is_congested() { 1 } else { MAX_CHUNKS_PER_WRITE };
         let due = self.chunks.iter().take(most).take_while(|chunk| chunk.sent + self.conditions.delay <= now);
+        let due = due.take_while(|chunk| !self.is_too_large(chunk));
         let slices: Vec<IoSlice> = due.map(|chunk| IoSlice::new(&chunk.bytes)).collect();
         match receiver.write_vectored(&slices) {
             Ok(length) => self.note_delivered(length, now),
@@ -163,8 +167,12 @@ impl Pipe {
 
     fn first_due(&self) -> Option<Instant> {
         let first = self.chunks.front().filter(|_| self.is_moving())?;
-        let arrives = first.sent + self.conditions.delay;
+        let arrives = first.sent + if self.is_too_large(first) { BREAKS_AFTER } else { self.conditions.delay };
         Some(if self.is_congested() { arrives.max(self.busy_until) } else { arrives })
+    }
+
+    fn is_too_large(&self, chunk: &Chunk) -> bool {
+        self.conditions.largest_write.is_some_and(|largest| chunk.bytes.len() > largest)
     }
 
     fn can_receive(&self) -> bool {

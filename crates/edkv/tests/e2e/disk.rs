@@ -1,7 +1,7 @@
 //! Disks that grow, fill up, tear a write, or rot.
 
 use anyhow::Result;
-use edkv_lab::DiskFile;
+use edkv_lab::{DiskFile, Flushes};
 use edkv_wire::resp::Reply;
 
 use crate::support::{Records, Router, led_by_a0, receipt, single, start};
@@ -76,4 +76,16 @@ fn a_damaged_log_is_never_served_and_is_rebuilt_from_peers() -> Result<()> {
         router.check(&records)?;
     }
     Ok(())
+}
+
+#[test]
+fn nothing_is_confirmed_while_the_disk_hangs() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, mut client) = (cluster.node("a0"), cluster.node("a0").connect()?);
+    node.set_flushes(Flushes::Hung)?;
+    let put = receipt(&client.call(&["ED.SET", "trip", "booked"])?)?;
+    let synced = client.call(&["ED.SYNC", "trip", &put, "TIMEOUT", "200"])?;
+    assert!(matches!(synced, Reply::Error(_)), "{synced:?}");
+    node.set_flushes(Flushes::Normal)?;
+    receipt(&client.call(&["ED.SYNC", "trip", &put])?).map(drop)
 }

@@ -1,0 +1,61 @@
+//! The faults that reach a running node through the library that is preloaded into it (`preload/lib.rs`).
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+use std::process::{self, Command};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use super::Node;
+
+/// The library is kept in memory, since the lab's directories may be mounted `noexec`.
+static LIBRARY: LazyLock<File> = LazyLock::new(|| {
+    let mut file = File::from(memfd_create("edkv-lab-preload", MemfdFlags::CLOEXEC).expect("Linux has memfd_create"));
+    file.write_all(include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"))).expect("the library fits in memory");
+    file
+});
+
+/// How a node's disk answers `fsync` and `fdatasync`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flushes {
+    /// As the real disk does.
+    Normal,
+    /// Each takes this much longer.
+    Slow(Duration),
+    /// None returns, until the fault is ended.
+    Hung,
+}
+
+impl Node {
+    /// Changes how its disk flushes, at once and for flushes under way too. The fault outlasts a restart.
+    pub fn set_flushes(&self, flushes: Flushes) -> Result<()> {
+        let micros = match flushes {
+            Flushes::Normal => 0,
+            Flushes::Slow(delay) => delay.as_micros().try_into()?,
+            Flushes::Hung => u64::MAX,
+        };
+        self.write_fault("flush-delay-micros", &micros.to_string())
+    }
+
+    pub(super) fn preload_into(&self, command: &mut Command) {
+        command.env("LD_PRELOAD", format!("/proc/{}/fd/{}", process::id(), LIBRARY.as_raw_fd()));
+        command.env("EDKV_LAB_FAULTS", self.faults_dir());
+    }
+
+    /// Renames the file into place, so that the node never reads half of it.
+    fn write_fault(&self, name: &str, text: &str) -> Result<()> {
+        let (dir, temporary) = (self.faults_dir(), format!("{name}.new"));
+        fs::create_dir_all(&dir)?;
+        fs::write(dir.join(&temporary), text)?;
+        Ok(fs::rename(dir.join(temporary), dir.join(name))?)
+    }
+
+    fn faults_dir(&self) -> PathBuf {
+        self.rig.witness_dir.join(format!("{}.faults", self.id))
+    }
+}
