@@ -46,6 +46,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - [Writing new segments over old ones](writing-new-segments-over-old-ones.md): a flush is cheaper if no file grows.
 - [Pacing checkpoints](pacing-checkpoints.md): evenly, so that shards do not all write theirs together.
 - [A new run at every start](a-new-run-at-every-start.md): so that the witness never vouches for an old copy of a disk.
+- [Outdated witnesses](outdated-witnesses.md): a disk lists its earlier runs, so that it may return to an earlier host.
 
 ## Making it fast
 

@@ -473,3 +473,10 @@ To count both ends of a move, `recover` and `restore` had begun to ask for the p
 up all the time, and the command said that no node answered. Nothing was changed. It now asks five, however short the timeout.
 
 Found by the independent checks, a quarter of an hour after it was made. Held by `a_silent_node_does_not_use_up_a_recoverys_patience`.
+
+## Log: intact disks that returned to earlier hosts stopped their shards, and the witness followed links
+
+The witness left on an earlier host named another run, which counted as a known loss. The witness's file was opened through any link, in a directory that any user could
+make first. Data and backups were readable by all. See [Outdated witnesses](outdated-witnesses.md).
+
+Found by trying an operator's and an intruder's steps on real nodes. Held by the tests in `e2e/witness.rs`, and `a_witness_that_another_user_could_have_planted_is_neither_written_nor_believed`.

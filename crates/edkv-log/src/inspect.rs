@@ -66,7 +66,8 @@ pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
     let report = report(&survey);
     // Without an owner file nobody knows the incarnation, so take one that no replica will have stored.
     let (incarnation, loss, finding) = (report.incarnation.unwrap_or(u64::MAX), report.loss, report.damage.join("; "));
-    Ok((report, Recovered { incarnation, loss, finding, disk, survey }))
+    let is_warning = !report.damage.is_empty();
+    Ok((report, Recovered { incarnation, loss, finding, is_warning, disk, survey }))
 }
 
 fn report(survey: &Survey) -> Report {

@@ -41,6 +41,7 @@
 //! To follow a record to the disk, read `batch`, `log` and `segment`. To follow it back, read `open` and `survey`.
 //! `docs/storage.md` gives the formats and the reasoning.
 
+mod ancestors;
 mod batch;
 mod catalog;
 mod checkpoint;

@@ -49,6 +49,8 @@ pub fn open(
     let run = rng.u64(..);
     let mut owner_file = verdict.to_owner_file(&survey, owner, &witness, run, &mut rng);
     let finding = verdict.describe(&witness, owner_file.repairing);
+    let is_warning =
+        witness.absence().is_some() || matches!(verdict, Verdict::Lost(_) | Verdict::Blank { had_data: true });
 
     flush_all(&*disk, &survey)?;
     owner_file.write(&*disk)?;
@@ -61,15 +63,21 @@ pub fn open(
 
     let spare = Spare::new(owner.clone(), rng, head.segment.number + 1, options.segment_bytes);
     let log = Log::new(disk.clone(), lock, witness, options, head, closed, spare);
-    Ok((log, Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, disk, survey }))
+    Ok((
+        log,
+        Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, is_warning, disk, survey },
+    ))
 }
 
 /// How far a directory can be trusted.
 enum Verdict {
-    Blank,
+    /// It holds nothing, whether or not a witness shows that it once did.
+    Blank {
+        had_data: bool,
+    },
     /// It holds everything that was ever flushed.
     Current,
-    /// It verifies, but so would an old copy.
+    /// It verifies, but so would an old copy: there is no witness, or only an outdated one.
     Unwitnessed,
     Lost(String),
 }
@@ -79,13 +87,15 @@ impl Verdict {
         if !survey.damage.is_empty() {
             return Verdict::Lost(survey.damage.join("; "));
         }
-        let Some(file) = &survey.owner_file else { return Verdict::Blank };
-        let Some((testimony, run)) = testimony.zip(file.witnessed_run) else { return Verdict::Unwitnessed };
+        let Some(file) = &survey.owner_file else { return Verdict::Blank { had_data: testimony.is_some() } };
+        let Some(testimony) = testimony else { return Verdict::Unwitnessed };
         if file.previous_testimony == Some(testimony) {
             // The last start never got to tell the witness, or anyone else, of its verdict. So that still stands.
             Verdict::Current
-        } else if testimony.run != run {
-            Verdict::Lost("its witness last saw another run, so it is probably an old copy".to_owned())
+        } else if file.ancestors.include(testimony) {
+            Verdict::Unwitnessed
+        } else if testimony.run != file.run {
+            Verdict::Lost("its witness saw writes of another run that it lacks, so it is probably an old copy".into())
         } else if testimony.end > survey.end.position {
             Verdict::Lost(format!("its log is {} bytes behind its witness", testimony.end - survey.end.position))
         } else {
@@ -101,7 +111,9 @@ impl Verdict {
             owner: owner.clone(),
             incarnation: vouched.map_or_else(|| rng.u64(1..), |old| old.incarnation),
             loss: if lost { Some(rng.u64(1..)) } else { old.and_then(|old| old.loss) },
-            witnessed_run: witness.absence().is_none().then_some(run),
+            run,
+            has_witness: witness.absence().is_none(),
+            ancestors: old.map(|old| old.next_ancestors(survey.end.position, witness.testimony())).unwrap_or_default(),
             previous_testimony: witness.testimony(),
             end: survey.end.position,
             repairing: lost.then(|| old.and_then(|old| old.repairing).unwrap_or_else(next_set)),
@@ -110,7 +122,11 @@ impl Verdict {
 
     fn describe(&self, witness: &Witness, set: Option<u32>) -> String {
         let finding = match self {
-            Verdict::Blank => "the data directory is blank: this is a new incarnation".to_owned(),
+            Verdict::Blank { had_data: false } => "the data directory is blank: this is a new incarnation".to_owned(),
+            Verdict::Blank { had_data: true } => {
+                "the data directory is blank, and its witness shows that it has lost data: this is a new incarnation"
+                    .into()
+            }
             Verdict::Current => "the data directory is intact, and its witness shows that it is current".to_owned(),
             Verdict::Unwitnessed => {
                 "the data directory is intact, but no witness shows that it is current: this is a new incarnation"

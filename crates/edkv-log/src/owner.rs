@@ -4,6 +4,7 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
+use crate::ancestors::Ancestors;
 use crate::disk::Disk;
 use crate::draft::Draft;
 use crate::envelope::{self, Magic};
@@ -34,9 +35,12 @@ pub(crate) struct OwnerFile {
     pub(crate) owner: Owner,
     pub(crate) incarnation: u64,
     pub(crate) loss: Option<u64>,
-    /// The last run, if it had a witness. Every start is a new run, so two copies of a directory that went separate
-    /// ways can never be taken for each other, even if their logs are of one length.
-    pub(crate) witnessed_run: Option<u64>,
+    /// The last run. Every start is a new run, so two copies of a directory that went separate ways can never be
+    /// taken for each other, even if their logs are of one length.
+    pub(crate) run: u64,
+    /// Whether that run had a witness.
+    pub(crate) has_witness: bool,
+    pub(crate) ancestors: Ancestors,
     /// What the witness said when that run started. If it says so still, the run died before `open` returned.
     pub(crate) previous_testimony: Option<Testimony>,
     /// The log was durable at least up to here.
@@ -46,6 +50,15 @@ pub(crate) struct OwnerFile {
 }
 
 impl OwnerFile {
+    /// The ancestors of the next run, whose start finds `testimony` and a log that ends at `end`.
+    pub(crate) fn next_ancestors(&self, end: Position, testimony: Option<Testimony>) -> Ancestors {
+        let mut ancestors = self.ancestors.clone();
+        let died_starting = testimony.is_some() && testimony == self.previous_testimony;
+        ancestors.push(self.run, end, self.has_witness && !died_starting);
+        testimony.into_iter().for_each(|testimony| ancestors.note_overwritten(testimony.run));
+        ancestors
+    }
+
     /// Returns `None` if the file is damaged.
     pub(crate) fn read(disk: &dyn Disk) -> Result<Option<OwnerFile>> {
         let bytes = disk.open(&Name::Owner.to_string())?.read_all()?;

@@ -15,10 +15,12 @@ pub struct Recovered {
     /// The same as in the last run only if the witness shows that the directory has lost nothing since. Never zero.
     pub incarnation: u64,
     /// A random id, never zero, of the latest time that the directory was *known* to have lost data: it was damaged,
-    /// or it was not the one that its witness last saw. A blank directory or a missing witness does not count.
+    /// or it lacked something that its witness saw. A blank directory or a missing witness does not count.
     pub loss: Option<u64>,
     /// What was found and done, in words for the operator.
     pub finding: String,
+    /// Whether the finding is that data was lost, or that there can be no witness.
+    pub is_warning: bool,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) survey: Survey,
 }

@@ -4,21 +4,18 @@
 //! every flush the log's end is noted in a file in memory, which outlives the process but not the machine, and which
 //! no backup includes. A witness that could survive a reboot could fall behind, and would then vouch for an old disk.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Disk, File};
+use crate::disk::{Disk, File, open_in_memory};
 use crate::envelope::{self, Magic};
 use crate::{MemDisk, Owner, Position, RealDisk};
 
 const MAGIC: &Magic = b"edkv-wit";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-
-/// What `statfs` calls tmpfs and ramfs.
-const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// What a witness says: that the log of this run was flushed up to here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,15 +33,17 @@ struct Present {
 }
 
 impl Witness {
-    /// The witness of `data`, kept in `directory`, which is made if it is missing. If that is not in memory or cannot
-    /// be used, there is no witness, and [`Recovered::finding`](crate::Recovered::finding) will say why.
+    /// The witness of `data`, kept in `directory`, which is made if it is missing. If that is not in memory, is not
+    /// this user's alone or cannot be used, there is no witness, and
+    /// [`Recovered::finding`](crate::Recovered::finding) will say why.
     pub fn find(directory: impl AsRef<Path>, owner: &Owner, data: &RealDisk) -> Witness {
         Witness::of(Present::find(directory.as_ref(), owner, data))
     }
 
     /// A witness for simulations, kept on a disk of its own. To imitate a reboot, use a new, empty one.
     pub fn on(tmpfs: &MemDisk) -> Witness {
-        Witness::of(Present::open(tmpfs, "witness", String::new()))
+        let file = tmpfs.edit("witness").or_else(|_| tmpfs.create("witness"));
+        Witness::of(file.and_then(|file| Present::new(file, String::new())))
     }
 
     fn of(found: io::Result<Present>) -> Witness {
@@ -72,21 +71,14 @@ impl Witness {
 
 impl Present {
     fn find(directory: &Path, owner: &Owner, data: &RealDisk) -> io::Result<Present> {
-        let tmpfs = RealDisk::create(directory)?;
-        if !MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::statfs(tmpfs.path())?.f_type as u32)) {
-            return Err(io::Error::other(format!("{} is not in memory (tmpfs)", directory.display())));
-        }
         let boot = std::fs::read_to_string(BOOT_ID).map_err(|error| io::Error::other(format!("{BOOT_ID}: {error}")))?;
         let cluster: String = owner.cluster.chars().filter(char::is_ascii_alphanumeric).take(64).collect();
         let place = crc32fast::hash(&[owner.cluster.as_bytes(), data.path().as_os_str().as_bytes()].concat());
-        Present::open(&tmpfs, &format!("{cluster}-{}-{place:08x}.witness", owner.node), boot)
+        let name = format!("{cluster}-{}-{place:08x}.witness", owner.node);
+        Present::new(open_in_memory(directory, &name)?, boot)
     }
 
-    fn open(tmpfs: &dyn Disk, name: &str, boot: String) -> io::Result<Present> {
-        let file = match tmpfs.edit(name) {
-            Err(error) if error.kind() == ErrorKind::NotFound => tmpfs.create(name)?,
-            opened => opened?,
-        };
+    fn new(file: Box<dyn File>, boot: String) -> io::Result<Present> {
         // Claims the file's one page now, so that a full tmpfs costs us the witness and not, later, the process.
         if file.size()? == 0 {
             file.write_at(0, &MAGIC[..1])?;

@@ -48,7 +48,7 @@ pub struct Options {
     /// Its data directory.
     pub data: PathBuf,
     /// A directory in memory, for its witness.
-    pub witness: PathBuf,
+    pub runtime_dir: PathBuf,
     /// Where to listen for clients, if not on the cluster file's address.
     pub listen_client: Option<String>,
     /// The same for peers.
@@ -172,7 +172,11 @@ async fn bind(options: &Options, port: Port, address: &str) -> Result<TcpListene
 /// Opens the data directory, and rebuilds the node's shards from it side by side.
 fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error> {
     let (log, recovered) = open(node, options).map_err(|error| Error::Open(options.data.clone(), error))?;
-    tracing::info!("{}", recovered.finding);
+    if recovered.is_warning {
+        tracing::warn!("{}", recovered.finding);
+    } else {
+        tracing::info!("{}", recovered.finding);
+    }
     let placement = node.placement();
     let steward = Steward::new(node.clone(), options.data.clone(), &recovered).map_err(|e| Error::Disk(e.into()))?;
     let waiting = Mutex::new(placing::groups_to_start(&**node, &placement, &recovered).into_iter());
@@ -195,7 +199,7 @@ fn open(node: &Node, options: &Options) -> edkv_log::Result<(Log, Recovered)> {
     let cluster = format!("{} ({} shards, layout {identity:08x})", node.cluster_name, node.shards);
     let owner = Owner { cluster, node: node.me.number };
     let disk = RealDisk::create(&options.data)?;
-    let witness = Witness::find(&options.witness, &owner, &disk);
+    let witness = Witness::find(&options.runtime_dir, &owner, &disk);
     edkv_log::open(Arc::new(disk), witness, &owner, edkv_log::Options::default(), clock::entropy())
 }
 

@@ -50,6 +50,7 @@ counts! {
     Wills "wills sent for dead leaders",
     Reboots "reboots",
     PowerCuts "power cuts of every machine",
+    Relocations "disks moved to another host",
     OldDisks "old disks",
     EmptyDisks "empty disks",
     DamagedDisks "damaged disks",

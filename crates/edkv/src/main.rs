@@ -82,6 +82,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Data, backups and whatever else any subcommand writes are for their owner alone.
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     if let Err(error) = descriptors::make_room() {
         eprintln!("warning: cannot make room for many open files: {error}");
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use edkv_cluster::ClusterFile;
 use edkv_node::Origin;
+use rustix::process::geteuid;
 use tracing_subscriber::EnvFilter;
 
 use crate::secrets::{PeerFlags, SecurityFlags};
@@ -27,9 +28,10 @@ pub(crate) struct Args {
     /// Where to keep the log and the checkpoints
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// A directory in memory (tmpfs), which must outlive this process but not the machine
-    #[arg(long, value_name = "DIR", default_value = "/dev/shm/edkv")]
-    witness: PathBuf,
+    /// A directory in memory (tmpfs) that only this user can write. It must outlive this process but not the machine
+    /// [default: /dev/shm/edkv-UID]
+    #[arg(long, value_name = "DIR")]
+    runtime_dir: Option<PathBuf>,
     /// Listen for clients here, and not on the cluster file's address
     #[arg(long, value_name = "HOST:PORT")]
     listen_client: Option<String>,
@@ -84,7 +86,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         security: args.security.load(&args.node)?,
         node: args.node,
         data: args.data,
-        witness: args.witness,
+        runtime_dir: args.runtime_dir.unwrap_or_else(|| format!("/dev/shm/edkv-{}", geteuid().as_raw()).into()),
         listen_client: args.listen_client,
         listen_peer: args.listen_peer,
         listen_http: args.listen_http,

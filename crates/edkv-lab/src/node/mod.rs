@@ -136,7 +136,7 @@ impl Node {
         self.rig.dir.join(&self.id)
     }
 
-    /// Its `--witness`.
+    /// Its `--runtime-dir`.
     pub fn witness_dir(&self) -> PathBuf {
         self.rig.witness_dir.join(&self.id)
     }
@@ -256,7 +256,7 @@ impl Node {
 
     fn serve_command(&self) -> Result<Command> {
         let options = &self.rig.options;
-        let paths = [("--data", self.data_dir()), ("--witness", self.witness_dir())];
+        let paths = [("--data", self.data_dir()), ("--runtime-dir", self.witness_dir())];
         let (founders, spares) = self.rig.addresses.nodes.split_at(options.founders());
 
         let mut command = Command::new("sh");
@@ -290,7 +290,6 @@ impl Node {
     }
 
     fn spawn(&self, command: &mut Command) -> Result<Child> {
-        fs::create_dir_all(self.witness_dir())?;
         let log = File::options().create(true).append(true).open(self.log_path())?;
         command.envs(self.rig.options.env.iter().cloned()).process_group(self.rig.reaper.group());
         Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?)

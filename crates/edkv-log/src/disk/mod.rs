@@ -11,6 +11,7 @@ use std::io;
 
 pub use memory::MemDisk;
 pub use real::RealDisk;
+pub(crate) use real::open_in_memory;
 
 /// Keeps other processes out of a directory until it is dropped.
 pub type Lock = Box<dyn Any + Send + Sync>;

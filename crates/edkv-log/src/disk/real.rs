@@ -1,11 +1,17 @@
 //! A directory of the machine's own file system.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
+
 use super::{Disk, File, Lock};
+
+/// What `statfs` calls tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// A real directory. Its errors say what was being done, and to which path.
 #[derive(Debug)]
@@ -83,6 +89,40 @@ impl Disk for RealDisk {
     fn sync(&self) -> io::Result<()> {
         sync_directory(&self.path)
     }
+}
+
+/// Opens or makes a file that is in memory, and that no other user can have made or can change.
+///
+/// Anybody may create names in a place such as `/dev/shm`. So neither the directory nor the file may be a symbolic
+/// link, and each is checked through its descriptor, which nobody can swap afterwards.
+pub(crate) fn open_in_memory(directory: &Path, name: &str) -> io::Result<Box<dyn File>> {
+    // With a slash at its end, a path would be followed even if it named a link.
+    let directory: PathBuf = directory.components().collect();
+    DirBuilder::new().recursive(true).mode(0o700).create(&directory).map_err(context("create", &directory))?;
+    let flags = OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let parent = rustix::fs::open(&directory, flags | OFlags::DIRECTORY, Mode::empty());
+    let parent = require_own(parent, &directory)?;
+    if !MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(&parent)?.f_type as u32)) {
+        return Err(io::Error::other(format!("{} is not in memory (tmpfs)", directory.display())));
+    }
+    let path = directory.join(name);
+    let file = rustix::fs::openat(&parent, name, flags | OFlags::RDWR | OFlags::CREATE, Mode::RUSR | Mode::WUSR);
+    Ok(Box::new(RealFile { file: require_own(file, &path)?, path }))
+}
+
+/// Refuses what another user owns or may write, and a file that also has another name.
+fn require_own(opened: rustix::io::Result<OwnedFd>, path: &Path) -> io::Result<fs::File> {
+    let problem = match opened.map(fs::File::from) {
+        Err(_) if path.is_symlink() => "is a symbolic link",
+        Err(error) => return Err(context("open", path)(error.into())),
+        Ok(file) => match file.metadata()? {
+            found if found.mode() & 0o022 != 0 => "can be written by other users",
+            found if found.uid() != rustix::process::geteuid().as_raw() => "belongs to another user",
+            found if !found.is_dir() && (!found.is_file() || found.nlink() > 1) => "is a link or a special file",
+            _ => return Ok(file),
+        },
+    };
+    Err(io::Error::other(format!("{} {problem}; name a directory that only this user can write", path.display())))
 }
 
 struct RealFile {

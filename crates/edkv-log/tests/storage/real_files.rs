@@ -1,6 +1,7 @@
 //! The same log on the machine's own file system, with its witness in `/dev/shm`.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,7 +19,8 @@ struct Machine {
 impl Machine {
     fn new() -> Machine {
         let disk = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        Machine { disk, tmpfs: TempDir::new_in("/dev/shm").unwrap(), entropy: 0 }
+        let tmpfs = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in("/dev/shm");
+        Machine { disk, tmpfs: tmpfs.unwrap(), entropy: 0 }
     }
 
     fn data(&self) -> PathBuf {
@@ -110,13 +112,41 @@ fn a_newer_format_is_refused_and_not_taken_for_damage() {
 
 #[test]
 fn a_witness_is_used_only_in_a_writable_directory_in_memory() {
-    for (directory, reason) in [("/proc", "not in memory"), ("/dev/null/witness", "cannot create")] {
+    for (directory, reason) in [("/proc/self/fdinfo", "not in memory"), ("/dev/null/witness", "cannot create")] {
         let mut machine = Machine::new();
         let (_, first) = machine.start_as(&owner(), directory.into()).unwrap();
         let (_, second) = machine.start_as(&owner(), directory.into()).unwrap();
         assert_ne!(second.incarnation, first.incarnation);
         assert_eq!(second.loss, None);
         assert!(second.finding.contains(reason), "{}", second.finding);
+    }
+}
+
+#[test]
+fn a_witness_that_another_user_could_have_planted_is_neither_written_nor_believed() {
+    type Plant = fn(directory: &Path, witness: &Path, elsewhere: &Path) -> std::io::Result<()>;
+    let plants: [(&str, Plant); 6] = [
+        ("symbolic link", |_, witness, other| fs::rename(witness, other).and_then(|()| symlink(other, witness))),
+        ("symbolic link", |dir, _, other| fs::rename(dir, other).and_then(|()| symlink(other, dir))),
+        ("is a link", |_, witness, other| fs::hard_link(witness, other)),
+        ("other users", |dir, _, _| fs::set_permissions(dir, Permissions::from_mode(0o1777))),
+        ("other users", |_, witness, _| fs::set_permissions(witness, Permissions::from_mode(0o666))),
+        ("another user", |dir, _, _| chown(dir, Some(12345), None)),
+    ];
+    for (reason, plant) in plants {
+        let mut machine = Machine::new();
+        let directory = machine.tmpfs.path().join("runtime");
+        let (_, first) = machine.start_as(&owner(), directory.clone()).unwrap();
+        let witness = fs::read_dir(&directory).unwrap().next().unwrap().unwrap().path();
+        let before = fs::read(&witness).unwrap();
+        if plant(&directory, &witness, &machine.tmpfs.path().join("elsewhere")).is_err() {
+            assert_eq!(reason, "another user", "only giving a directory away takes a privilege");
+            continue;
+        }
+        let (_, second) = machine.start_as(&owner(), directory.join("")).unwrap();
+        assert!(second.is_warning && second.finding.contains(reason), "{}", second.finding);
+        assert_ne!(second.incarnation, first.incarnation);
+        assert_eq!(fs::read(&witness).unwrap(), before);
     }
 }
 

@@ -1,5 +1,7 @@
 //! An old disk never keeps its incarnation, and only a loss that is known is called one.
 
+use std::mem::{swap, take};
+
 use edkv_log::{Disk, MemDisk};
 use proptest::prelude::*;
 
@@ -73,6 +75,68 @@ fn a_copy_with_a_longer_log_that_went_another_way_is_a_loss() {
     rig.put();
     rig.disk = long;
     assert_eq!(verdict(&mut rig), LOST);
+}
+
+#[test]
+fn a_disk_that_moves_between_hosts_has_lost_nothing() {
+    let (mut rig, mut rng) = (started(), fastrand::Rng::with_seed(1));
+    let mut elsewhere = [MemDisk::new(), MemDisk::new(), MemDisk::new()];
+    for _ in 0..100 {
+        swap(&mut rig.tmpfs, &mut elsewhere[rng.usize(..3)]);
+        assert_eq!(verdict(&mut rig), UNPROVED);
+        (0..rng.u8(..3)).for_each(|_| rig.put());
+        if rng.bool() {
+            assert_eq!(verdict(&mut rig), CURRENT);
+        }
+    }
+}
+
+#[test]
+fn restarts_on_one_host_never_make_it_forget_another_and_the_owner_file_stays_small() {
+    let mut rig = Rig::after(&[]);
+    let first_host = take(&mut rig.tmpfs);
+    for start in 0..3000 {
+        // Every other start dies just before it reaches the witness.
+        rig.tmpfs.fail_after(if start % 2 == 0 { 3 } else { 0 });
+        assert_eq!(rig.open().is_ok(), start % 2 == 0);
+    }
+    assert!(rig.disk.files()["owner"].len() < 20_000);
+    rig.tmpfs = first_host;
+    assert_eq!(verdict(&mut rig), UNPROVED);
+}
+
+#[test]
+fn a_copy_that_ran_elsewhere_is_a_loss_to_the_witness_of_any_flush_that_it_missed() {
+    for is_in_a_later_run in [false, true] {
+        let mut rig = started();
+        let copy = rig.disk.copy();
+        if is_in_a_later_run {
+            rig.start().unwrap();
+        }
+        rig.put();
+        let first_host = take(&mut rig.tmpfs);
+        rig.disk = copy;
+        assert_eq!(verdict(&mut rig), UNPROVED);
+        // Its log grows longer than the one that the first host saw.
+        (0..20).for_each(|_| rig.put());
+        assert_eq!(verdict(&mut rig), CURRENT);
+        rig.tmpfs = first_host;
+        assert_eq!(verdict(&mut rig), LOST);
+    }
+}
+
+#[test]
+fn only_lost_data_is_a_warning() {
+    let mut rig = Rig::default();
+    assert!(!rig.start().unwrap().is_warning);
+    let copy = rig.disk.copy();
+    rig.reboot(0);
+    assert!(!rig.start().unwrap().is_warning);
+    for disk in [copy, MemDisk::new()] {
+        rig.disk = disk;
+        assert!(rig.start().unwrap().is_warning);
+        assert!(!rig.start().unwrap().is_warning);
+    }
 }
 
 #[test]

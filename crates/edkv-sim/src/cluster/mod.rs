@@ -153,7 +153,7 @@ impl Cluster {
         self.trace(format_args!("n{id} ({name}) starts with version {}", placement.version));
         let machine = self.machines.get_mut(&id).expect("it was just looked at");
         machine.charter = Some(placement.clone());
-        machine.process = Some(Process::start(id, placement, &machine.disk, self.now, &mut self.rng));
+        machine.process = Some(Process::start(id, placement, &mut machine.disk, self.now, &mut self.rng));
     }
 
     fn turn(&mut self, id: NodeId) {
@@ -203,7 +203,7 @@ impl Cluster {
     fn kill(&mut self, id: NodeId) -> &mut Machine {
         self.hang_up(id);
         let machine = self.machines.get_mut(&id).expect("only machines are killed");
-        machine.process.take().into_iter().for_each(|process| process.die(&machine.disk, &mut self.rng));
+        machine.process.take().into_iter().for_each(|process| process.die(&mut machine.disk, &mut self.rng));
         machine
     }
 

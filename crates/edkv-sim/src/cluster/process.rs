@@ -36,7 +36,7 @@ pub(super) struct Node {
 }
 
 impl Process {
-    pub(super) fn start(id: NodeId, placement: Arc<Placement>, disk: &NodeDisk, time: Time, rng: &mut Rng) -> Self {
+    pub(super) fn start(id: NodeId, placement: Arc<Placement>, disk: &mut NodeDisk, time: Time, rng: &mut Rng) -> Self {
         let (log, recovered) = disk.open(id, LOG, rng);
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let node = Node {
@@ -54,7 +54,7 @@ impl Process {
     }
 
     /// It ends somewhere in a write.
-    pub(super) fn die(mut self, disk: &NodeDisk, rng: &mut Rng) {
+    pub(super) fn die(mut self, disk: &mut NodeDisk, rng: &mut Rng) {
         disk.crash_during(rng, || self.log.write([&self.batch]));
     }
 

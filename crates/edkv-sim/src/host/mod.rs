@@ -91,6 +91,12 @@ pub(crate) trait Disk: Default {
     fn damage(&mut self, must_show: bool, rng: &mut Rng);
     /// Loses the witness, and whatever was not flushed.
     fn lose_power(&mut self, rng: &mut Rng);
+    /// Takes the disk to another host, perhaps one that it has been on, and leaves the witness behind. Returns whether
+    /// the witness there shows a loss, which it does only if `may_show_loss`.
+    fn relocate(&mut self, _may_show_loss: bool, rng: &mut Rng) -> bool {
+        self.lose_power(rng);
+        false
+    }
 }
 
 /// Names one request.

@@ -1,5 +1,6 @@
 //! A node's data directory and its witness, each on a [`MemDisk`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ed_raft::NodeId;
@@ -12,43 +13,95 @@ use crate::dice::Dice;
 #[derive(Default)]
 pub(crate) struct NodeDisk {
     data: MemDisk,
+    truth: Truth,
     tmpfs: MemDisk,
+    /// The witnesses that it has left on other hosts.
+    elsewhere: Vec<MemDisk>,
+    /// Whether a process has opened it, and lives.
+    is_open: bool,
+}
+
+/// What the simulator knows of a data directory, to check each start's verdict with. It goes with every copy.
+#[derive(Clone, Default)]
+struct Truth {
+    /// The witness as it was whenever a process died or a copy was taken. The directory has all that those saw.
+    reached: BTreeSet<Vec<u8>>,
+    loss: Option<u64>,
+    is_damaged: bool,
+}
+
+impl Truth {
+    fn reach(&mut self, tmpfs: &MemDisk) {
+        self.reached.extend(tmpfs.files().into_values());
+    }
+
+    fn lacks_what_was_seen_by(&self, tmpfs: &MemDisk) -> bool {
+        tmpfs.files().values().any(|witness| !self.reached.contains(witness))
+    }
 }
 
 impl NodeDisk {
     /// Recovers the directory, perhaps after some attempts that crash halfway.
-    pub(crate) fn open(&self, id: NodeId, options: Options, rng: &mut Rng) -> (Log, Recovered) {
+    pub(crate) fn open(&mut self, id: NodeId, options: Options, rng: &mut Rng) -> (Log, Recovered) {
         let owner = Owner { cluster: "simulated".into(), node: id.0 };
-        let open =
-            |entropy| edkv_log::open(Arc::new(self.data.clone()), Witness::on(&self.tmpfs), &owner, options, entropy);
+        let (data, tmpfs) = (self.data.clone(), self.tmpfs.clone());
+        let is_behind = !self.truth.reached.is_empty() && self.truth.lacks_what_was_seen_by(&tmpfs);
+        let open = |entropy| edkv_log::open(Arc::new(data.clone()), Witness::on(&tmpfs), &owner, options, entropy);
         while rng.percent(20) {
             let entropy = rng.u64(..);
             self.crash_during(rng, || open(entropy).map(drop));
         }
-        open(rng.u64(..)).expect("a data directory can always be opened")
+        let (log, recovered) = open(rng.u64(..)).expect("a data directory can always be opened");
+        let is_loss = recovered.loss != self.truth.loss;
+        assert!(self.truth.is_damaged || is_loss == is_behind, "n{id} misjudges its witness: {}", recovered.finding);
+        (self.truth.loss, self.truth.is_damaged, self.is_open) = (recovered.loss, false, true);
+        (log, recovered)
     }
 
     /// Ends the process at some step of `work`, or after it.
-    pub(crate) fn crash_during(&self, rng: &mut Rng, work: impl FnOnce() -> edkv_log::Result<()>) {
+    pub(crate) fn crash_during(&mut self, rng: &mut Rng, work: impl FnOnce() -> edkv_log::Result<()>) {
         let most = rng.pick(&[0, 2, 8, 32]);
         self.data.fail_after(rng.u64(..=most));
         // An error is the crash.
         let _ = work();
         self.data.crash();
         self.tmpfs.crash();
+        if std::mem::take(&mut self.is_open) {
+            self.truth.reach(&self.tmpfs);
+        }
     }
 }
 
 impl Disk for NodeDisk {
     fn copy(&self) -> Self {
-        Self { data: self.data.copy(), tmpfs: MemDisk::new() }
+        let mut truth = self.truth.clone();
+        if self.is_open {
+            truth.reach(&self.tmpfs);
+        }
+        Self { data: self.data.copy(), truth, ..Self::default() }
     }
 
     fn swap_for(&mut self, other: Self) {
-        self.data = other.data;
+        (self.data, self.truth) = (other.data, other.truth);
+        // An old copy beside its own old witness is a replaced machine come back, which is a fault of its own.
+        self.elsewhere.retain(|tmpfs| self.truth.lacks_what_was_seen_by(tmpfs));
+    }
+
+    fn relocate(&mut self, may_show_loss: bool, rng: &mut Rng) -> bool {
+        let is_allowed = |tmpfs: &MemDisk| may_show_loss || !self.truth.lacks_what_was_seen_by(tmpfs);
+        let visited = rng.u32(..=self.elsewhere.len() as u32) as usize;
+        let host = match self.elsewhere.get(visited) {
+            Some(tmpfs) if is_allowed(tmpfs) => self.elsewhere.remove(visited),
+            _ => MemDisk::new(),
+        };
+        self.elsewhere.push(std::mem::replace(&mut self.tmpfs, host));
+        self.truth.lacks_what_was_seen_by(&self.tmpfs)
     }
 
     fn damage(&mut self, must_show: bool, rng: &mut Rng) {
+        // Nobody can say which earlier witnesses a damaged directory will still satisfy.
+        self.elsewhere.clear();
+        self.truth.is_damaged = true;
         // A flipped bit may fall in garbage, or in the last frame, where it looks like a torn write.
         for _ in 0..rng.u32(1..=4) {
             self.data.flip_bit(rng.u64(..));

@@ -73,6 +73,22 @@ impl<H: Host> World<H> {
         machine.loss = machine.loss.max(Some(loss));
     }
 
+    /// Any number of intact disks may move. But a witness of a disk that has since been swapped shows a loss, however
+    /// long ago that was, and so is rationed like one.
+    pub(super) fn relocate(&mut self, id: NodeId) {
+        if self.machines[id].process.is_none() {
+            return;
+        }
+        self.io.tally.count(Count::Relocations);
+        self.kill(id);
+        let (may_show_loss, machine) = (self.may_lose_data(id), &mut self.machines[id]);
+        if machine.disk.relocate(may_show_loss, &mut self.io.rng) {
+            machine.loss = machine.loss.max(Some(DataLoss::Evident));
+        }
+        self.reset_clock(id);
+        self.start(id);
+    }
+
     /// Only one replaced machine is kept, and only while the members stay the same. Two that came back, or one and a
     /// removed member, could make a majority with a laggard, and nothing in it could show that it was out of date.
     pub(super) fn replace(&mut self, victim: NodeId) {

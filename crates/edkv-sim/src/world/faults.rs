@@ -46,15 +46,17 @@ pub(crate) enum Fault {
     ChangeMembers,
     /// A majority of the disks lose data, each in a way that shows.
     Disaster,
+    /// The victim's disk goes to another host, as a pod's volume does, and may meet a witness that it left there.
+    Relocate,
 }
 
 impl Fault {
     /// A seed weighs them in this order, so another order would change what every seed means.
     #[rustfmt::skip]
-    pub(crate) const ALL: [Self; 20] = [
+    pub(crate) const ALL: [Self; 21] = [
         Self::Isolate, Self::Split, Self::Fray, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
         Self::Crash, Self::Reboot, Self::PowerCut, Self::OldDisk, Self::EmptyDisk, Self::DamagedDisk, Self::Replace,
-        Self::HandOver, Self::ChangeMembers, Self::Disaster, Self::Kill, Self::Backlog,
+        Self::HandOver, Self::ChangeMembers, Self::Disaster, Self::Kill, Self::Backlog, Self::Relocate,
     ];
 }
 
@@ -92,6 +94,8 @@ impl<H: Host> World<H> {
             }
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => self.spoil_disk(fault, id),
             Fault::Replace => self.replace(id),
+            Fault::Relocate if self.io.rng.percent(80) => self.relocate(id),
+            Fault::Relocate => self.scenario.machines().for_each(|id| self.relocate(id)),
             Fault::HandOver => {
                 let successor = self.any_machine();
                 self.scenario.machines().for_each(|id| self.feed(id, Input::HandOver(shard, successor)));

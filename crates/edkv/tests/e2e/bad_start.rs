@@ -22,7 +22,7 @@ fn serve_with(cluster: &Cluster, text: &str, node: &str, data: &Path) -> Result<
     fs::write(&file, text)?;
     let mut command = Command::new(EDKV);
     command.args(["serve", "--threads", "1", "--node", node]).arg("--cluster").arg(file).arg("--data").arg(data);
-    command.arg("--witness").arg(cluster.node("a0").witness_dir().with_file_name("other"));
+    command.arg("--runtime-dir").arg(cluster.node("a0").witness_dir().with_file_name("other"));
     Ok(command)
 }
 

@@ -214,7 +214,7 @@ fn an_added_node_with_an_empty_disk_and_the_old_cluster_file_waits_for_those_who
 
     let flags = format!("serve --node a1 --cluster cluster.toml --listen-peer {}", added.addresses().listen_peer);
     let mut serve = cluster.tool(&flags.split(' ').collect::<Vec<_>>())?;
-    added.start_stand_in(serve.arg("--data").arg(added.data_dir()).arg("--witness").arg(added.witness_dir()))?;
+    added.start_stand_in(serve.arg("--data").arg(added.data_dir()).arg("--runtime-dir").arg(added.witness_dir()))?;
     wait_until("a1 to have asked", || Ok(added.log().contains("has no [[node]]")))?;
     cluster.nodes().iter().try_for_each(Node::start)?;
     cluster.wait_ready()

@@ -121,9 +121,9 @@ fn a_reader_that_has_gone_is_no_failure() -> Result<()> {
 #[test]
 fn bash_completes_a_flag() -> Result<()> {
     let script = format!(
-        "source <({EDKV} completions bash); COMP_WORDS=(edkv serve --wit); COMP_CWORD=2; \
-         _edkv edkv --wit serve; echo $COMPREPLY"
+        "source <({EDKV} completions bash); COMP_WORDS=(edkv serve --runt); COMP_CWORD=2; \
+         _edkv edkv --runt serve; echo $COMPREPLY"
     );
-    assert_eq!(Command::new("bash").args(["-c", &script]).output()?.stdout, b"--witness\n");
+    assert_eq!(Command::new("bash").args(["-c", &script]).output()?.stdout, b"--runtime-dir\n");
     Ok(())
 }

@@ -16,7 +16,7 @@ exec 2>&1
 set -ex
 trap 'status=$?; set +e; kill -9 $(jobs -p); [ $status = 0 ] || tail *.log; exit $status' EXIT
 edkv() {
-    if [ "$1" = serve ]; then exec "$EDKV" "$@" --witness "$WITNESS" --threads 1; fi
+    if [ "$1" = serve ]; then exec "$EDKV" "$@" --runtime-dir "$WITNESS" --threads 1; fi
     "$EDKV" "$@" --timeout 60s
 }
 "#;

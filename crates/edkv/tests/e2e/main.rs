@@ -26,3 +26,4 @@ mod strangers;
 mod support;
 mod transactions;
 mod window;
+mod witness;

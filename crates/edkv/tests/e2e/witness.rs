@@ -1,0 +1,88 @@
+//! What a node makes of its runtime directory, and who may read its files.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use edkv_lab::Node;
+
+use crate::support::{Records, Router, single, small, start};
+
+/// Gives a stopped node the runtime directory of its other host.
+fn change_host(node: &Node) -> Result<()> {
+    let here = node.witness_dir();
+    let (there, between) = (here.with_extension("there"), here.with_extension("between"));
+    fs::rename(&here, &between)?;
+    if there.exists() {
+        fs::rename(&there, &here)?;
+    }
+    Ok(fs::rename(between, there)?)
+}
+
+fn warns_of(node: &Node, words: &str) -> bool {
+    node.log().lines().any(|line| line.contains("WARN") && line.contains(words))
+}
+
+#[test]
+fn intact_disks_that_all_return_to_earlier_hosts_need_no_operator() -> Result<()> {
+    let cluster = start(small())?;
+    let mut router = Router::new(&cluster);
+    for count in [100, 200, 300] {
+        router.save(&Records::small(count - 100..count))?;
+        cluster.kill_all();
+        cluster.nodes().iter().try_for_each(|node| change_host(node).and_then(|()| node.start()))?;
+        cluster.wait_ready()?;
+        router.check(&Records::small(0..count))?;
+    }
+    assert!(!cluster.nodes().iter().any(|node| node.log().contains("lost data")));
+    Ok(())
+}
+
+#[test]
+fn an_old_copy_of_a_disk_is_a_warning() -> Result<()> {
+    let cluster = start(small())?;
+    let node = cluster.node("b0");
+    node.kill();
+    node.save_disk()?;
+    node.start()?;
+    cluster.wait_ready()?;
+    node.kill();
+    node.restore_disk()?;
+    node.start()?;
+    cluster.wait_ready()?;
+    assert!(warns_of(node, "has lost data"), "{}", node.log());
+    Ok(())
+}
+
+#[test]
+fn a_link_planted_in_place_of_the_witness_is_not_followed() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, victim) = (cluster.node("a0"), cluster.dir().join("victim"));
+    node.kill();
+    let witness = fs::read_dir(node.witness_dir())?.next().context("there is no witness")??.path();
+    fs::write(&victim, "precious")?;
+    fs::remove_file(&witness)?;
+    symlink(&victim, witness)?;
+    node.start()?;
+    cluster.wait_ready()?;
+    assert_eq!(fs::read(victim)?, b"precious");
+    assert!(warns_of(node, "symbolic link"), "{}", node.log());
+    Ok(())
+}
+
+fn check_private(path: &Path) -> Result<()> {
+    let mode = path.metadata()?.mode();
+    ensure!(mode & 0o077 == 0, "{} has mode {mode:o}", path.display());
+    if path.is_dir() { fs::read_dir(path)?.try_for_each(|entry| check_private(&entry?.path())) } else { Ok(()) }
+}
+
+#[test]
+fn data_witness_and_backups_are_private_to_their_owner() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, backup) = (cluster.node("a0"), cluster.dir().join("backup"));
+    Router::new(&cluster).save(&Records::small(0..100))?;
+    assert!(cluster.tool(&["backup", &backup.to_string_lossy()])?.output()?.status.success());
+    node.stop()?;
+    [node.data_dir(), node.witness_dir(), backup].iter().try_for_each(|path| check_private(path))
+}
