@@ -45,6 +45,8 @@ pub struct Cut {
     pub epoch: Term,
     /// Its last surviving entry.
     pub last: Index,
+    /// The start of the next epoch. A sync from here passes over this cut, and over no other.
+    pub resume: Receipt,
 }
 
 /// What became of a receipt.
@@ -168,7 +170,8 @@ impl Ledger {
     }
 
     fn cut_of(&self, place: usize) -> Option<Cut> {
-        let epoch = self.epochs[place];
-        (epoch.ending == Some(Ending::Cut)).then(|| Cut { epoch: epoch.term, last: self.last_of(place) })
+        let (epoch, next) = (self.epochs[place], self.epochs.get(place + 1)?);
+        let resume = Receipt { history: self.history?, epoch: next.term, index: next.first };
+        (epoch.ending == Some(Ending::Cut)).then(|| Cut { epoch: epoch.term, last: self.last_of(place), resume })
     }
 }

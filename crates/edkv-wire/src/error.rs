@@ -48,7 +48,7 @@ pub struct Loss {
     pub epoch: u64,
     /// The last index of that epoch to survive.
     pub last_index: u64,
-    /// A receipt of the current epoch, to sync from once the loss has been dealt with.
+    /// A receipt from just after the cut, to sync from once the loss has been dealt with. That sync reports the next cut.
     pub resume: Receipt,
 }
 

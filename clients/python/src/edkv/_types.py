@@ -51,7 +51,10 @@ class Answer(Generic[T]):
 
 @dataclass(frozen=True)
 class Loss:
-    """A cut: all that `epoch` acknowledged after `last_index` is gone. `resume` is a receipt of the current epoch."""
+    """A cut: all that `epoch` acknowledged after `last_index` is gone.
+
+    `resume` is a receipt from just after the cut: a sync from it reports the next cut, if there has been one.
+    """
 
     epoch: int
     last_index: int

@@ -131,7 +131,6 @@ impl Shard {
     }
 
     fn lost(&self, cut: Cut) -> Verdict {
-        let resume = self.replica.ledger().receipt().expect("an epoch follows every cut");
-        Verdict::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.for_client(resume) })
+        Verdict::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.for_client(cut.resume) })
     }
 }

@@ -196,7 +196,9 @@ impl Checker<'_> {
 
     fn cut_of(&self, epoch: Term) -> Option<Cut> {
         let (last, ending) = self.end_of(epoch)?;
-        (ending == Some(Ending::Cut)).then_some(Cut { epoch, last })
+        let next = self.truth.epochs().iter().find(|next| next.term > epoch)?;
+        let resume = Receipt { history: self.truth.history()?, epoch: next.term, index: last + 1 };
+        (ending == Some(Ending::Cut)).then_some(Cut { epoch, last, resume })
     }
 
     fn end_of(&self, epoch: Term) -> Option<(Index, Option<Ending>)> {

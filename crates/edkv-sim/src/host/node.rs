@@ -281,7 +281,9 @@ fn reply(verdict: Verdict, is_sync: bool) -> Reply {
     match verdict {
         Verdict::Durable(receipt) if is_sync => Reply::Synced(from_wire(receipt)),
         Verdict::Durable(_) => Reply::Durable,
-        Verdict::Lost(loss) => Reply::Lost(Cut { epoch: Term(loss.epoch), last: Index(loss.last_index) }),
+        Verdict::Lost(loss) => {
+            Reply::Lost(Cut { epoch: Term(loss.epoch), last: Index(loss.last_index), resume: from_wire(loss.resume) })
+        }
         Verdict::NeverIssued => Reply::NeverIssued,
     }
 }

@@ -6,8 +6,8 @@ use std::{fs, thread};
 use anyhow::Result;
 use edkv_cluster::{ClusterFile, Timing};
 use edkv_lab::{Congestion, Node, Options, Slowness, wait_for};
-use edkv_wire::key_for_shard;
 use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, Receipt, key_for_shard};
 
 use crate::support::{Records, Router, bulk, is_lost, is_refusal, led_by_a0, ok, receipt, small, start};
 
@@ -89,6 +89,28 @@ fn a_put_that_died_with_its_leader_is_reported_and_never_returns() -> Result<()>
     leader.start()?;
     cluster.wait_ready()?;
     check()
+}
+
+#[test]
+fn syncs_from_the_receipts_in_lost_errors_report_every_cut_in_turn() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (mut router, key) = (Router::new(&cluster), &key_for_shard(0, 6));
+    let mut from = receipt(&router.call(&["ED.MARK", key])?)?;
+    let mut unreported = Vec::new();
+    for _ in 0..3 {
+        unreported.push(receipt(&router.call(&["ED.SET", key, "at risk"])?)?.parse::<Receipt>()?.epoch);
+        cluster.node("a0").kill();
+        router.call(&["ED.SET", key, "led elsewhere", "DURABLE"])?;
+        cluster.node("a0").start()?;
+        cluster.wait_ready()?;
+    }
+    while let Reply::Error(ErrorReply::Lost(loss)) = router.call(&["ED.SYNC", key, &from])? {
+        assert!(loss.resume.epoch > loss.epoch, "{loss:?} would be reported for ever");
+        unreported.retain(|&epoch| epoch != loss.epoch);
+        from = loss.resume.to_string();
+    }
+    assert_eq!(unreported, [0; 0], "a sync succeeded over the cuts of these epochs");
+    Ok(())
 }
 
 #[test]
