@@ -15,7 +15,7 @@ use crate::clock;
 use crate::express::Express;
 use crate::lane::Lanes;
 use crate::metrics::Metrics;
-use crate::placing::{Host, Leaders};
+use crate::placing::{Availability, Host, Leaders};
 use crate::security::Security;
 use crate::serve::Options;
 use crate::shard::{Now, Shard, Urgency};
@@ -46,6 +46,7 @@ pub(crate) struct Node {
     pub(crate) express: Express,
     pub(crate) log: LogQueue,
     pub(crate) leaders: Leaders,
+    pub(crate) availability: Availability,
     pub(crate) metrics: Metrics,
     /// The memory that the keys of all its shards take.
     pub(crate) memory: AtomicU64,
@@ -96,6 +97,7 @@ impl Node {
             express,
             log: LogQueue::default(),
             leaders: Leaders::new(placement.groups().count()),
+            availability: Availability::new(placement.shards.len() as u32),
             metrics: Metrics::default(),
             memory: AtomicU64::new(0),
             stopping: AtomicBool::new(false),

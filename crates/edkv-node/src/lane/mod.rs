@@ -180,6 +180,10 @@ impl Lane {
             shard.note_links(|peer| self.links.state(peer, now.time));
             shard.narrow_window(round.is_narrow);
             charge.due = shard.collect(now, may_transfer, &mut self.output);
+            if shard.is_serving(now) {
+                // A leader that holds its lease but commits nothing has served only until its oldest speculative write.
+                self.node.availability.note(number, now.time, waited);
+            }
             charge.has_straggler = shard.replica().has_straggler(now.time);
             charge.is_transferring = shard.is_transferring();
             (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())

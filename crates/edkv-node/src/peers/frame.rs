@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
-use crate::placing::News;
+use crate::placing::{Ages, News};
 use crate::shard::Letter;
 
 /// Raised whenever a frame's encoding changes. Nodes of different versions refuse each other.
@@ -23,6 +23,8 @@ pub enum Frame {
     },
     /// Of leaders and of the placement.
     News(News),
+    /// How lately each shard has served.
+    Served(Ages),
 }
 
 impl Frame {

@@ -1,4 +1,5 @@
-//! Carrying [news](crate::placing::News) to a node's neighbours. When nothing changes, nothing is sent.
+//! Carrying [news](crate::placing::News) to a node's neighbours. When nothing changes, they are told only
+//! [which shards serve](Availability), twice a second.
 //!
 //! All of a node's neighbours may be down, and so may all who tell it. So while the next node in line is out of reach,
 //! the first one after it that answers is told in its place. Whichever nodes are down, the rest then form a ring.
@@ -19,8 +20,9 @@ use tokio::time::timeout;
 use super::Frame;
 use super::handshake::dial;
 use super::opening::send;
+use crate::clock;
 use crate::node::Node;
-use crate::placing::{Briefing, neighbours};
+use crate::placing::{Availability, Briefing, neighbours};
 
 /// The pause after each frame, in which a failover's many changes gather into the next. The loss of a zone sets every
 /// node talking at once, just when the network can least afford it, and this is what bounds that.
@@ -96,12 +98,14 @@ async fn brief(node: &Node, (mut stream, their_version): (Stream, u64)) -> io::R
         table.mark_unchanged();
         placements.mark_unchanged();
         let mut packet = Vec::new();
+        Frame::Served(node.availability.ages(clock::now().time)).encode(&mut packet);
         Frame::News(briefing.next(node)).encode(&mut packet);
         send(&mut stream, &packet).await?;
         tokio::time::sleep(GATHER).await;
         tokio::select! {
             changed = table.changed() => changed.map_err(io::Error::other)?,
             changed = placements.changed() => changed.map_err(io::Error::other)?,
+            () = tokio::time::sleep(Availability::GOSSIP_EVERY - GATHER) => {}
             ended = stream.read_u8() => return ended.map(drop),
         }
     }

@@ -44,6 +44,7 @@ pub(crate) async fn listen_to(
                     node.with_shard(shard, |shard| shard.receive(now, caller, letter));
                 }
                 Frame::News(news) => news.tell(&*node),
+                Frame::Served(ages) => node.availability.merge(now.time, ages),
             }
             if hearing.ends_with(size, || clock::now().time) {
                 tokio::task::yield_now().await;

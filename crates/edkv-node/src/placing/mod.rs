@@ -7,6 +7,7 @@
 //!               move         placement  and aimed                    it has arrived       move
 //! ```
 
+mod availability;
 mod leaders;
 mod news;
 mod registry;
@@ -17,6 +18,8 @@ use std::sync::Arc;
 use ed_raft::NodeId;
 use edkv_cluster::Placement;
 
+pub use self::availability::Ages;
+pub(crate) use self::availability::Availability;
 pub use self::leaders::{Leaders, Reign};
 pub use self::news::{Briefing, News, neighbours};
 pub use self::registry::{Outcome, Planning, take_order};

@@ -163,12 +163,29 @@ impl Session<'_> {
         self.out().verbatim(&text);
     }
 
-    /// The state is always `ok`: shards fail one by one, and a client that saw `fail` would stop using all of them.
+    /// Shards fail one by one, and ioredis connects to no cluster whose state is `fail`. So that state is kept for a
+    /// cluster in which no shard serves, and one that has lost only some is `degraded`. A shard that has no leader but
+    /// served a moment ago, as in an ordinary failover, counts as `pfail` and leaves the state alone, as in Redis.
     fn cluster_info(&mut self, placement: &Placement) {
-        let (nodes, shards) = (placement.nodes.len(), self.node.shards);
+        let (nodes, shards) = (placement.nodes.len(), placement.shards.len() as u32);
+        let [mut ok, mut pfail, mut fail] = [0; 3];
+        for shard in 0..shards {
+            let count = match self.node.reign(shard) {
+                _ if self.node.availability.has_failed(shard, self.now.time, nodes) => &mut fail,
+                (_, None) => &mut pfail,
+                (_, Some(_)) => &mut ok,
+            };
+            *count += slots_of(shard, shards).len();
+        }
+        let state = match (fail, ok + pfail) {
+            (0, _) => "ok",
+            (_, 0) => "fail",
+            _ => "degraded",
+        };
         self.out().verbatim(&format!(
-            "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
-             cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{nodes}\r\ncluster_size:{shards}\r\n"
+            "cluster_state:{state}\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{ok}\r\n\
+             cluster_slots_pfail:{pfail}\r\ncluster_slots_fail:{fail}\r\n\
+             cluster_known_nodes:{nodes}\r\ncluster_size:{shards}\r\n"
         ));
     }
 }

@@ -23,7 +23,7 @@ impl Shard {
         self.withholding.map_or(Ok(self.for_client(receipt)), Err)
     }
 
-    pub(super) fn is_serving(&self, now: Now) -> bool {
+    pub(crate) fn is_serving(&self, now: Now) -> bool {
         self.serving(now).is_ok()
     }
 

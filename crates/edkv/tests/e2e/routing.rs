@@ -3,9 +3,9 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use edkv_lab::{Cluster, Options, Threads, wait_for};
+use edkv_lab::{Cluster, Node, Options, State, Threads, wait_for};
 use edkv_wire::resp::Reply;
-use edkv_wire::{ErrorReply, key_for_shard, slot};
+use edkv_wire::{ErrorReply, SLOTS, key_for_shard, slot};
 
 use crate::support::{small, start};
 
@@ -44,6 +44,34 @@ fn any_node_names_any_leader_even_of_shards_that_it_has_no_part_in() -> Result<(
     cluster.node("a1").start()?;
     cluster.wait_ready()?;
     all_agree()
+}
+
+#[test]
+fn cluster_info_counts_the_slots_that_serve_even_on_a_node_that_holds_none_of_them() -> Result<()> {
+    // Nodes a0, b0 and c0 hold shard 0, and a1, b1 and c1 hold shard 1. The other three hold nothing.
+    let leader_zones = vec!["a".to_owned()];
+    let cluster = start(Options { shards: 2, nodes_per_zone: 3, leader_zones, threads: Threads::Each(1), ..small() })?;
+    let all_say = |state: &str, failed: u16| {
+        let expected =
+            [format!("state:{state}"), format!("slots_ok:{}", SLOTS - failed), format!("slots_fail:{failed}")];
+        wait_for(&format!("every node to say {expected:?}"), || {
+            cluster.nodes().iter().filter(|node| node.state() == State::Running).try_for_each(|node| {
+                let info = node.connect()?.call(&["CLUSTER", "INFO"])?;
+                let says = |field: &String| info.as_str().is_some_and(|info| info.contains(&format!("{field}\r")));
+                ensure!(expected.iter().all(says), "{} says {:?}", node.id(), info.as_str());
+                Ok(())
+            })
+        })
+    };
+    all_say("ok", 0)?;
+    // Nobody is left to tell of shard 0, and no connection closes.
+    cluster.replicas(0).for_each(Node::pause);
+    all_say("degraded", SLOTS / 2)?;
+    cluster.replicas(1).filter(|node| node.zone() != "a").for_each(Node::kill);
+    all_say("fail", SLOTS)?;
+    cluster.replicas(0).for_each(Node::resume);
+    cluster.replicas(1).filter(|node| node.zone() != "a").try_for_each(Node::start)?;
+    all_say("ok", 0)
 }
 
 #[test]
