@@ -153,6 +153,14 @@ class Scripted(unittest.TestCase):
         self.expect("ED.SYNC", "0-1-1")(receipt("0-1-1"))
         sync.result()
 
+    def test_a_sync_fails_if_a_write_that_it_waited_for_fails_in_another_thread(self):
+        self.begin(self.scope.put, X, "1")
+        reply = self.expect("ED.SET")
+        sync = self.begin(self.scope.sync)
+        self.assertRaises(futures.TimeoutError, sync.result, timeout=0.5)
+        reply("-OOM no room")
+        self.assertRaises(edkv.Rejected, sync.result)
+
     def test_a_sync_moves_on_only_from_what_it_covered(self):
         for met, then_from in (("0-2-6", "0-3-7"), ("0-1-1", "0-1-1")):
             self.put(X, "0-2-5")

@@ -24,21 +24,24 @@ class Start:
     """The scope cannot see the work done on a marked shard, so it is never finished with one."""
 
 
+@dataclass(eq=False)
+class UnderWay:
+    """An operation that has no outcome yet. A sync that waits for it keeps it, to see how it ended."""
+
+    failure: BaseException | None = None
+    """Only of a write or a mark. A failed read leaves nothing to cover."""
+
+
 class Ledger:
     def __init__(self) -> None:
         self.now = 0
         """Counts events, to tell which of two came first."""
-        self.under_way: set[int] = set()
+        self.under_way: set[UnderWay] = set()
         self.starts: dict[int, Start] = {}
         self._operations: deque[tuple[int, Operation]] = deque()
         self._truncated_at = 0
         self._losses: dict[int, Loss] = {}
         self._spoiled: Error | None = None
-
-    def begin(self) -> int:
-        self.now += 1
-        self.under_way.add(self.now)
-        return self.now
 
     def note(self, key: bytes | None, receipt: Receipt) -> None:
         self._lower_start(receipt)

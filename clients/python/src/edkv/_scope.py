@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
 from ._errors import Error, Lost, Rejected, Unavailable, Unknown
-from ._ledger import Ledger
+from ._ledger import Ledger, UnderWay
 from ._types import Answer, Data, Receipt, encode
 
 if TYPE_CHECKING:
@@ -53,7 +53,7 @@ class Scope:
 
     def mark(self, key: Data) -> None:
         """Marks the shard of `key`. From now on every sync covers all that anyone does there, through any client."""
-        with self._operation(writes=False):
+        with self._operation(writes=False, marks=True):
             receipt = self._client.mark(key)
             with self._lock:
                 self._ledger.note_mark(receipt)
@@ -74,12 +74,15 @@ class Scope:
         """Makes permanent every operation that the scope began before this call, in any thread.
 
         After `Lost` or `Unknown`, every later sync of this scope fails too: start the work again in a new one. After
-        `Unavailable` nothing is forgotten: sync again.
+        `Unavailable` nothing is forgotten: sync again. It is `Rejected` if a write or mark that it waited for fails.
         """
         with self._lock:
             earlier = set(self._ledger.under_way)
             self._lock.wait_for(lambda: earlier.isdisjoint(self._ledger.under_way))
             self._ledger.check_health()
+            for failed in (operation.failure for operation in earlier if operation.failure):
+                # Not `Unavailable`, which says to sync again. No sync will make that write.
+                raise Rejected(f"a write or mark that this sync waited for failed: {failed}") from failed
             origins, planned_at = [start.receipt for start in self._ledger.starts.values()], self._ledger.now
         failure = None
         try:
@@ -118,22 +121,22 @@ class Scope:
             self._ledger.note(encode(key), receipt)
 
     @contextmanager
-    def _operation(self, writes: bool) -> Iterator[None]:
+    def _operation(self, writes: bool, marks: bool = False) -> Iterator[None]:
+        operation = UnderWay()
         with self._lock:
-            began = self._ledger.begin()
+            self._ledger.under_way.add(operation)
         try:
             yield
-        except (Unavailable, Rejected):
-            raise
         except BaseException as error:
+            operation.failure = error if writes or marks else None
             # Whatever else stops a write, even Ctrl-C, may have come after it was sent.
-            if writes:
+            if writes and not isinstance(error, Unavailable | Rejected):
                 with self._lock:
                     self._ledger.spoil(Unknown(f"a write of this scope has an unknown outcome: {error!r}"))
             raise
         finally:
             with self._lock:
-                self._ledger.under_way.remove(began)
+                self._ledger.under_way.remove(operation)
                 self._lock.notify_all()
 
 

@@ -4,6 +4,7 @@
 //! begins. It copies a [`Plan`], and a start moves on only when a shard has confirmed it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, OnceLock};
 
 use edkv_wire::{Loss, Receipt};
 
@@ -15,11 +16,14 @@ const MAX_OPERATIONS: usize = 1024;
 /// Counts the ledger's events, to tell which of two came first.
 type Moment = u64;
 
+/// Set if an operation that must succeed does not. Every sync that waits for the operation holds a share.
+pub(super) type Failure = Arc<OnceLock<Error>>;
+
 #[derive(Default)]
 pub(super) struct Ledger {
     now: Moment,
     /// When each operation began that has no outcome yet.
-    under_way: BTreeSet<Moment>,
+    under_way: BTreeMap<Moment, Failure>,
     starts: BTreeMap<u32, Start>,
     /// The latest operations since the last successful sync, each with the moment of its receipt.
     operations: VecDeque<(Moment, Operation)>,
@@ -57,16 +61,20 @@ impl Ledger {
 
     pub(super) fn begin(&mut self) -> Moment {
         self.now += 1;
-        self.under_way.insert(self.now);
+        self.under_way.insert(self.now, Failure::default());
         self.now
     }
 
-    pub(super) fn end(&mut self, began: Moment) {
-        self.under_way.remove(&began);
+    pub(super) fn end(&mut self, began: Moment) -> Failure {
+        self.under_way.remove(&began).unwrap_or_default()
+    }
+
+    pub(super) fn under_way(&self) -> Vec<Failure> {
+        self.under_way.values().cloned().collect()
     }
 
     pub(super) fn has_ended_all_before(&self, moment: Moment) -> bool {
-        self.under_way.first().is_none_or(|&oldest| oldest > moment)
+        self.under_way.keys().next().is_none_or(|&oldest| oldest > moment)
     }
 
     pub(super) fn note(&mut self, key: Option<Vec<u8>>, receipt: Receipt) {
@@ -117,9 +125,13 @@ impl Ledger {
         })))
     }
 
-    pub(super) fn plan(&self) -> Result<Plan, Error> {
+    /// For a sync that has waited for the `earlier` operations.
+    pub(super) fn plan(&self, earlier: &[Failure]) -> Result<Plan, Error> {
         self.health()?;
-        // Not `Unavailable`, which says to try again: if the future was dropped, nobody ever will await it.
+        // Neither error is `Unavailable`, which says to sync again. No sync will make that write.
+        if let Some(error) = earlier.iter().find_map(|failure| failure.get()) {
+            return Err(Error::rejected(format!("a write or mark that this sync waited for failed: {error}")));
+        }
         if let Some((shard, _)) = self.unseen_failures.iter().find(|(_, count)| **count > 0) {
             return Err(Error::rejected(format!("a write or mark of shard {shard} failed, and nobody has awaited it")));
         }

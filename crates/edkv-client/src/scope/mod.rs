@@ -33,13 +33,16 @@ pub(crate) struct Ticket {
 impl Ticket {
     pub(crate) fn redeem(self, request: &Request, shard: u32, outcome: &Outcome) {
         self.ledger.send_modify(|ledger| {
-            ledger.end(self.number);
+            let failure = ledger.end(self.number);
             match outcome.as_ref().map(|response| response.value.receipt) {
                 Ok(Some(receipt)) if request.shape == Shape::Receipt => ledger.note_mark(receipt),
                 Ok(Some(receipt)) => ledger.note(Some(request.key().to_vec()), receipt),
                 Ok(None) => unreachable!("a scope makes only calls that earn a receipt"),
                 Err(unknown @ Error::Unknown { .. }) => ledger.spoil(unknown.clone()),
-                Err(_) if needs_success(request) => ledger.note_failure(shard),
+                Err(error) if needs_success(request) => {
+                    failure.get_or_init(|| error.clone());
+                    ledger.note_failure(shard);
+                }
                 Err(_) => {}
             }
         });
@@ -122,12 +125,16 @@ impl Scope {
     ///
     /// After [`Error::Lost`] or [`Error::Unknown`], every later sync of this scope fails too: start the work again in
     /// a new one. After [`Error::Unavailable`], or if the future is dropped, nothing is forgotten: sync again. It is
-    /// [`Error::Rejected`] for as long as a write or mark has failed that nobody has awaited.
+    /// [`Error::Rejected`] if a write or mark that it waited for fails, and for as long as one has failed that nobody
+    /// has awaited.
     pub async fn sync(&self) -> Result<(), Error> {
         let mut changes = self.ledger.subscribe();
-        let begun = changes.borrow().now();
-        let plan = changes.wait_for(|ledger| ledger.has_ended_all_before(begun)).await.map(|ledger| ledger.plan());
-        let plan = plan.expect("the scope holds the sender")?;
+        let (begun, earlier) = {
+            let ledger = changes.borrow();
+            (ledger.now(), ledger.under_way())
+        };
+        let ended = changes.wait_for(|ledger| ledger.has_ended_all_before(begun));
+        let plan = ended.await.expect("the scope holds the sender").plan(&earlier)?;
 
         let syncs: Vec<_> = plan.starts.iter().map(|&from| (from, self.client.sync(from))).collect();
         let mut result = Ok(());

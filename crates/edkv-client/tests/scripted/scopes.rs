@@ -155,7 +155,7 @@ async fn a_failed_write_fails_syncs_until_its_caller_has_seen_the_failure() {
     let (mut fake, _, scope) = start().await;
     let put = scope.put(X, "1");
     fake.next().await.fail("OOM no room");
-    assert!(scope.sync().await.is_err_and(|error| error.to_string().contains("nobody has awaited")));
+    assert!(scope.sync().await.is_err_and(|error| error.to_string().contains("write or mark")));
     assert!(matches!(put.await, Err(Error::Rejected(_))));
     scope.sync().await.unwrap();
 }
@@ -166,6 +166,18 @@ async fn a_sync_that_can_never_succeed_does_not_say_to_try_again() {
     drop(scope.put(X, "1"));
     fake.next().await.fail("OOM no room");
     assert!(matches!(scope.sync().await, Err(Error::Rejected(_))));
+}
+
+#[tokio::test]
+async fn a_sync_fails_if_a_write_that_it_waited_for_fails_in_another_task() {
+    let (mut fake, _, scope) = start().await;
+    let put = scope.put(X, "1");
+    let _read = scope.get(Z);
+    let sync = begin_sync(&scope).await;
+    fake.expect("a", &["ED.SET"]).await.fail("OOM no room");
+    put.await.unwrap_err();
+    fake.expect("a", &["ED.GET"]).await.fail("WRONGTYPE it is a hash");
+    assert!(matches!(sync.await.unwrap(), Err(Error::Rejected(_))));
 }
 
 #[tokio::test]
