@@ -480,3 +480,27 @@ The witness left on an earlier host named another run, which counted as a known 
 make first. Data and backups were readable by all. See [Outdated witnesses](outdated-witnesses.md).
 
 Found by trying an operator's and an intruder's steps on real nodes. Held by the tests in `e2e/witness.rs`, and `a_witness_that_another_user_could_have_planted_is_neither_written_nor_believed`.
+## ed-raft: the receipt in a `LOST` error skipped later cuts
+
+The error named the first cut, but carried a receipt of the current epoch. After two failovers, a caller who dealt with the first loss and synced from that receipt got
+success, and never heard of the second. The receipt is now the start of the epoch after the cut. It is part of `Cut`, so the simulator's checker works it out again for every verdict.
+
+Found by review, and shown on real nodes. Held by `syncs_from_the_receipts_in_lost_errors_report_every_cut_in_turn`.
+
+## Node: `CLUSTER INFO` said `ok` when no shard served
+
+See [What `CLUSTER INFO` says](what-cluster-info-says.md). Held by `cluster_info_counts_the_slots_that_serve_even_on_a_node_that_holds_none_of_them`.
+
+## Clients: a sync succeeded though a put that it waited for had failed
+
+In Python, the failure went only to the put's own thread. Rust had the same bug as a race: a failure held syncs back only until its own task had seen it. Now a sync keeps
+a share of each operation that it waits for, and is `Rejected` if a write or mark among them fails.
+
+Found by review in Python, and in Rust by writing the same test.
+
+## Recipes: the wrong shard was synced under `keyPrefix`, and `WRONGTYPE` was retried for 30 s
+
+ioredis adds its prefix only to commands that it knows, so `ED.MARK` and `ED.SYNC` named another key than the read did. node-redis has the same option and had the same bug.
+All four recipes took every error for one that might pass.
+
+Found by review. Held by `recipes_sync_the_shard_of_the_prefixed_key` and `no_recipe_repeats_a_read_that_cannot_succeed`.

@@ -2,14 +2,17 @@
 
 import { createInterface } from "node:readline";
 
-const [library, host, port, ...secrets] = process.argv.slice(2);
+const [library, keyPrefix, host, port, password, caFile] = process.argv.slice(2);
 const { connect, call, durably } = await import(`./recipes/${library}.js`);
-const redis = await connect(host, Number(port), ...secrets);
+const redis = await connect(host, Number(port), { password, caFile, keyPrefix });
 
 async function readAloud(key) {
-  const value = await redis.get(key);
-  console.log("read", value);
-  return value;
+  let value = "nothing";
+  try {
+    return (value = await redis.get(key));
+  } finally {
+    console.log("read", value);
+  }
 }
 
 async function count(key) {
@@ -25,6 +28,7 @@ async function find(pattern) {
 
 async function obey(order, key, ...rest) {
   if (order === "set") return redis.set(key, ...rest);
+  if (order === "GET") return redis.get(key);
   if (order === "count") return count(key);
   if (order === "find") return find(key);
   if (order === "bill") return `charged ${await durably(redis, key, () => readAloud(key))}`;

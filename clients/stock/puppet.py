@@ -9,9 +9,11 @@ redis = connect(host, int(port), *secrets)
 
 
 def read_aloud(key):
-    value = redis.get(key)
-    print("read", value, flush=True)
-    return value
+    value = "nothing"
+    try:
+        return (value := redis.get(key))
+    finally:
+        print("read", value, flush=True)
 
 
 def owner(slot):

@@ -2,8 +2,11 @@
 
 import time
 
+from redis import exceptions
 from redis.cluster import RedisCluster
-from redis.exceptions import RedisClusterException, RedisError
+
+MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
+NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 
 
 def connect(host, port, password=None, ca_file=None):
@@ -20,7 +23,8 @@ def durably(redis, key, read):
             value = read()
             redis.execute_command("ED.SYNC", key, mark)
             return value
-        except (RedisError, RedisClusterException):  # LOST, or no verdict: forget the value, and start again
-            if time.monotonic() > deadline:
+        except (exceptions.ResponseError, *NO_REPLY) as error:
+            # After a loss or without a verdict, forget the value and start again.
+            if not (isinstance(error, NO_REPLY) or error.status_code in MAY_PASS) or time.monotonic() > deadline:
                 raise
             time.sleep(0.05)

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use redis::cluster::ClusterClient;
 use redis::cluster_async::ClusterConnection;
 use redis::cluster_routing::{RoutingInfo, SingleNodeRoutingInfo};
-use redis::{RedisResult, TlsCertificates, TlsMode, cmd};
+use redis::{ErrorKind, RedisError, RedisResult, TlsCertificates, TlsMode, cmd};
 
 pub(crate) async fn connect(
     address: &str,
@@ -47,9 +47,16 @@ pub(crate) async fn durably<T>(
     let deadline = Instant::now() + Duration::from_secs(30);
     loop {
         match attempt().await {
-            // LOST, or no verdict: forget the value, and start again.
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(Duration::from_millis(50)).await,
+            // After a loss or without a verdict, forget the value and start again.
+            Err(error) if may_pass(&error) && Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(50)).await
+            }
             outcome => return outcome,
         }
     }
+}
+
+fn may_pass(error: &RedisError) -> bool {
+    matches!(error.code(), Some("LOST" | "TIMEOUT" | "TRYAGAIN" | "CLUSTERDOWN" | "MOVED"))
+        || matches!(error.kind(), ErrorKind::Io | ErrorKind::ClusterConnectionNotFound)
 }

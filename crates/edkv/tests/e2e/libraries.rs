@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `set key value` | the library's own `set` |
 //! | `count key` | adds 1 to a hash's field, in a `MULTI` |
-//! | `bill key` | the recipe: says `read VALUE` after each get, and then `charged VALUE` |
+//! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
 //! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
 //! | `owner key` | redis-py only: the nodes that `CLUSTER SHARDS` gives for the key |
 //! | anything else | sends it as a command |
@@ -20,11 +20,20 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Options, wait_for};
-use edkv_wire::key_for_shard;
+use edkv_wire::{Receipt, key_for_shard, shard_of, slot};
 use redis::cluster_async::ClusterConnection;
 use redis::{AsyncCommands, RedisResult};
 
 use crate::support::{CLIENTS, Process, Records, Router, address, losing, small, start};
+
+type Connect = fn(&Cluster) -> Result<Puppet>;
+
+const LIBRARIES: [(&str, Connect); 4] = [
+    ("redis-py", Puppet::redis_py),
+    ("ioredis", Puppet::ioredis),
+    ("node-redis", Puppet::node_redis),
+    ("redis-rs", Puppet::redis_rs),
+];
 
 #[test]
 fn redis_py_comes_through_a_handover_and_a_crash() -> Result<()> {
@@ -66,13 +75,7 @@ fn libraries_leave_a_leader_that_has_frozen() -> Result<()> {
 fn every_library_finds_the_keys_of_every_node() -> Result<()> {
     let cluster = start(small())?;
     Router::new(&cluster).save(&Records::small(0..100))?;
-    let libraries: [(_, fn(&Cluster) -> _); 4] = [
-        ("redis-py", Puppet::redis_py),
-        ("ioredis", Puppet::ioredis),
-        ("node-redis", Puppet::node_redis),
-        ("redis-rs", Puppet::redis_rs),
-    ];
-    libraries.into_iter().try_for_each(|(name, connect)| {
+    LIBRARIES.into_iter().try_for_each(|(name, connect)| {
         let mut puppet = connect(&cluster)?;
         // ioredis learns of the nodes only when it is first given a command.
         puppet
@@ -80,6 +83,52 @@ fn every_library_finds_the_keys_of_every_node() -> Result<()> {
             .and_then(|()| puppet.expect("find record:*", "100"))
             .context(name)
     })
+}
+
+#[test]
+fn no_recipe_repeats_a_read_that_cannot_succeed() -> Result<()> {
+    let cluster = start(small())?;
+    LIBRARIES.into_iter().try_for_each(|(name, connect)| {
+        let mut puppet = connect(&cluster)?;
+        puppet.expect(&format!("count {name}"), "1")?;
+        puppet.expect(&format!("bill {name}"), "read nothing").context(name)?;
+        let said = puppet.hear()?;
+        ensure!(said.starts_with("error") && said.contains("WRONGTYPE"), "{name} went on with {said:?}");
+        Ok(())
+    })
+}
+
+/// The other two libraries have no such option.
+#[test]
+fn recipes_sync_the_shard_of_the_prefixed_key() -> Result<()> {
+    for library in ["ioredis", "node-redis"] {
+        let cluster = start(losing())?;
+        let shard = |key: &str| shard_of(slot(key.as_bytes()), cluster.file().shards);
+        assert_ne!(shard("fares:trip:1"), shard("trip:1"));
+        let mut puppet = Puppet::script(&cluster, "stock/node", &["stock/puppet.js", library, "fares:"])?;
+        let mark: Receipt = puppet.ask("ED.MARK trip:1")?.parse()?;
+        assert_eq!(mark.shard, shard("fares:trip:1"), "{library}");
+        assert_eq!(
+            [puppet.ask("count trips")?, puppet.ask("count trips")?, puppet.ask("count trips")?],
+            ["1", "2", "3"]
+        );
+        crash(&cluster, &mut puppet).context(library)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn ioredis_connects_to_a_cluster_that_has_lost_only_some_shards() -> Result<()> {
+    let cluster = start(Options { shards: 3, replicas: 1, nodes_per_zone: 3, ..small() })?;
+    let (dead, seed) = (cluster.home_node(0), cluster.home_node(1));
+    dead.kill();
+    wait_for("the outage to show", || {
+        let info = seed.connect()?.call(&["CLUSTER", "INFO"])?;
+        ensure!(info.as_str().is_some_and(|info| !info.contains("cluster_state:ok")), "{info:?}");
+        Ok(())
+    })?;
+    let mut puppet = Puppet::seeded(&cluster, seed.id(), "stock/node", &["stock/puppet.js", "ioredis", ""])?;
+    puppet.expect(&format!("set {} amsterdam", key_for_shard(1, 3)), "OK")
 }
 
 #[test]
@@ -163,7 +212,11 @@ impl Puppet {
     }
 
     fn script(cluster: &Cluster, interpreter: &str, args: &[&str]) -> Result<Self> {
-        let (mut command, seed) = (Command::new(format!("{CLIENTS}/{interpreter}")), address(cluster, "b0"));
+        Self::seeded(cluster, "b0", interpreter, args)
+    }
+
+    fn seeded(cluster: &Cluster, seed: &str, interpreter: &str, args: &[&str]) -> Result<Self> {
+        let (mut command, seed) = (Command::new(format!("{CLIENTS}/{interpreter}")), address(cluster, seed));
         command.current_dir(CLIENTS).args(args).args(seed.split(':'));
         if let Some(secrets) = cluster.secrets() {
             command.arg(fs::read_to_string(&secrets.password_file)?).arg(secrets.authority.certificate());
@@ -176,11 +229,11 @@ impl Puppet {
     }
 
     fn ioredis(cluster: &Cluster) -> Result<Self> {
-        Self::script(cluster, "stock/node", &["stock/puppet.js", "ioredis"])
+        Self::script(cluster, "stock/node", &["stock/puppet.js", "ioredis", ""])
     }
 
     fn node_redis(cluster: &Cluster) -> Result<Self> {
-        Self::script(cluster, "stock/node", &["stock/puppet.js", "node-redis"])
+        Self::script(cluster, "stock/node", &["stock/puppet.js", "node-redis", ""])
     }
 
     fn redis_rs(cluster: &Cluster) -> Result<Self> {
@@ -226,9 +279,9 @@ async fn obey(redis: &mut ClusterConnection, order: &str, answers: &mut PipeWrit
         ["find", pattern] => redis.keys(pattern).await.map(|keys: Vec<String>| keys.len().to_string()),
         ["bill", key] => {
             let read_aloud = async |redis: &mut ClusterConnection| {
-                let fare: String = redis.get(key).await?;
-                writeln!(answers, "read {fare}")?;
-                Ok(fare)
+                let fare: RedisResult<String> = redis.get(key).await;
+                writeln!(answers, "read {}", fare.as_deref().unwrap_or("nothing"))?;
+                fare
             };
             Ok(format!("charged {}", recipe::durably(redis, key, read_aloud).await?))
         }
