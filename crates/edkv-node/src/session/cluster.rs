@@ -177,7 +177,7 @@ impl Session<'_> {
             };
             *count += slots_of(shard, shards).len();
         }
-        let state = match (fail, ok + pfail) {
+        let state = match (fail, ok) {
             (0, _) => "ok",
             (_, 0) => "fail",
             _ => "degraded",
