@@ -8,13 +8,14 @@
 //! assert!(report.violations.is_empty());
 //! ```
 //!
-//! From the top down: `scenario` is what the seed decides at the start; `world` is time, the network, the clients and
+//! From the top down: `scenario` and `hardware` are what the seed decides at the start; `world` is time, the network, the clients and
 //! the faults; a `host` is the code under test on one machine; `check` is what must hold. `cluster` is a second,
 //! wider and gentler world, for changes of placement. `docs/simulator.md` tells how to use it, and what it does not try.
 
 mod check;
 mod cluster;
 mod dice;
+mod hardware;
 mod host;
 mod model;
 mod scenario;
@@ -25,7 +26,7 @@ mod world;
 use std::convert::identity;
 
 pub use check::{Rule, Violation};
-pub use sweep::{Sweep, sweep};
+pub use sweep::{Sweep, Until, sweep};
 pub use tally::{Count, Tally};
 
 use crate::host::{Bare, Node};

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use edkv_sim::{Rule, Target};
+use edkv_sim::{Rule, Target, Until};
 
 /// Runs simulated clusters through faults, and checks every promise. Exits with 1 if one is broken.
 #[derive(Parser)]
@@ -23,8 +23,11 @@ struct Arguments {
     /// Pass over every failure that does not break this rule.
     #[arg(long, value_name = "RULE")]
     seek: Option<Rule>,
+    /// Go on after a failure, and count the seeds that break each rule.
+    #[arg(long, conflicts_with = "seek")]
+    keep_going: bool,
     /// Run this one seed, and print all that happens.
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from", "seek"])]
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from", "seek", "keep_going"])]
     replay: Option<u64>,
 }
 
@@ -36,8 +39,14 @@ fn main() -> ExitCode {
             // A panic in the code under test is reported as a violation.
             std::panic::set_hook(Box::new(|_| {}));
             let (began, seeds) = (Instant::now(), arguments.from..arguments.from.saturating_add(arguments.seeds));
-            let sweep = edkv_sim::sweep(arguments.target, seeds, arguments.threads, arguments.seek);
+            let usual = if arguments.keep_going { Until::End } else { Until::Failure };
+            let until = arguments.seek.map_or(usual, Until::Breach);
+            let sweep = edkv_sim::sweep(arguments.target, seeds, arguments.threads, until);
             println!("{}in {:.1?}", sweep.tally, began.elapsed());
+            for (rule, mut seeds) in sweep.failures.into_iter().filter(|_| arguments.keep_going) {
+                seeds.sort_unstable();
+                println!("{:>14}  broke {rule:?}, first {:?}", seeds.len(), &seeds[..seeds.len().min(8)]);
+            }
             sweep.failure
         }
     };

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// The keys of one shard. They are few, so that nearly every write is soon read.
 pub(crate) const KEYS: u8 = 6;
 
+/// The keys from this one on are hashes on a node, and keep their value in a field.
+pub(crate) const FIRST_HASH: u8 = 4;
+
 /// One command on one key. Values are numbers, so that a key which is added to sums up every write that survived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Step {
@@ -13,6 +16,8 @@ pub(crate) enum Step {
     /// 1 if the key is of any type.
     Type(u8),
     Set(u8, i64),
+    /// Sets a hash, and so many bytes of padding beside its value. It comes alone.
+    SetLarge(u8, i64, u32),
     Add(u8, i64),
     Delete(u8),
     /// Sets a time to live, in milliseconds.
@@ -29,9 +34,13 @@ impl Step {
     pub(crate) fn key(self) -> u8 {
         match self {
             Self::Get(key) | Self::Type(key) | Self::Delete(key) | Self::Watch(key) | Self::IfUnchanged(key) => key,
-            Self::Set(key, _) | Self::Add(key, _) | Self::Expire(key, _) => key,
+            Self::Set(key, _) | Self::SetLarge(key, ..) | Self::Add(key, _) | Self::Expire(key, _) => key,
             Self::CountAndScan => 0,
         }
+    }
+
+    pub(crate) fn padding(self) -> usize {
+        if let Self::SetLarge(.., bytes) = self { bytes as usize } else { 0 }
     }
 }
 
@@ -41,6 +50,14 @@ pub(crate) enum Request {
     Run(Vec<Step>),
     Sync(Option<Receipt>),
     Fate(Receipt),
+}
+
+impl Request {
+    /// Whether it is a put, whatever the keys hold.
+    pub(crate) fn always_writes(&self) -> bool {
+        let writes = |step: &Step| matches!(step, Step::Set(..) | Step::SetLarge(..) | Step::Add(..));
+        matches!(self, Self::Run(steps) if !matches!(steps[0], Step::IfUnchanged(_)) && steps.iter().any(writes))
+    }
 }
 
 /// An answer that says something. Refusals promise nothing, so they are left out.
@@ -92,12 +109,30 @@ impl Outcome {
 impl Keys {
     /// Runs `steps` as the entry at `index`.
     pub(crate) fn run(&mut self, steps: &[Step], index: Index, now_ms: u64) -> Outcome {
+        self.run_expiring(steps, index, now_ms, self.overdue(now_ms))
+    }
+
+    /// A bit for each key whose deadline has passed.
+    pub(crate) fn overdue(&self, now_ms: u64) -> u8 {
+        self.those(|key| key.expires_ms.is_some_and(|deadline| deadline < now_ms))
+    }
+
+    fn those(&self, is_one: impl Fn(&Key) -> bool) -> u8 {
+        (0..).zip(&self.0).map(|(place, key)| u8::from(is_one(key)) << place).sum()
+    }
+
+    /// The same as [`Self::run`], for a shard that takes just the keys in `expired` to be past their deadlines.
+    pub(crate) fn run_expiring(&mut self, steps: &[Step], index: Index, now_ms: u64, mut expired: u8) -> Outcome {
         if steps == [Step::CountAndScan] {
-            return self.count_and_scan(now_ms);
+            return self.count_and_scan(expired);
         }
         let mut outcome = Outcome { results: Vec::new(), wrote: false, rests_on: Index(0), lingering: 0 };
         for &step in steps {
             let key = &mut self.0[usize::from(step.key())];
+            if expired >> step.key() & 1 == 1 {
+                (key.value, key.expires_ms, key.is_watched) = (None, None, false);
+                expired ^= 1 << step.key();
+            }
             let (result, wrote) = key.run(step, now_ms);
             if wrote {
                 (key.written, key.is_watched) = (index, false);
@@ -112,14 +147,11 @@ impl Keys {
         outcome
     }
 
-    fn count_and_scan(&self, now_ms: u64) -> Outcome {
-        let those = |expired: bool| -> i64 {
-            let is_one = |key: &Key| key.value.is_some() && key.has_expired(now_ms) == expired;
-            (0..).zip(&self.0).map(|(place, key)| i64::from(is_one(key)) << place).sum()
-        };
-        let (live, rests_on) = (those(false), self.0.iter().map(|key| key.written).max().unwrap_or(Index(0)));
+    fn count_and_scan(&self, expired: u8) -> Outcome {
+        let live = i64::from(self.those(|key| key.value.is_some()) & !expired);
+        let rests_on = self.0.iter().map(|key| key.written).max().unwrap_or(Index(0));
         let results = vec![Some(live.count_ones().into()), Some(live)];
-        Outcome { results, wrote: false, rests_on, lingering: those(true) }
+        Outcome { results, wrote: false, rests_on, lingering: expired.into() }
     }
 
     pub(crate) fn holding(values: &[Option<i64>]) -> Self {
@@ -137,15 +169,8 @@ impl Keys {
 }
 
 impl Key {
-    fn has_expired(&self, now_ms: u64) -> bool {
-        self.expires_ms.is_some_and(|deadline| deadline < now_ms)
-    }
-
     /// What Redis would reply, and whether the key changed.
     fn run(&mut self, step: Step, now_ms: u64) -> (Option<i64>, bool) {
-        if self.has_expired(now_ms) {
-            (self.value, self.expires_ms, self.is_watched) = (None, None, false);
-        }
         let existed = self.value.is_some();
         match step {
             Step::Get(_) => (self.value, false),
@@ -156,7 +181,7 @@ impl Key {
                 (self.value, false)
             }
             Step::IfUnchanged(_) => (Some(self.is_watched.into()), false),
-            Step::Set(_, value) => {
+            Step::Set(_, value) | Step::SetLarge(_, value, _) => {
                 (self.value, self.expires_ms) = (Some(value), None);
                 (None, true)
             }

@@ -9,7 +9,8 @@ use ed_raft::{Config, NodeId, Window};
 use fastrand::Rng;
 
 use crate::dice::Dice;
-use crate::world::{Fault, Moment};
+use crate::hardware::Hardware;
+use crate::world::{Fault, Moment, Trial};
 
 #[derive(Debug)]
 pub(crate) struct Scenario {
@@ -25,6 +26,12 @@ pub(crate) struct Scenario {
     pub(crate) salvage: bool,
     pub(crate) shards: usize,
     pub(crate) config: Config,
+    /// Without it, all values are small, and no message or flush takes longer for its size.
+    pub(crate) hardware: Option<Hardware>,
+    /// What happens to the group once it has recovered.
+    pub(crate) trial: Option<Trial>,
+    /// The machines whose wall clocks may be wrong: a minority of any roster.
+    pub(crate) wrong_wall_clocks: Vec<NodeId>,
     /// How long the faults go on.
     pub(crate) length: Duration,
     /// Whether clocks may do anything but go back. Otherwise their rates differ by just under a tenth at most.
@@ -56,7 +63,23 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub(crate) fn draw(rng: &mut Rng, max_shards: usize, can_move: bool) -> Self {
+    pub(crate) fn draw(rng: &mut Rng, max_shards: usize, is_node: bool) -> Self {
+        let mut scenario = Self::draw_basics(rng, max_shards, is_node);
+        if rng.percent(25) {
+            scenario.add_hardware(rng, is_node);
+        }
+        if is_node && rng.percent(20) {
+            scenario.faults.push((Fault::Terminate, rng.pick(&[1, 3, 9])));
+        }
+        if is_node && !scenario.wild_clocks && rng.percent(15) {
+            let mut machines: Vec<NodeId> = scenario.machines().collect();
+            rng.shuffle(&mut machines);
+            scenario.wrong_wall_clocks = machines[..(scenario.fewest_voters as usize - 1) / 2].to_vec();
+        }
+        scenario
+    }
+
+    fn draw_basics(rng: &mut Rng, max_shards: usize, is_node: bool) -> Self {
         let founders = rng.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5]);
         let config = draw_config(rng);
         let lease = config.lease;
@@ -66,8 +89,11 @@ impl Scenario {
             founders,
             machines: founders + if changes_members { rng.u32(1..=2) } else { 0 },
             fewest_voters: if changes_members && rng.percent(30) { rng.u32(1..=founders) } else { founders },
-            moves: can_move && changes_members && rng.bool(),
+            moves: is_node && changes_members && rng.bool(),
             salvage: false,
+            hardware: None,
+            trial: None,
+            wrong_wall_clocks: Vec::new(),
             shards: rng.u32(1..=max_shards as u32) as usize,
             length: lease * rng.u32(15..60),
             wild_clocks: rng.percent(20),
@@ -88,13 +114,53 @@ impl Scenario {
         }
     }
 
+    fn add_hardware(&mut self, rng: &mut Rng, is_node: bool) {
+        let hardware = Hardware::draw(rng, self.config.lease);
+        self.hardware = Some(hardware);
+        self.faults.push((Fault::Defect, rng.pick(&[1, 3, 9])));
+        if rng.percent(60) {
+            self.add_trial(rng, is_node);
+        }
+        // The bounds that were drawn to be a few small entries' worth stay so.
+        let Config { window, batch_bytes, in_flight_bytes, buffer_bytes, .. } = &mut self.config;
+        for bytes in [&mut window.bytes, batch_bytes, in_flight_bytes, buffer_bytes] {
+            *bytes = if *bytes < 64 << 10 { *bytes } else { hardware.scaled(*bytes) };
+        }
+    }
+
+    /// A trial has the default settings, in proportion to its lease, and a group that can always recover.
+    fn add_trial(&mut self, rng: &mut Rng, is_node: bool) {
+        use Trial::*;
+        let trials = [HandOver, SickLeader, SickLeader, AllSlow, RollingRestart, RollingRestart, FullStop, Move];
+        self.trial = Some(rng.pick(if is_node { &trials } else { &trials[..4] }));
+        let lease = self.config.lease;
+        let window = Window { age: lease * 5 / 4, ..Window::default() };
+        self.config = Config { lease, heartbeat: lease / 5, stagger: lease / 4, window, ..Config::default() };
+        self.faults.retain(|&(fault, _)| fault != Fault::Disaster);
+        (self.moves, self.fewest_voters, self.flush) = (is_node, self.founders, self.flush.min(lease / 16));
+        if self.trial == Some(Move) {
+            self.machines = self.machines.max(self.founders + 1);
+        }
+        if rng.percent(70) {
+            self.length = Duration::ZERO;
+        }
+    }
+
     /// One shard that stays where it is, honest clocks, and no loss of data but what the operator's story has.
     pub(crate) fn for_salvage(mut self) -> Self {
         use Fault::{ChangeMembers, DamagedDisk, Disaster, EmptyDisk, OldDisk, Replace};
         self.faults
             .retain(|(it, _)| !matches!(it, OldDisk | EmptyDisk | DamagedDisk | Replace | ChangeMembers | Disaster));
         (self.machines, self.fewest_voters) = (self.founders, self.founders);
-        Self { salvage: true, moves: true, shards: 1, wild_clocks: false, ..self }
+        Self {
+            salvage: true,
+            moves: true,
+            shards: 1,
+            wild_clocks: false,
+            trial: None,
+            wrong_wall_clocks: Vec::new(),
+            ..self
+        }
     }
 
     pub(crate) fn has(&self, fault: Fault) -> bool {

@@ -1,5 +1,6 @@
 //! Many seeds, on many threads.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,10 +15,23 @@ pub struct Sweep {
     pub tally: Tally,
     /// The lowest seed that failed, however the threads happened to share the work.
     pub failure: Option<Report>,
+    /// The seeds that broke each rule, in no order.
+    pub failures: BTreeMap<Rule, Vec<u64>>,
 }
 
-/// Runs `seeds` until one fails or, with `seek`, until one breaks that rule.
-pub fn sweep(target: Target, seeds: Range<u64>, threads: Option<usize>, seek: Option<Rule>) -> Sweep {
+/// What ends a sweep early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Until {
+    /// A seed that breaks any rule.
+    Failure,
+    /// A seed that breaks this rule. Other failures are passed over.
+    Breach(Rule),
+    /// Nothing.
+    End,
+}
+
+/// Runs `seeds`, lowest first.
+pub fn sweep(target: Target, seeds: Range<u64>, threads: Option<usize>, until: Until) -> Sweep {
     let threads = threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     let (next, end) = (AtomicU64::new(seeds.start), AtomicU64::new(seeds.end));
     let sweep = Mutex::new(Sweep::default());
@@ -27,9 +41,15 @@ pub fn sweep(target: Target, seeds: Range<u64>, threads: Option<usize>, seek: Op
             let report = crate::run(target, seed, false);
             let mut sweep = sweep.lock().expect("no thread panics while it holds the lock");
             sweep.tally.merge(&report.tally);
-            let fails = report.violations.iter().any(|violation| seek.is_none_or(|rule| rule == violation.rule));
-            // A failure lowers the end, so that only earlier seeds go on.
-            if fails && seed < end.fetch_min(seed, Relaxed) {
+            let mut broken = report.violations.iter().map(|violation| violation.rule);
+            broken.clone().for_each(|rule| sweep.failures.entry(rule).or_default().push(seed));
+            let fails = broken.any(|rule| match until {
+                Until::Breach(sought) => rule == sought,
+                _ => !rule.is_known_to_fail(),
+            });
+            if fails && sweep.failure.as_ref().is_none_or(|lowest| seed < lowest.seed) {
+                // A lower end lets only earlier seeds go on.
+                end.fetch_min(if until == Until::End { u64::MAX } else { seed }, Relaxed);
                 sweep.failure = Some(report);
             }
         }

@@ -6,14 +6,14 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::process::Command;
 
-use edkv_sim::{Count, Tally, Target, run, sweep};
+use edkv_sim::{Count, Tally, Target, Until, run, sweep};
 
 const TARGETS: [(Target, u64); 4] =
     [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000), (Target::Cluster, 100)];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn pass(target: Target, first: u64, seeds: u64) -> Tally {
-    let sweep = sweep(target, first..first + seeds, None, None);
+    let sweep = sweep(target, first..first + seeds, None, Until::Failure);
     if let Some(failure) = sweep.failure {
         panic!("{failure}");
     }
@@ -24,8 +24,9 @@ fn must_reach(target: Target, count: Count) -> bool {
     use Count::*;
     let is_of_cluster = matches!(count, Orders | Removals | FaultsAmidMoves);
     let is_of_salvage = matches!(count, Backups | Restores | Recoveries | Supersessions);
+    let is_of_node = matches!(count, Moves | Deletions | WallClockJumps | LateExpiries | CleanStops | LossyStops);
     match target {
-        Target::Raft => !is_of_cluster && !is_of_salvage && !matches!(count, Moves | Deletions),
+        Target::Raft => !is_of_cluster && !is_of_salvage && !is_of_node,
         Target::Node => !is_of_cluster && !is_of_salvage,
         Target::Salvage => is_of_salvage || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
         Target::Cluster => is_of_cluster || matches!(count, Moves | Puts | Syncs | Gets),

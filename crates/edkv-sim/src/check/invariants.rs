@@ -38,6 +38,11 @@ impl Invariants {
         });
     }
 
+    /// The leaders of the terms after `term`, in order.
+    pub(crate) fn leaders_after(&self, term: Term) -> impl Iterator<Item = NodeId> {
+        self.leaders.range(term.next()..).map(|(_, &id)| id)
+    }
+
     /// `replica` has committed more, or has just started.
     pub(crate) fn on_committed(&mut self, replica: &Replica, violations: &mut Violations) {
         let ledger = replica.ledger();

@@ -8,10 +8,10 @@ use std::any::Any;
 use std::fmt;
 
 pub(crate) use invariants::Invariants;
-pub(crate) use promises::{Answer, Call, Transcript, check_promises};
+pub(crate) use promises::{Answer, Call, Transcript, check_promises, has_survived};
 
 /// Something that must hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Rule {
     /// Promises 1 and 4: all that a successful sync covers is durable by then, and stays so.
     Sync,
@@ -39,8 +39,28 @@ pub enum Rule {
     Superseded,
     /// Once the faults end, every member recovers and the group serves.
     Progress,
+    /// A stop, a move or a handover loses no acknowledged put while a majority is making progress.
+    Planned,
+    /// A stop that loses an acknowledged put says so.
+    SilentLoss,
+    /// While a minority is sick, a write becomes durable at least every 15 leases.
+    Outage,
+    /// A sick replica that has lost the lead does not get it back.
+    Flapping,
+    /// A group whose replicas are all equally slow holds no election.
+    NeedlessElection,
+    /// No key expires before its deadline while only a minority of wall clocks is wrong.
+    Expiry,
     /// The code under test never panics.
     NoPanic,
+}
+
+impl Rule {
+    /// Whether the product is known to break it. A sweep passes over such a rule, unless it seeks that rule.
+    pub(crate) fn is_known_to_fail(self) -> bool {
+        use Rule::*;
+        matches!(self, Planned | SilentLoss | Outage | Flapping | NeedlessElection | Expiry)
+    }
 }
 
 /// A breach of a rule.
@@ -69,13 +89,17 @@ impl Violations {
         }
     }
 
+    pub(crate) fn has(&self, rule: Rule) -> bool {
+        self.0.iter().any(|violation| violation.rule == rule)
+    }
+
     pub(crate) fn report_panic(&mut self, panic: &dyn Any) {
         let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         self.report(Rule::NoPanic, || words.unwrap_or("a panic").to_owned());
     }
 
     pub(crate) fn report(&mut self, rule: Rule, detail: impl FnOnce() -> String) {
-        if self.0.iter().all(|violation| violation.rule != rule) {
+        if !self.has(rule) {
             self.0.push(Violation { rule, detail: detail() });
         }
     }

@@ -31,6 +31,7 @@ pub(crate) struct Answer {
     pub(crate) reply: Reply,
     /// The clock of the host that gave it.
     pub(crate) clock: Time,
+    /// The true time of day.
     pub(crate) now_ms: u64,
     /// The furthest that any replica had committed.
     pub(crate) committed: Index,
@@ -48,6 +49,7 @@ struct Ran<'a> {
 struct Checker<'a> {
     truth: &'a Ledger,
     window: Window,
+    has_wrong_wall_clocks: bool,
     violations: &'a mut Violations,
     tally: &'a mut Tally,
 }
@@ -69,7 +71,8 @@ pub(crate) fn check_promises(
     violations: &mut Violations,
     tally: &mut Tally,
 ) {
-    let mut checker = Checker { truth, window: scenario.config.window, violations, tally };
+    let has_wrong_wall_clocks = !scenario.wrong_wall_clocks.is_empty();
+    let mut checker = Checker { truth, window: scenario.config.window, has_wrong_wall_clocks, violations, tally };
     let mut epochs: BTreeMap<Term, Vec<Ran>> = BTreeMap::new();
     // For each number of answers, the latest epoch to have run anything in so many.
     let mut latest_epochs = Vec::with_capacity(answers.len());
@@ -100,7 +103,8 @@ impl Checker<'_> {
         let (mut keys, mut surviving, mut last_write) = (inherited, inherited, Index(0));
         let mut lost = Vec::new();
         for ran @ &Ran { answer, steps, results, receipt, .. } in epoch {
-            let expected = keys.run(steps, receipt.index, answer.now_ms);
+            let expired = self.check_expiry(keys, ran);
+            let expected = keys.run_expiring(steps, receipt.index, answer.now_ms, expired);
             let said = || format!("request {}, {steps:?}, got {results:?} with {}", answer.call, Words(&receipt));
             self.violations.require(expected.allows(results), Rule::History, || {
                 format!("{}, but the history says {:?}", said(), expected.results)
@@ -116,6 +120,9 @@ impl Checker<'_> {
                 format!("{}, after a write at {last_write}", said())
             });
             last_write = receipt.index;
+            if steps[0].padding() > 0 {
+                self.tally.count(Count::LargePuts);
+            }
             if self.survived(receipt) {
                 surviving = keys;
             } else {
@@ -125,6 +132,27 @@ impl Checker<'_> {
         }
         self.check_window(&lost);
         surviving.unwatched()
+    }
+
+    /// Returns a bit for each key that the shard took to have expired. With true wall clocks, those must be just the
+    /// overdue keys. With a wrong one, a key may expire late but never early: the fewest that explain the results count.
+    fn check_expiry(&mut self, keys: Keys, &Ran { answer, steps, results, receipt, .. }: &Ran) -> u8 {
+        let overdue = keys.overdue(answer.now_ms);
+        if !self.has_wrong_wall_clocks {
+            return overdue;
+        }
+        let explains =
+            |&expired: &u8| { keys }.run_expiring(steps, receipt.index, answer.now_ms, expired).allows(results);
+        let subsets_of = |bits: u8| (0..=bits).filter(move |subset| subset & !bits == 0);
+        let expired = subsets_of(overdue).chain(subsets_of(keys.overdue(u64::MAX))).find(explains).unwrap_or(overdue);
+        self.violations.require(expired & !overdue == 0, Rule::Expiry, || {
+            let key = (expired & !overdue).trailing_zeros();
+            format!("request {}, {steps:?}, got {results:?}: key {key} expired before its deadline", answer.call)
+        });
+        if !explains(&overdue) && expired & !overdue == 0 {
+            self.tally.count(Count::LateExpiries);
+        }
+        expired
     }
 
     /// Once a later epoch has answered, a put that it lacks is lost, and no call that arrives afterwards may read it.
@@ -143,7 +171,8 @@ impl Checker<'_> {
         let (first, last) = (first.receipt, lost[lost.len() - 1].receipt);
         // The last of them was taken while all the others were in the tail.
         let (tail, window) = (last.index.since(first.index), self.window);
-        let fits = tail < window.entries && (tail + 1) * Entry::OVERHEAD <= window.bytes && age < window.age;
+        let bytes = (tail + 1) * Entry::OVERHEAD + lost.iter().map(|ran| ran.steps[0].padding() as u64).sum::<u64>();
+        let fits = tail < window.entries && (tail == 0 || bytes <= window.bytes) && age < window.age;
         self.violations.require(fits, Rule::Window, || {
             format!("{} to {} were lost, acknowledged over {age:?}, despite {window:?}", Words(&first), Words(&last))
         });
@@ -187,24 +216,28 @@ impl Checker<'_> {
         });
     }
 
-    // The ledger's own verdicts are under test, so these work them out again from its table.
-
     fn survived(&self, receipt: Receipt) -> bool {
-        Some(receipt.history) == self.truth.history()
-            && self.end_of(receipt.epoch).is_some_and(|(last, _)| receipt.index <= last)
+        has_survived(self.truth, receipt)
     }
 
     fn cut_of(&self, epoch: Term) -> Option<Cut> {
-        let (last, ending) = self.end_of(epoch)?;
+        let (last, ending) = end_of(self.truth, epoch)?;
         let next = self.truth.epochs().iter().find(|next| next.term > epoch)?;
         let resume = Receipt { history: self.truth.history()?, epoch: next.term, index: last + 1 };
         (ending == Some(Ending::Cut)).then_some(Cut { epoch, last, resume })
     }
+}
 
-    fn end_of(&self, epoch: Term) -> Option<(Index, Option<Ending>)> {
-        let epochs = self.truth.epochs();
-        let place = epochs.binary_search_by_key(&epoch, |epoch| epoch.term).ok()?;
-        let last = epochs.get(place + 1).map_or(self.truth.last().index, |next| next.first.previous());
-        Some((last, epochs[place].ending))
-    }
+// The ledger's own verdicts are under test, so these work them out again from its table.
+
+pub(crate) fn has_survived(truth: &Ledger, receipt: Receipt) -> bool {
+    Some(receipt.history) == truth.history()
+        && end_of(truth, receipt.epoch).is_some_and(|(last, _)| receipt.index <= last)
+}
+
+fn end_of(truth: &Ledger, epoch: Term) -> Option<(Index, Option<Ending>)> {
+    let epochs = truth.epochs();
+    let place = epochs.binary_search_by_key(&epoch, |epoch| epoch.term).ok()?;
+    let last = epochs.get(place + 1).map_or(truth.last().index, |next| next.first.previous());
+    Some((last, epochs[place].ending))
 }

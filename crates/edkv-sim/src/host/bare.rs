@@ -10,7 +10,7 @@ use ed_raft::{
 use fastrand::Rng;
 
 use super::bare_disk::{BareDisk, Record};
-use super::{Host, Io, Ticket};
+use super::{Host, Io, Ticket, entry_bytes};
 use crate::Count;
 use crate::dice::Dice;
 use crate::model::{Keys, Reply, Request, Step};
@@ -29,8 +29,10 @@ pub(crate) struct Bare {
     /// The snapshots on their way, each with the time at which to give it up.
     transfers: Vec<(NodeId, Time)>,
     unflushed: Vec<Record>,
-    /// The last write collected, and the last put on the disk.
+    /// The last write collected.
     collected: WriteId,
+    /// How many records the next flush takes, and the last write among them.
+    flushing: (usize, WriteId),
     on_disk: WriteId,
     /// Kept for its memory.
     messages: Vec<Message>,
@@ -60,6 +62,7 @@ impl Host for Bare {
             transfers: Vec::new(),
             unflushed: Vec::new(),
             collected: WriteId(0),
+            flushing: (0, WriteId(0)),
             on_disk: WriteId(0),
             messages: Vec::new(),
         }
@@ -122,6 +125,7 @@ impl Host for Bare {
     }
 
     fn work(&mut self, io: &mut Io<Packet>) {
+        self.replica.note_links(|peer| io.link_to(peer));
         self.replica.tick(io.now);
         self.replica.poll_messages(io.now, &mut self.messages);
         io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));
@@ -146,10 +150,15 @@ impl Host for Bare {
         !self.unflushed.is_empty()
     }
 
+    fn begin_flush(&mut self) -> u64 {
+        self.flushing = (self.unflushed.len(), self.collected);
+        self.unflushed.iter().map(Record::entry_bytes).sum()
+    }
+
     fn flush(&mut self, disk: &mut BareDisk, _: &mut Io<Packet>) {
-        self.unflushed.drain(..).for_each(|record| disk.store(record));
+        self.unflushed.drain(..self.flushing.0).for_each(|record| disk.store(record));
         disk.raise_witness();
-        self.on_disk = self.collected;
+        self.on_disk = self.flushing.1;
     }
 
     fn flushed(&mut self, io: &mut Io<Packet>) {
@@ -176,7 +185,9 @@ impl Bare {
         let receipt = if outcome.wrote {
             // Watches are the leader's own affair.
             let steps: Vec<_> = steps.iter().filter(|step| !matches!(step, Step::IfUnchanged(_))).collect();
-            self.replica.propose(io.now, postcard::to_stdvec(&(steps, io.now_ms)).expect("steps encode").into())?
+            let mut data = postcard::to_stdvec(&(&steps, io.now_ms)).expect("steps encode");
+            data.resize(data.len() + steps[0].padding(), 0);
+            self.replica.propose(io.now, data.into())?
         } else {
             Receipt { index: committed.index.max(outcome.rests_on), ..committed }
         };
@@ -226,6 +237,19 @@ impl Bare {
                 Request::Run(_) => unreachable!("steps never wait"),
             };
             io.replies.push((ticket, reply));
+        }
+    }
+}
+
+impl super::Packet for Packet {
+    fn is_control(&self) -> bool {
+        matches!(self, Self::Message(message) if message.body.is_express())
+    }
+
+    fn payload_bytes(&self) -> u64 {
+        match self {
+            Self::Message(message) => entry_bytes(message),
+            Self::Snapshot(_) => size_of::<Keys>() as u64,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The bare host's disk and witness: what `edkv-log` promises, without its files.
 
-use ed_raft::{Boot, Stored, Write};
+use ed_raft::{Boot, Entry, Stored, Write};
 use fastrand::Rng;
 
 use super::Disk;
@@ -13,6 +13,12 @@ pub(super) enum Record {
     Write(Write, Option<Keys>),
     /// Takes the place of all before it.
     Checkpoint(Stored, Keys),
+}
+
+impl Record {
+    pub(super) fn entry_bytes(&self) -> u64 {
+        if let Self::Write(write, _) = self { write.entries.iter().map(Entry::size).sum() } else { 0 }
+    }
 }
 
 #[derive(Clone, Default)]

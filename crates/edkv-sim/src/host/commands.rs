@@ -6,10 +6,7 @@ use edkv_store::{Context, Scan, Snapshot, Store, Transaction, Watch, lookup};
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
-use crate::model::{KEYS, Step};
-
-/// The keys from this one on are hashes, which keep their value in a field.
-const FIRST_HASH: u8 = 4;
+use crate::model::{FIRST_HASH, KEYS, Step};
 
 /// A client's watches on one shard.
 #[derive(Default)]
@@ -96,10 +93,14 @@ fn perform(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<
             call(&format!("PERSIST k{key}"));
             None
         }
+        (Step::SetLarge(key, value, bytes), _) => {
+            call(&format!("HSET k{key} padding {}", "x".repeat(bytes as usize)));
+            perform(Step::Set(key, value), is_unchanged, call)
+        }
         (Step::Add(key, amount), false) => call(&format!("INCRBY k{key} {amount}")),
         (Step::Add(key, amount), true) => call(&format!("HINCRBY k{key} f {amount}")),
         (Step::Delete(key), false) => call(&format!("DEL k{key}")),
-        (Step::Delete(key), true) => call(&format!("HDEL k{key} f")),
+        (Step::Delete(key), true) => call(&format!("HDEL k{key} f padding")).map(|fields| fields.min(1)),
         (Step::Expire(key, life_ms), _) => call(&format!("PEXPIRE k{key} {life_ms}")),
         (Step::IfUnchanged(key), _) => {
             call(&format!("EXISTS k{key}"));

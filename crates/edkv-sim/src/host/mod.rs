@@ -5,12 +5,13 @@ mod bare_disk;
 mod commands;
 mod node;
 mod node_disk;
+mod stopping;
 
 use std::fmt::Display;
 
 pub(crate) use bare::Bare;
 pub(crate) use commands::{call, chunks_of, values_in};
-use ed_raft::{Change, Message, NodeId, Replica, Time};
+use ed_raft::{Body, Change, Entry, LinkState, Message, NodeId, Replica, Time};
 use edkv_node::shard::{Now, Target};
 use fastrand::Rng;
 pub(crate) use node::Node;
@@ -25,11 +26,11 @@ pub(crate) trait Host: Sized {
     /// What outlives the process.
     type Disk: Disk;
     /// What hosts send each other.
-    type Packet: Clone + Display;
+    type Packet: Packet;
     /// The most shards that it can hold.
     const MAX_SHARDS: usize;
-    /// Whether it changes a shard's members by itself, when it is given a target.
-    const CAN_MOVE: bool = false;
+    /// Whether it is a whole node: one that moves shards, stops in good order and expires keys by itself.
+    const IS_NODE: bool = false;
 
     /// `founds` says for each shard whether the machine takes itself for one of its first members.
     fn start(
@@ -50,6 +51,12 @@ pub(crate) trait Host: Sized {
     fn hand_over(&mut self, shard: usize, successor: NodeId, io: &mut Io<Self::Packet>);
     /// Warns that it will be stopped. The second warning is the last.
     fn retire(&mut self, io: &mut Io<Self::Packet>);
+    /// Begins a stop that takes as long as the host sees fit, as on `SIGTERM`.
+    fn terminate(&mut self, _: &mut Io<Self::Packet>) {}
+    /// How that stop ended, once it has.
+    fn exit(&self) -> Option<Exit> {
+        None
+    }
     /// Returns whether it began.
     fn change(&mut self, shard: usize, change: Change, io: &mut Io<Self::Packet>) -> bool;
     /// Says where a shard should be.
@@ -71,7 +78,9 @@ pub(crate) trait Host: Sized {
     fn deadline(&self) -> Time;
 
     fn has_writes(&self) -> bool;
-    /// Puts its writes on the disk. It does not know that until [`Host::flushed`].
+    /// Chooses all its writes so far for the next flush, and returns their size.
+    fn begin_flush(&mut self) -> u64;
+    /// Puts those writes on the disk. It does not know that until [`Host::flushed`].
     fn flush(&mut self, disk: &mut Self::Disk, io: &mut Io<Self::Packet>);
     fn flushed(&mut self, io: &mut Io<Self::Packet>);
 
@@ -79,6 +88,25 @@ pub(crate) trait Host: Sized {
     fn replica(&self, shard: usize) -> &Replica;
     /// The committed value of every key, which no client can see on a follower. Nothing counts as expired.
     fn committed(&mut self, shard: usize) -> Vec<Option<i64>>;
+}
+
+/// What the network must know of a message.
+pub(crate) trait Packet: Clone + Display {
+    /// Whether it takes the connection that entries and snapshots never use.
+    fn is_control(&self) -> bool;
+    /// The size of the entries or keys in it.
+    fn payload_bytes(&self) -> u64;
+}
+
+fn entry_bytes(message: &Message) -> u64 {
+    if let Body::Append(append) = &message.body { append.entries.iter().map(Entry::size).sum() } else { 0 }
+}
+
+/// What a process says as it exits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Exit {
+    Clean,
+    MayHaveLost,
 }
 
 /// A machine's disk together with its witness. The default is a new machine's.
@@ -110,8 +138,10 @@ pub(crate) struct Ticket {
 pub(crate) struct Io<P> {
     /// Its own clock, read after the input was. That may have been before the last call's was read.
     pub(crate) now: Time,
-    /// The time of day, by which keys expire.
+    /// Its wall clock, by which keys expire.
     pub(crate) now_ms: u64,
+    /// A bit for each peer for which much is queued.
+    pub(crate) congested: u32,
     pub(crate) rng: Rng,
     pub(crate) tally: Tally,
     pub(crate) packets: Vec<(NodeId, P)>,
@@ -119,6 +149,10 @@ pub(crate) struct Io<P> {
 }
 
 impl<P> Io<P> {
+    fn link_to(&self, peer: NodeId) -> LinkState {
+        LinkState { is_congested: self.congested >> peer.0 & 1 == 1, ..LinkState::default() }
+    }
+
     /// Both clocks, as a node's shard is given them.
     pub(crate) fn clocks(&self) -> Now {
         Now { time: self.now, unix_ms: self.now_ms }

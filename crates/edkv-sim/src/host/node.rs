@@ -10,13 +10,14 @@ use std::task::Wake;
 use ed_raft::{Boot, Change, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_log::{Batch, Chores, Log, Options};
 use edkv_node::shard::{
-    Awaited, Checkpoint, FlushToken, Letter, Now, Output, Question, Shard, Start, Target, Verdict, Wait,
+    Awaited, Checkpoint, FlushToken, Letter, Now, Output, Part, Question, Shard, Start, Target, Verdict, Wait,
 };
 use fastrand::Rng;
 
 use super::commands::{self, Connection};
 use super::node_disk::NodeDisk;
-use super::{Host, Io, Ticket};
+use super::stopping::Stopping;
+use super::{Exit, Host, Io, Ticket, entry_bytes};
 use crate::Count;
 use crate::dice::Dice;
 use crate::model::{Reply, Request};
@@ -32,8 +33,10 @@ pub(crate) struct Node {
     log: Log,
     output: Output,
     batch: Batch,
-    /// The tokens of what is in the batch, and of what was in the last one.
+    /// The tokens of what is in the batch.
     collected: Vec<(usize, FlushToken)>,
+    /// The batch of the flush that is under way, and its tokens.
+    flushing: Batch,
     on_disk: Vec<(usize, FlushToken)>,
     /// What the node's background thread has yet to do.
     checkpoint: Option<(usize, Checkpoint)>,
@@ -41,6 +44,8 @@ pub(crate) struct Node {
     waiting: Vec<Waiter>,
     deadline: Time,
     is_retiring: bool,
+    stopping: Option<Stopping>,
+    exit: Option<Exit>,
     /// If so, any replica may be asked about any receipt as if it had just issued it.
     has_one_history: bool,
 }
@@ -68,10 +73,11 @@ impl Host for Node {
     type Disk = NodeDisk;
     type Packet = Packet;
     const MAX_SHARDS: usize = 3;
-    const CAN_MOVE: bool = true;
+    const IS_NODE: bool = true;
 
     fn start(id: NodeId, scenario: &Scenario, founds: &[bool], disk: &mut NodeDisk, io: &mut Io<Packet>) -> Self {
-        let segment_bytes = io.rng.pick(&[1 << 10, 8 << 10]);
+        let largest_value = scenario.hardware.map_or(0, |hardware| hardware.largest_value.into());
+        let segment_bytes = io.rng.pick(&[1 << 10, 8 << 10]) + 8 * largest_value;
         let (log, recovered) = disk.open(id, Options { segment_bytes, min_log_bytes: 2 * segment_bytes }, &mut io.rng);
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let recover = |shard| {
@@ -92,19 +98,22 @@ impl Host for Node {
             output: Output::default(),
             batch: Batch::new(),
             collected: Vec::new(),
+            flushing: Batch::new(),
             on_disk: Vec::new(),
             checkpoint: None,
             chores: Vec::new(),
             waiting: Vec::new(),
             deadline: io.now,
             is_retiring: false,
+            stopping: None,
+            exit: None,
             has_one_history: !scenario.salvage,
         }
     }
 
     fn die(mut self, disk: &mut NodeDisk, rng: &mut Rng) {
         disk.crash_during(rng, || {
-            self.log.write([&self.batch])?;
+            self.log.write([&self.flushing, &self.batch])?;
             self.chores.drain(..).try_for_each(Chores::run)?;
             self.checkpoint.map_or(Ok(()), |(_, mut checkpoint)| checkpoint.write(&self.log.checkpoints()))
         });
@@ -154,6 +163,14 @@ impl Host for Node {
         self.shards.iter_mut().for_each(|(shard, _)| step(shard));
     }
 
+    fn terminate(&mut self, _: &mut Io<Packet>) {
+        self.stopping = Some(Stopping::new());
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        self.exit
+    }
+
     fn change(&mut self, shard: usize, change: Change, io: &mut Io<Packet>) -> bool {
         self.shards[shard].0.change(io.clocks(), change).is_ok()
     }
@@ -192,7 +209,13 @@ impl Host for Node {
 
     fn work(&mut self, io: &mut Io<Packet>) {
         self.deadline = Time::NEVER;
+        if let Some(stopping) = &mut self.stopping {
+            let mut shards: Vec<&mut Shard> = self.shards.iter_mut().map(|(shard, _)| shard).collect();
+            self.deadline = io.now + shards[0].replica().config().lease / 16;
+            self.exit = stopping.poll(io.now, &mut shards, self.batch.is_empty() && self.on_disk.is_empty());
+        }
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
+            shard.note_links(|peer| io.link_to(peer));
             shard.narrow_window(shard.replica().has_straggler(io.now));
             self.deadline = self.deadline.min(shard.collect(io.clocks(), true, &mut self.output));
             let send = |to, letter| io.packets.push((to, Packet(number, letter)));
@@ -215,10 +238,15 @@ impl Host for Node {
         !self.batch.is_empty()
     }
 
-    fn flush(&mut self, _: &mut NodeDisk, io: &mut Io<Packet>) {
-        self.log.write([&self.batch]).expect("the disk works");
-        self.batch.clear();
+    fn begin_flush(&mut self) -> u64 {
+        self.flushing.append(&mut self.batch);
         self.on_disk.append(&mut self.collected);
+        self.flushing.len() as u64
+    }
+
+    fn flush(&mut self, _: &mut NodeDisk, io: &mut Io<Packet>) {
+        self.log.write([&self.flushing]).expect("the disk works");
+        self.flushing.clear();
         self.chores.extend(self.log.chores());
         if io.rng.percent(30) {
             self.work_in_the_background(io);
@@ -294,6 +322,20 @@ fn to_wire(shard: usize, Receipt { history, epoch, index }: Receipt) -> edkv_wir
 
 fn from_wire(edkv_wire::Receipt { history, epoch, index, .. }: edkv_wire::Receipt) -> Receipt {
     Receipt { history: History(history), epoch: Term(epoch), index: Index(index) }
+}
+
+impl super::Packet for Packet {
+    fn is_control(&self) -> bool {
+        self.1.is_express()
+    }
+
+    fn payload_bytes(&self) -> u64 {
+        match &self.1 {
+            Letter::Raft(message, _) => entry_bytes(message),
+            Letter::Part { part: Part::Keys(chunk), .. } => chunk.len() as u64,
+            _ => 0,
+        }
+    }
 }
 
 impl fmt::Display for Packet {

@@ -1,13 +1,13 @@
 //! Clients. They know no better than to ask whoever thinks that it leads, so a deposed leader gets its share.
 
-use ed_raft::{NodeId, Receipt, Time};
+use ed_raft::{NodeId, Receipt, Term, Time};
 
 use super::inputs::Input;
 use super::{Event, Moment, Words, World, trace};
 use crate::check::{Answer, Call, Invariants, Rule};
 use crate::dice::Dice;
 use crate::host::{Host, Ticket};
-use crate::model::{KEYS, Reply, Request, Step};
+use crate::model::{FIRST_HASH, KEYS, Reply, Request, Step};
 
 /// All that has been seen of one shard.
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub(super) struct ShardRecord {
     pub(super) answers: Vec<Answer>,
     /// Every receipt that clients have been given.
     pub(super) receipts: Vec<Receipt>,
+    /// The epochs whose leaders stopped and reported no loss.
+    pub(super) stopped_cleanly: Vec<(NodeId, Term)>,
 }
 
 impl<H: Host> World<H> {
@@ -48,6 +50,11 @@ impl<H: Host> World<H> {
     }
 
     fn draw_request(&mut self, shard: usize) -> Request {
+        if let Some(hardware) = self.scenario.hardware.filter(|_| self.io.rng.percent(30)) {
+            let rng = &mut self.io.rng;
+            let (key, value) = (rng.u8(FIRST_HASH..KEYS), rng.i64(1..1_000_000));
+            return Request::Run(vec![Step::SetLarge(key, value, hardware.draw_value_size(rng))]);
+        }
         let key = self.io.rng.u8(..KEYS);
         match (self.io.rng.u32(..100), self.draw_receipt(shard)) {
             (0..2, _) => Request::Sync(None),
@@ -84,6 +91,7 @@ impl<H: Host> World<H> {
             87..94 => Step::Delete(key),
             // The model could not tell when the keys of a backup expire.
             _ if self.scenario.salvage => Step::Delete(key),
+            _ if !self.scenario.wrong_wall_clocks.is_empty() && rng.bool() => Step::Expire(key, 1 << rng.u32(9..24)),
             _ => Step::Expire(key, rng.u64(1..300)),
         }
     }
@@ -97,12 +105,16 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn record_replies(&mut self, id: NodeId) {
-        let (clock, now_ms) = (self.clock_of(id), self.io.now_ms);
+        let (clock, now_ms) = (self.clock_of(id), self.time_of_day());
         for (Ticket { shard, number }, reply) in std::mem::take(&mut self.io.replies) {
             trace!(self, "n{id} answers request {number} for shard {shard}: {}", Words(&reply));
             if let Reply::Synced(_) = reply {
                 self.check_majority(id, self.shards[shard].calls[number].arrived, number);
                 self.ambush(id, Moment::Confirmed);
+            }
+            let stop = self.machines[id].process.as_mut().and_then(|process| process.stop.as_mut());
+            if let (Some(stop), Reply::Ran(_, receipt)) = (stop, &reply) {
+                stop.note_serving(shard, receipt.epoch);
             }
             let shard = &mut self.shards[shard];
             if let Reply::Ran(_, receipt) | Reply::Synced(receipt) = reply {

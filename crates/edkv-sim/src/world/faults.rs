@@ -8,6 +8,7 @@ use std::time::Duration;
 use ed_raft::{Change, NodeId, Time};
 
 use super::clock::{Clock, HONEST_RATES, WILD_RATES};
+use super::healing::LONGEST_FAULT;
 use super::inputs::Input;
 use super::{Event, World, trace};
 use crate::Count;
@@ -32,6 +33,10 @@ pub(crate) enum Fault {
     Drift,
     /// An orderly stop, with a limit on the time it may take, and a restart.
     Stop,
+    /// A stop that takes as long as the process sees fit, and a restart.
+    Terminate,
+    /// The victim's disk or link half works: see [`defects`](super::defects).
+    Defect,
     Crash,
     /// A crash that the process's executor outlives.
     Kill,
@@ -51,7 +56,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    /// A seed weighs them in this order, so another order would change what every seed means.
+    /// Those that any seed may have. It weighs them in this order, so another order would change what every seed means.
     #[rustfmt::skip]
     pub(crate) const ALL: [Self; 21] = [
         Self::Isolate, Self::Split, Self::Fray, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
@@ -82,6 +87,14 @@ impl<H: Host> World<H> {
                 self.plan_input(self.agenda.now + span / 4, id, Input::Retire);
                 self.agenda.plan(self.agenda.now + span / 2, Event::Stop(id));
             }
+            Fault::Terminate => self.terminate(id, true),
+            Fault::Defect => {
+                let hardware = self.scenario.hardware.expect("only such seeds have this fault");
+                let is_severe = self.io.rng.percent(70);
+                let defect = if is_severe { self.draw_severe_defect(hardware) } else { self.draw_slowness(hardware) };
+                let span = self.io.rng.scaled(self.scenario.config.lease * LONGEST_FAULT, 1);
+                self.set_defect(id, defect, self.agenda.now + span);
+            }
             Fault::Crash => self.crash(id),
             Fault::Kill => {
                 self.execute_wills(id);
@@ -110,6 +123,9 @@ impl<H: Host> World<H> {
         }
         if self.scenario.wild_clocks && self.io.rng.bool() {
             self.drift(id);
+        }
+        if !self.scenario.wrong_wall_clocks.is_empty() && self.io.rng.percent(30) {
+            self.set_a_wall_clock();
         }
     }
 

@@ -1,5 +1,5 @@
 //! The end of a run: the faults stop, and the group must recover completely. In some runs it must then go on without
-//! a minority, its leader among them.
+//! a minority, its leader among them, or pass one of the [`trials`](super::trials).
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::model::{KEYS, Reply, Request, Step};
 /// How many leases recovery may take.
 const PATIENCE: u32 = 100;
 /// How many leases a fault that has already struck can last.
-const LONGEST_FAULT: u32 = 10;
+pub(super) const LONGEST_FAULT: u32 = 10;
 
 impl<H: Host> World<H> {
     pub(super) fn end_faults(&mut self) {
@@ -38,7 +38,10 @@ impl<H: Host> World<H> {
             }
         }
         let shard = self.any_shard();
-        if !self.had_disaster && self.io.rng.percent(25) {
+        if let Some(trial) = self.scenario.trial {
+            self.run_for(self.scenario.config.lease * LONGEST_FAULT);
+            self.run_trial(trial);
+        } else if !self.had_disaster && self.io.rng.percent(25) {
             self.run_for(self.scenario.config.lease * LONGEST_FAULT);
             self.lose_a_minority(shard);
             self.demand(shard, "go on without a minority", |world| world.serves(shard));
@@ -82,7 +85,8 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn has_recovered(&mut self, shard: usize) -> bool {
-        if !self.is_caught_up(shard) || !self.is_in_place(shard) {
+        let is_any_stopping = self.scenario.machines().any(|id| self.is_stopping(id));
+        if is_any_stopping || !self.is_caught_up(shard) || !self.is_in_place(shard) {
             return false;
         }
         self.compare_members(shard);

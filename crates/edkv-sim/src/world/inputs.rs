@@ -3,8 +3,6 @@
 //! A real node has several threads, and each reads the clock before it takes a shard's lock. So here an input is first
 //! *taken*, with a reading of the clock, and then *handed in*. Now and then others overtake it in between.
 
-use std::time::Duration;
-
 use ed_raft::{Change, NodeId, Time};
 
 use super::machine::Machine;
@@ -26,6 +24,9 @@ pub(super) enum Input<P> {
     /// A revision of a shard's placement.
     Aim(usize, usize),
     Retire,
+    Terminate {
+        restarts: bool,
+    },
     Wake,
     Flush,
     Flushed,
@@ -65,6 +66,7 @@ impl<H: Host> World<H> {
         self.watch(id);
         self.record_replies(id);
         self.send_packets(id);
+        self.reap(id);
     }
 
     /// Sets the time that `input` comes with. Returns it, unless its thread must now wait for a core.
@@ -106,6 +108,7 @@ impl<H: Host> World<H> {
             Input::HandOver(shard, successor) => host.hand_over(shard, successor, io),
             Input::Aim(shard, revision) => self.aim(id, shard, revision),
             Input::Retire => host.retire(io),
+            Input::Terminate { restarts } => self.begin_stop(id, restarts),
             Input::Change(shard, change) if host.change(shard, change, io) => {
                 trace!(self, "n{id} begins to change shard {shard}: {change:?}");
                 io.tally.count(Count::Changes);
@@ -117,6 +120,10 @@ impl<H: Host> World<H> {
             }
             Input::Flush => {
                 trace!(self, "n{id} flushes");
+                // Where bytes take no time, a flush takes along all that was written while it waited.
+                if self.scenario.hardware.is_none() {
+                    host.begin_flush();
+                }
                 host.flush(disk, io);
                 let done = self.agenda.now + self.disk_delay(id) / 4;
                 self.plan_input(done, id, Input::Flushed);
@@ -131,17 +138,19 @@ impl<H: Host> World<H> {
     }
 
     fn work(&mut self, id: NodeId) {
-        let Machine { process: Some(process), clock, behind_until, .. } = &mut self.machines[id] else {
+        let Machine { process: Some(process), clock, behind_until, uplink, .. } = &mut self.machines[id] else {
             return;
         };
         if self.agenda.now < *behind_until {
             process.host.work_express(&mut self.io);
             return self.wake_by(id, self.agenda.now + self.scenario.config.lease / 4);
         }
+        self.io.congested = self.scenario.hardware.map_or(0, |hardware| uplink.congested(hardware));
         process.host.work(&mut self.io);
         let deadline = clock.reaches(process.host.deadline());
         if process.host.has_writes() && !std::mem::replace(&mut process.is_flushing, true) {
-            let done = self.agenda.now + self.disk_delay(id);
+            let bytes = process.host.begin_flush();
+            let done = self.flush_ends(id, bytes);
             self.plan_input(done, id, Input::Flush);
         }
         self.wake_by(id, deadline);
@@ -158,13 +167,6 @@ impl<H: Host> World<H> {
         let mut packets = std::mem::take(&mut self.io.packets);
         packets.drain(..).for_each(|(to, packet)| self.send(id, to, packet, leaves));
         self.io.packets = packets;
-    }
-
-    fn disk_delay(&mut self, id: NodeId) -> Duration {
-        match self.agenda.now < self.machines[id].slow_until {
-            true => self.io.rng.scaled(self.scenario.config.lease * 3, 3),
-            false => self.io.rng.scaled(self.scenario.flush, 2),
-        }
     }
 
     pub(super) fn wake_by(&mut self, id: NodeId, at: Time) {

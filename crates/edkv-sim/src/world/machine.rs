@@ -3,7 +3,10 @@
 use ed_raft::{Message, NodeId, Time};
 
 use super::clock::{Clock, HONEST_RATES, TRUE_RATE};
+use super::defects::Defect;
 use super::disks::DataLoss;
+use super::stops::Stop;
+use super::uplink::Uplink;
 use super::watch::Seen;
 use super::{Moment, World, trace};
 use crate::Count;
@@ -18,6 +21,11 @@ pub(super) struct Machine<H: Host> {
     /// A copy of its disk from some earlier time.
     pub(super) old_disk: Option<H::Disk>,
     pub(super) clock: Clock,
+    /// How far its wall clock is ahead.
+    pub(super) wall_clock_error_ms: i64,
+    pub(super) uplink: Uplink<H::Packet>,
+    /// What is wrong with it, and until when.
+    pub(super) defect: Option<(Defect, Time)>,
     pub(super) last_heard: Option<NodeId>,
     /// Until then, its flushes are slow.
     pub(super) slow_until: Time,
@@ -33,6 +41,7 @@ pub(super) struct Process<H> {
     /// When it is next due to work.
     pub(super) wakes_at: Time,
     pub(super) is_flushing: bool,
+    pub(super) stop: Option<Stop>,
     /// The time that it was given with the last input.
     pub(super) last_told: Time,
     /// Each replica as it was after the last input.
@@ -51,6 +60,9 @@ impl<H: Host> Machine<H> {
             old_disk: None,
             last_heard: None,
             clock: Clock::new(Time::ZERO, Time::ZERO, TRUE_RATE),
+            wall_clock_error_ms: 0,
+            uplink: Uplink::new(),
+            defect: None,
             slow_until,
             behind_until,
             loss: None,
@@ -74,6 +86,7 @@ impl<H: Host> World<H> {
             paused_until: Time::ZERO,
             wakes_at: Time::NEVER,
             is_flushing: false,
+            stop: None,
             last_told: Time::ZERO,
             seen: vec![Default::default(); self.scenario.shards],
             wills: vec![Vec::new(); self.scenario.shards],
@@ -87,6 +100,7 @@ impl<H: Host> World<H> {
 
     pub(super) fn kill(&mut self, id: NodeId) {
         let machine = &mut self.machines[id];
+        machine.uplink.clear();
         if let Some(process) = machine.process.take() {
             process.host.die(&mut machine.disk, &mut self.io.rng);
         }
@@ -111,7 +125,8 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn read_clock(&mut self, id: NodeId) {
-        (self.io.now, self.io.now_ms) = (self.clock_of(id), self.agenda.now.0 / 1_000_000);
+        self.io.now = self.clock_of(id);
+        self.io.now_ms = self.time_of_day().saturating_add_signed(self.machines[id].wall_clock_error_ms);
     }
 
     /// What a machine's clock shows at this instant.

@@ -1,11 +1,12 @@
 //! The world in which hosts run: one loop that takes the next event from the agenda and lets it happen.
 //!
 //! A run has two parts. First [`clients`] send requests while [`faults`] strike, some at random and some at the
-//! moments that [`watch`] picks out. Then comes [`healing`], and last the check of all that clients were told.
+//! moments that [`watch`] picks out. Then comes [`healing`], in some runs one of the [`trials`], and last the check of all that clients were told.
 
 mod agenda;
 mod clients;
 mod clock;
+mod defects;
 mod disks;
 mod faults;
 mod healing;
@@ -15,6 +16,9 @@ mod moves;
 mod network;
 mod per_machine;
 mod salvage;
+mod stops;
+mod trials;
+mod uplink;
 mod watch;
 mod words;
 
@@ -32,6 +36,8 @@ use self::machine::Machine;
 use self::moves::Placements;
 use self::network::Link;
 use self::per_machine::PerMachine;
+use self::trials::Load;
+pub(crate) use self::trials::Trial;
 pub(crate) use self::watch::Moment;
 pub(crate) use self::words::Words;
 use crate::check::{Transcript, Violation, Violations, check_promises};
@@ -66,6 +72,8 @@ pub(crate) struct World<H: Host> {
     pause_before_sending: Option<(NodeId, Duration)>,
     /// The disk and witness of a machine that was replaced, and may come back.
     replaced: Option<(NodeId, H::Disk)>,
+    /// What clients put while a trial lasts.
+    load: Option<Load>,
     had_disaster: bool,
     /// How many times a [`Moment`] has brought on faults.
     ambushes: u32,
@@ -87,10 +95,13 @@ enum Event<P> {
         life: u32,
         input: Input<P>,
     },
+    /// A machine's link is free to send more.
+    Turn(NodeId),
     Start(NodeId),
     /// The end of an orderly stop.
     Stop(NodeId),
     Client,
+    Load,
     ChangeMembers(usize),
     ReviewMoves,
     Disaster(usize),
@@ -103,11 +114,11 @@ enum Event<P> {
 impl<H: Host> World<H> {
     pub(crate) fn new(seed: u64, is_traced: bool, adapt: fn(Scenario) -> Scenario) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let scenario = adapt(Scenario::draw(&mut rng, H::MAX_SHARDS, H::CAN_MOVE));
+        let scenario = adapt(Scenario::draw(&mut rng, H::MAX_SHARDS, H::IS_NODE));
         let (packets, replies) = (Vec::new(), Vec::new());
         Self {
             agenda: Agenda::new(),
-            io: Io { now: Time::ZERO, now_ms: 0, rng, tally: Tally::default(), packets, replies },
+            io: Io { now: Time::ZERO, now_ms: 0, congested: 0, rng, tally: Tally::default(), packets, replies },
             machines: PerMachine::new(scenario.machines, Machine::new),
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
             shards: (0..scenario.shards).map(|_| ShardRecord::default()).collect(),
@@ -116,6 +127,7 @@ impl<H: Host> World<H> {
                 .collect(),
             pause_before_sending: None,
             replaced: None,
+            load: None,
             had_disaster: false,
             ambushes: 0,
             is_healed: false,
@@ -131,6 +143,7 @@ impl<H: Host> World<H> {
             world.run_for(world.scenario.length);
             world.heal();
         });
+        self.check_stops();
         for ShardRecord { calls, answers, invariants, .. } in &self.shards {
             let transcript = Transcript { calls, answers, origin: Keys::default(), truth: invariants.durable() };
             check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.tally);
@@ -155,6 +168,9 @@ impl<H: Host> World<H> {
         for id in self.scenario.machines() {
             self.reset_clock(id);
             self.agenda.plan(Time::ZERO, Event::Start(id));
+        }
+        if !self.scenario.wrong_wall_clocks.is_empty() && self.io.rng.bool() {
+            self.set_a_wall_clock();
         }
         self.agenda.plan(Time::ZERO, Event::Client);
         if self.scenario.moves {
@@ -182,6 +198,8 @@ impl<H: Host> World<H> {
         match event {
             Event::Arrival { from, to, packet, sent } => self.on_arrival(from, to, packet, sent),
             Event::Input { id, life, input } => self.on_input(id, life, input),
+            Event::Turn(id) => self.on_turn(id),
+            Event::Load => self.on_load(),
             Event::Start(id) => self.start(id),
             Event::Stop(id) => self.crash(id),
             Event::Client => self.on_client(),

@@ -54,6 +54,18 @@ impl<H: Host> World<H> {
         self.placements[shard].publish(members, leaving);
     }
 
+    /// Makes one of the shard's members its home.
+    pub(super) fn set_home(&mut self, shard: usize, home: NodeId) {
+        let Target { mut members, leaving, .. } = self.placements[shard].latest().clone();
+        members.sort_by_key(|&id| id != home);
+        trace!(self, "shard {shard} is to be led by n{}", members[0]);
+        self.placements[shard].publish(members, leaving);
+    }
+
+    pub(super) fn is_at_home(&mut self, shard: usize) -> bool {
+        !self.scenario.moves || self.any_leader(shard) == Some(self.placements[shard].latest().members[0])
+    }
+
     /// Ends the moves that a leader has finished, and brings some machines some news.
     pub(super) fn review_moves(&mut self) {
         for shard in 0..self.scenario.shards {

@@ -1,11 +1,14 @@
 //! The network: packets are delayed, lost, repeated and overtaken, and links are cut or stall.
+//!
+//! Each machine has two connections to each other: one for control messages, and one for the rest. In seeds that limit
+//! bandwidth, a message first waits in its sender's [`uplink`](super::uplink).
 
 use ed_raft::{NodeId, Time};
 
 use super::inputs::Input;
 use super::{Event, World};
 use crate::dice::Dice;
-use crate::host::Host;
+use crate::host::{Host, Packet};
 
 /// One direction between two machines.
 #[derive(Clone, Copy, Default)]
@@ -16,8 +19,10 @@ pub(super) struct Link {
     pub(super) stalled_until: Time,
     /// When the latest packet to get through was sent.
     pub(super) heard: Time,
-    /// When the last packet to keep its place in the queue will arrive.
-    queue_ends: Time,
+    /// For each connection, when the last packet to keep its place in the queue will arrive.
+    queue_ends: [Time; 2],
+    /// Until then, the connection for entries waits for a message that is too large for the path.
+    blocked_until: Time,
 }
 
 impl<H: Host> World<H> {
@@ -33,15 +38,23 @@ impl<H: Host> World<H> {
 
     /// Sends a packet that leaves its machine at `sent`.
     pub(super) fn send(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
-        if self.unlucky(self.scenario.repeats) {
-            self.dispatch(from, to, packet.clone(), sent);
-        }
-        if !self.unlucky(self.scenario.loss) {
-            self.dispatch(from, to, packet, sent);
+        match self.scenario.hardware {
+            Some(hardware) if sent == self.agenda.now => self.enqueue(from, to, packet, hardware),
+            _ => self.transmit(from, to, packet, sent, sent),
         }
     }
 
-    /// The same, on a connection of its own, which keeps no order with the rest.
+    /// Carries a packet whose last byte `leaves` its machine then.
+    pub(super) fn transmit(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time, leaves: Time) {
+        if self.unlucky(self.scenario.repeats) {
+            self.dispatch(from, to, packet.clone(), sent, leaves);
+        }
+        if !self.unlucky(self.scenario.loss) {
+            self.dispatch(from, to, packet, sent, leaves);
+        }
+    }
+
+    /// Sends a packet on a connection of its own, which keeps no order with the rest.
     pub(super) fn send_apart(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
         if !self.unlucky(self.scenario.loss) {
             let arrives = sent + self.io.rng.scaled(self.scenario.latency, 1);
@@ -49,23 +62,29 @@ impl<H: Host> World<H> {
         }
     }
 
-    fn dispatch(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
-        let mut arrives = sent + self.io.rng.scaled(self.scenario.latency, 1);
+    fn dispatch(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time, leaves: Time) {
+        let mut arrives = leaves + self.io.rng.scaled(self.scenario.latency, 1);
         if self.unlucky(self.scenario.late_packets) {
             arrives = arrives + self.io.rng.scaled(self.scenario.config.lease * 8, 5);
         } else if self.is_healed || !self.scenario.reorders {
-            let link = self.link(from, to);
-            arrives = arrives.max(link.queue_ends);
-            link.queue_ends = arrives;
+            let queue_ends = &mut self.link(from, to).queue_ends[usize::from(packet.is_control())];
+            arrives = arrives.max(*queue_ends);
+            *queue_ends = arrives;
         }
         self.agenda.plan(arrives, Event::Arrival { from, to, packet, sent });
     }
 
     /// A packet reaches the far end of its link. Judging the link only now lets a fault catch packets in flight.
     pub(super) fn on_arrival(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
+        match self.scenario.hardware.and_then(|_| self.refuses(from, to, packet.payload_bytes())) {
+            Some((until, true)) => self.link(from, to).blocked_until = until,
+            Some((_, false)) => return,
+            None => {}
+        }
         let (now, link) = (self.agenda.now, *self.link(from, to));
-        if now < link.stalled_until {
-            self.agenda.plan(link.stalled_until, Event::Arrival { from, to, packet, sent });
+        let waits_until = link.stalled_until.max(if packet.is_control() { Time::ZERO } else { link.blocked_until });
+        if now < waits_until {
+            self.agenda.plan(waits_until, Event::Arrival { from, to, packet, sent });
         } else if now >= link.cut_until {
             self.link(from, to).heard = link.heard.max(sent);
             self.feed(to, Input::Packet(from, packet));

@@ -1,0 +1,127 @@
+//! Machines that half work: the process runs and answers heartbeats, but its disk, its link or its wall clock is bad.
+
+use std::time::Duration;
+
+use ed_raft::{NodeId, Time};
+
+use super::{World, trace};
+use crate::Count;
+use crate::dice::Dice;
+use crate::hardware::{Bandwidth, Hardware, Rate};
+use crate::host::Host;
+
+/// The time of day when a run begins, in milliseconds. It leaves room for clocks that are behind.
+const START_OF_RUN_MS: u64 = 1_000_000_000;
+/// The furthest that a wall clock is wrong.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(48 * 3600);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Defect {
+    /// No flush ends.
+    HungDisk,
+    /// Each flush takes about this much longer.
+    SlowFlushes(Duration),
+    /// The disk writes only so many bytes a second.
+    SlowWrites(Rate),
+    NarrowLink(Bandwidth),
+    /// No message that carries more than `largest` bytes leaves the machine, as on a path whose MTU is wrong.
+    SmallPackets {
+        largest: u64,
+        /// Whether none reaches the machine either.
+        is_both_ways: bool,
+        /// Whether such a message holds up its connection, as under TCP. Otherwise it is lost.
+        blocks: bool,
+    },
+}
+
+impl<H: Host> World<H> {
+    /// What is wrong with a machine now, and until when.
+    pub(super) fn defect(&self, id: NodeId) -> Option<(Defect, Time)> {
+        self.machines[id].defect.filter(|&(_, until)| self.agenda.now < until)
+    }
+
+    pub(super) fn set_defect(&mut self, id: NodeId, defect: Defect, until: Time) {
+        trace!(self, "  n{id} has {defect:?}");
+        self.io.tally.count(match defect {
+            Defect::HungDisk => Count::HungDisks,
+            Defect::SlowFlushes(_) | Defect::SlowWrites(_) => Count::SlowDisks,
+            Defect::NarrowLink(_) => Count::NarrowLinks,
+            Defect::SmallPackets { .. } => Count::SmallPacketLinks,
+        });
+        self.machines[id].defect = Some((defect, until));
+    }
+
+    /// A defect that leaves a leader all but useless.
+    pub(super) fn draw_severe_defect(&mut self, hardware: Hardware) -> Defect {
+        let (lease, rng) = (self.scenario.config.lease, &mut self.io.rng);
+        let largest = u64::from(hardware.largest_value);
+        let crawl = Rate::of(largest, rng.scaled(lease * 64, 1));
+        match rng.u32(..6) {
+            0 => Defect::HungDisk,
+            1 => Defect::SlowFlushes(rng.scaled(lease * 64, 3)),
+            2 => Defect::SlowWrites(crawl),
+            3 => Defect::NarrowLink(Bandwidth { bytes: crawl, ..hardware.link }),
+            _ => {
+                Defect::SmallPackets { largest: (largest / 2).min(1400), is_both_ways: rng.bool(), blocks: rng.bool() }
+            }
+        }
+    }
+
+    /// A defect under which a group keeps making progress. It commits something every few leases, but full windows take
+    /// up to about 16 leases to drain.
+    pub(super) fn draw_slowness(&mut self, hardware: Hardware) -> Defect {
+        let (lease, rng) = (self.scenario.config.lease, &mut self.io.rng);
+        let (windows, drain) = (hardware.scaled(16 << 20) * self.scenario.shards as u64, rng.scaled(lease * 16, 2));
+        let copies = u64::from(self.scenario.machines - 1).max(1);
+        match rng.u32(..6) {
+            0..3 => Defect::SlowFlushes(rng.scaled(lease * 2, 3)),
+            3 => Defect::SlowWrites(Rate::of(windows, drain)),
+            4 => Defect::NarrowLink(Bandwidth { bytes: Rate::of(windows * copies, drain), ..hardware.link }),
+            _ => Defect::NarrowLink(Bandwidth { packets: Rate::of(256 * copies * 3, drain), ..hardware.link }),
+        }
+    }
+
+    /// When a flush of so many bytes that begins now will end.
+    pub(super) fn flush_ends(&mut self, id: NodeId, bytes: u64) -> Time {
+        let writing = self.scenario.hardware.map_or(Duration::ZERO, |hardware| hardware.disk.time_for(bytes));
+        let (now, usual) = (self.agenda.now, self.disk_delay(id) + writing);
+        let begins = match self.defect(id) {
+            Some((Defect::HungDisk, until)) => until,
+            Some((Defect::SlowFlushes(delay), until)) => until.min(now + (delay - self.io.rng.up_to(delay / 8))),
+            Some((Defect::SlowWrites(rate), until)) => until.min(now + rate.time_for(bytes)),
+            _ => now,
+        };
+        begins + usual
+    }
+
+    pub(super) fn disk_delay(&mut self, id: NodeId) -> Duration {
+        match self.agenda.now < self.machines[id].slow_until {
+            true => self.io.rng.scaled(self.scenario.config.lease * 3, 3),
+            false => self.io.rng.scaled(self.scenario.flush, 2),
+        }
+    }
+
+    /// If the path refuses a message of this size: until when, and whether the message blocks its connection.
+    pub(super) fn refuses(&self, from: NodeId, to: NodeId, bytes: u64) -> Option<(Time, bool)> {
+        [from, to].into_iter().find_map(|id| match self.defect(id)? {
+            (Defect::SmallPackets { largest, is_both_ways, blocks }, until) => {
+                (bytes > largest && (id == from || is_both_ways)).then_some((until, blocks))
+            }
+            _ => None,
+        })
+    }
+
+    /// Sets one of the wall clocks that may be wrong: by seconds or by days, ahead or behind, or right again.
+    pub(super) fn set_a_wall_clock(&mut self) {
+        let id = self.io.rng.pick(&self.scenario.wrong_wall_clocks);
+        let error = self.io.rng.scaled(MAX_CLOCK_ERROR, 14).as_millis() as i64 * self.io.rng.pick(&[1, 1, -1, -1, 0]);
+        trace!(self, "  n{id}'s wall clock is set {error} ms ahead");
+        self.io.tally.count(Count::WallClockJumps);
+        self.machines[id].wall_clock_error_ms = error;
+    }
+
+    /// The true time of day, in milliseconds.
+    pub(super) fn time_of_day(&self) -> u64 {
+        START_OF_RUN_MS + self.agenda.now.0 / 1_000_000
+    }
+}

@@ -1,0 +1,231 @@
+//! Trials. A group that has recovered is put under a steady load of large puts, and then just one thing happens to it.
+//!
+//! Among random faults any loss or outage has an excuse. Here there is none, so these are the runs that check what
+//! planned work may lose, and how soon a shard serves while a fault *lasts*.
+
+use std::time::Duration;
+
+use ed_raft::{NodeId, Term, Time};
+
+use super::inputs::Input;
+use super::{Event, Words, World, trace};
+use crate::Count;
+use crate::check::{Rule, has_survived};
+use crate::dice::Dice;
+use crate::hardware::Hardware;
+use crate::host::Host;
+use crate::model::{FIRST_HASH, KEYS, Request, Step};
+
+/// With a healthy majority, a write becomes durable within so many leases: 3 s by default.
+const LONGEST_OUTAGE: u32 = 15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trial {
+    /// The lead is asked to go to another replica, a few times over.
+    HandOver,
+    /// Machines are stopped and started again, one at a time.
+    RollingRestart,
+    /// All machines are stopped at about the same time.
+    FullStop,
+    /// A replica moves to another machine, as in a drain.
+    Move,
+    /// The leader, and perhaps more of a minority, gets a severe defect that lasts.
+    SickLeader,
+    /// Every machine becomes slow in the same way.
+    AllSlow,
+}
+
+/// What clients put during a trial.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    /// The longest gap between bursts.
+    gap: Duration,
+    /// The most puts in a burst.
+    burst: u32,
+    /// Whether sizes vary down to a few bytes. Otherwise all are about the largest.
+    is_mixed: bool,
+}
+
+impl<H: Host> World<H> {
+    pub(super) fn run_trial(&mut self, trial: Trial) {
+        let hardware = self.scenario.hardware.expect("a trial needs sizes and speeds");
+        let (lease, shard) = (self.scenario.config.lease, self.any_shard());
+        let Some(leader) = self.wait_for_calm(shard) else { return };
+        let rng = &mut self.io.rng;
+        let load = Load { gap: rng.scaled(lease / 2, 2), burst: rng.pick(&[1, 4, 16]), is_mixed: rng.percent(30) };
+        trace!(self, "TRIAL {trial:?} of shard {shard}, under {load:?}");
+        self.load = Some(load);
+        self.on_load();
+        let warm_up = self.io.rng.up_to(lease * 2);
+        self.run_for(warm_up);
+        match trial {
+            Trial::SickLeader => self.try_sick_leader(shard, leader, hardware),
+            Trial::AllSlow => self.try_all_slow(shard, hardware),
+            _ => self.try_planned_work(trial, shard, hardware),
+        }
+    }
+
+    /// Waits until every shard has recovered and is led from its home. Returns the leader of `shard`.
+    fn wait_for_calm(&mut self, shard: usize) -> Option<NodeId> {
+        for shard in 0..self.scenario.shards {
+            self.demand(shard, "go home", |world| world.has_recovered(shard) && world.is_at_home(shard));
+        }
+        self.any_leader(shard).filter(|_| !self.violations.has(Rule::Progress))
+    }
+
+    /// Sends a burst of puts to each shard, and plans the next.
+    pub(super) fn on_load(&mut self) {
+        let Some((load, hardware)) = self.load.zip(self.scenario.hardware) else { return };
+        for shard in 0..self.scenario.shards {
+            let Some(id) = self.any_leader(shard) else { continue };
+            for _ in 0..self.io.rng.u32(1..=load.burst) {
+                let (rng, largest) = (&mut self.io.rng, hardware.largest_value);
+                let is_any_size = load.is_mixed && rng.bool();
+                let bytes = if is_any_size { hardware.draw_value_size(rng) } else { rng.u32(largest / 2..=largest) };
+                let step = Step::SetLarge(rng.u8(FIRST_HASH..KEYS), rng.i64(1..1_000_000), bytes);
+                self.feed(id, Input::Request(shard, Request::Run(vec![step])));
+            }
+        }
+        let next = self.agenda.now + self.io.rng.up_to(load.gap);
+        self.agenda.plan(next, Event::Load);
+    }
+
+    /// Ends the load and the defects, and waits for every shard to recover.
+    fn end_trial(&mut self) {
+        trace!(self, "END OF TRIAL");
+        self.load = None;
+        for id in self.scenario.machines() {
+            self.machines[id].defect = None;
+            self.start(id);
+        }
+        for shard in 0..self.scenario.shards {
+            self.demand(shard, "recover from the trial", |world| world.has_recovered(shard));
+        }
+    }
+
+    /// Some machines or all are slow, but none has failed. So no put may be lost.
+    fn try_planned_work(&mut self, trial: Trial, shard: usize, hardware: Hardware) {
+        self.io.tally.count(Count::PlannedTrials);
+        let answers_before: Vec<usize> = self.shards.iter().map(|record| record.answers.len()).collect();
+        let (defect, share) = (self.draw_slowness(hardware), self.io.rng.pick(&[0, 50, 100, 100]));
+        for id in self.scenario.machines() {
+            if self.io.rng.percent(share) {
+                self.set_defect(id, defect, Time::NEVER);
+            }
+        }
+        for _ in 0..if trial == Trial::FullStop { 1 } else { self.io.rng.u32(1..=2) } {
+            let pause = self.io.rng.scaled(self.scenario.config.lease * 4, 4);
+            self.run_for(pause);
+            self.do_planned_work(trial, shard);
+        }
+        self.end_trial();
+        for (shard, skip) in answers_before.into_iter().enumerate() {
+            let lost: Vec<_> = self.lost_puts(shard, skip).collect();
+            self.violations.require(lost.is_empty(), Rule::Planned, || {
+                format!("{trial:?} with {defect:?} lost {} puts of shard {shard}, from {}", lost.len(), Words(&lost[0]))
+            });
+        }
+    }
+
+    fn do_planned_work(&mut self, trial: Trial, shard: usize) {
+        let lease = self.scenario.config.lease;
+        let voters = self.voters(shard);
+        let leader = self.any_leader(shard).filter(|_| self.io.rng.percent(80));
+        let (chosen, successor) = (leader.unwrap_or(self.io.rng.pick(&voters)), self.io.rng.pick(&voters));
+        match trial {
+            Trial::HandOver if self.scenario.moves => self.set_home(shard, successor),
+            Trial::HandOver => self.feed(chosen, Input::HandOver(shard, successor)),
+            Trial::Move => self.begin_move(shard),
+            Trial::RollingRestart => self.stop_and_start(shard, &[chosen]),
+            _ => {
+                let mut all: Vec<NodeId> = self.scenario.machines().collect();
+                self.io.rng.shuffle(&mut all);
+                self.stop_and_start(shard, &all);
+            }
+        }
+        let rest = self.io.rng.scaled(lease * 24, 1);
+        self.run_for(rest);
+    }
+
+    /// Sends each of `machines` a `SIGTERM`, and starts them again once all have exited.
+    fn stop_and_start(&mut self, shard: usize, machines: &[NodeId]) {
+        let gap = self.io.rng.scaled(self.scenario.config.lease * 2, 8);
+        for &id in machines {
+            self.terminate(id, false);
+            let pause = self.io.rng.up_to(gap);
+            self.run_for(pause);
+        }
+        self.demand(shard, "let its machines stop", |world| machines.iter().all(|&id| !world.is_stopping(id)));
+        machines.iter().for_each(|&id| self.start(id));
+    }
+
+    /// A majority is healthy. So writes must keep becoming durable, and a machine that has lost the lead to a healthy one
+    /// must not get it back.
+    fn try_sick_leader(&mut self, shard: usize, leader: NodeId, hardware: Hardware) {
+        let mut sick = self.voters(shard);
+        self.io.rng.shuffle(&mut sick);
+        sick.sort_by_key(|&id| id != leader);
+        let minority = (sick.len() as u32 - 1) / 2;
+        sick.truncate(self.io.rng.u32(1..=minority.max(1)).min(minority) as usize);
+        if sick.is_empty() {
+            return self.end_trial();
+        }
+        self.io.tally.count(Count::SickLeaderTrials);
+        let (lease, term) = (self.scenario.config.lease, self.latest_term(shard));
+        let until = self.agenda.now + lease * LONGEST_OUTAGE + self.io.rng.scaled(lease * 128, 2);
+        let defect = self.draw_severe_defect(hardware);
+        sick.iter().for_each(|&id| self.set_defect(id, defect, until));
+
+        let outage = self.longest_outage(shard, until);
+        self.violations.require(outage <= lease * LONGEST_OUTAGE, Rule::Outage, || {
+            format!("with {defect:?} at {sick:?}, shard {shard} made no write durable for {outage:.1?}; the lease is {lease:?}")
+        });
+        let later = self.shards[shard].invariants.leaders_after(term);
+        let leaders: Vec<NodeId> = [leader].into_iter().chain(later).collect();
+        let (deposed, since) = leaders.split_at(leaders.iter().take_while(|id| sick.contains(id)).count());
+        self.violations.require(!since.iter().any(|id| deposed.contains(id)), Rule::Flapping, || {
+            format!("with {defect:?} at {sick:?}, shard {shard} was led by {leaders:?} in turn")
+        });
+        self.end_trial();
+    }
+
+    /// No other replica could do better. So there must be no election.
+    fn try_all_slow(&mut self, shard: usize, hardware: Hardware) {
+        self.io.tally.count(Count::AllSlowTrials);
+        let terms: Vec<Term> = (0..self.scenario.shards).map(|shard| self.latest_term(shard)).collect();
+        let until = self.agenda.now + self.scenario.config.lease * 40;
+        let defect = self.draw_slowness(hardware);
+        self.scenario.machines().for_each(|id| self.set_defect(id, defect, until));
+        self.longest_outage(shard, until);
+        for (shard, term) in terms.into_iter().enumerate() {
+            let latest = self.latest_term(shard);
+            self.violations.require(latest == term, Rule::NeedlessElection, || {
+                format!("with {defect:?} everywhere, shard {shard} went from term {term} to {latest}")
+            });
+        }
+        self.end_trial();
+    }
+
+    /// Lets time pass. Returns the longest that a client would have waited for a put to be taken and then to be durable.
+    fn longest_outage(&mut self, shard: usize, until: Time) -> Duration {
+        let (mut since, mut skip, mut longest) = (self.agenda.now, self.shards[shard].receipts.len(), Duration::ZERO);
+        while self.agenda.now < until {
+            self.run_for((self.scenario.config.lease / 4).min(until - self.agenda.now));
+            longest = longest.max(self.agenda.now - since);
+            let (receipts, durable) = (&self.shards[shard].receipts, self.shards[shard].invariants.durable());
+            if receipts[skip..].iter().any(|&receipt| has_survived(durable, receipt)) {
+                (since, skip) = (self.agenda.now, receipts.len());
+            }
+        }
+        longest
+    }
+
+    fn voters(&self, shard: usize) -> Vec<NodeId> {
+        self.shards[shard].invariants.durable().roster().voters().map(|member| member.id).collect()
+    }
+
+    fn latest_term(&self, shard: usize) -> Term {
+        let voters = self.voters(shard).into_iter();
+        voters.filter_map(|id| Some(self.replica(id, shard)?.term())).max().unwrap_or_default()
+    }
+}

@@ -1,0 +1,122 @@
+//! The link by which a machine sends. All its connections share that link, which is limited in bytes and in packets.
+//!
+//! Each connection is a queue, and the connections take short turns. So a control message waits for no backlog on
+//! another connection, but a message does wait for all that is before it on its own. Messages that leave in one turn
+//! share packets.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ed_raft::{NodeId, Time};
+
+use super::defects::Defect;
+use super::{Event, World};
+use crate::hardware::Hardware;
+use crate::host::{Host, Packet};
+
+/// A connection's turn lasts a lease divided by this, at most.
+const TURNS_PER_LEASE: u32 = 64;
+// These are in real bytes. The first two are the node's own.
+const MAX_QUEUED_BYTES: u64 = 32 << 20;
+const CONGESTED_BYTES: u64 = 512 << 10;
+const HEADER_BYTES: u64 = 64;
+const PACKET_BYTES: u64 = 64 << 10;
+
+/// The peer, and whether the connection is the one for control messages.
+type ConnectionId = (NodeId, bool);
+
+pub(super) struct Uplink<P> {
+    /// Only those that have something to send.
+    connections: BTreeMap<ConnectionId, Connection<P>>,
+    last_turn: ConnectionId,
+    busy_until: Time,
+    is_turn_planned: bool,
+}
+
+struct Connection<P> {
+    queue: VecDeque<Queued<P>>,
+    /// The sum of what is left of each.
+    bytes: u64,
+}
+
+struct Queued<P> {
+    packet: P,
+    sent: Time,
+    bytes_left: u64,
+}
+
+impl<P> Uplink<P> {
+    pub(super) fn new() -> Self {
+        let (connections, last_turn) = Default::default();
+        Self { connections, last_turn, busy_until: Time::ZERO, is_turn_planned: false }
+    }
+
+    /// What has not left goes with the process.
+    pub(super) fn clear(&mut self) {
+        self.connections.clear();
+    }
+
+    /// A bit for each peer whose entries have a long queue.
+    pub(super) fn congested(&self, hardware: Hardware) -> u32 {
+        let long = self.connections.iter().filter(|(_, it)| it.bytes >= hardware.scaled(CONGESTED_BYTES));
+        long.fold(0, |bits, (&(peer, _), _)| bits | 1 << peer.0)
+    }
+
+    /// Takes up to `most` bytes from the next connection. Returns its peer, the bytes, and the messages that they finish.
+    fn take_turn(&mut self, most: u64) -> Option<(NodeId, u64, Vec<Queued<P>>)> {
+        let ids = self.connections.keys().copied();
+        let id = ids.clone().find(|&id| id > self.last_turn).or(ids.min())?;
+        self.last_turn = id;
+        let connection = self.connections.get_mut(&id)?;
+        let bytes = connection.bytes.min(most);
+        connection.bytes -= bytes;
+        let (mut left, mut finished) = (bytes, Vec::new());
+        while let Some(queued) = connection.queue.pop_front_if(|queued| queued.bytes_left <= left) {
+            left -= queued.bytes_left;
+            finished.push(queued);
+        }
+        match connection.queue.front_mut() {
+            Some(begun) => begun.bytes_left -= left,
+            None => drop(self.connections.remove(&id)),
+        }
+        Some((id.0, bytes, finished))
+    }
+}
+
+impl<H: Host> World<H> {
+    /// Queues a message. A full connection drops it, as the node's does.
+    pub(super) fn enqueue(&mut self, from: NodeId, to: NodeId, packet: H::Packet, hardware: Hardware) {
+        let connection = self.machines[from].uplink.connections.entry((to, packet.is_control()));
+        let connection = connection.or_insert_with(|| Connection { queue: VecDeque::new(), bytes: 0 });
+        if connection.bytes < hardware.scaled(MAX_QUEUED_BYTES) {
+            let bytes_left = hardware.scaled(HEADER_BYTES) + packet.payload_bytes();
+            connection.bytes += bytes_left;
+            connection.queue.push_back(Queued { packet, sent: self.agenda.now, bytes_left });
+        }
+        self.plan_turn(from);
+    }
+
+    pub(super) fn on_turn(&mut self, from: NodeId) {
+        let hardware = self.scenario.hardware.expect("only then are messages queued");
+        let bandwidth = match self.defect(from) {
+            Some((Defect::NarrowLink(bandwidth), _)) => bandwidth,
+            _ => hardware.link,
+        };
+        let (turn, packet_bytes) = (self.scenario.config.lease / TURNS_PER_LEASE, hardware.scaled(PACKET_BYTES));
+        let most = bandwidth.bytes.amount_in(turn).min(bandwidth.packets.amount_in(turn) * packet_bytes);
+        let uplink = &mut self.machines[from].uplink;
+        uplink.is_turn_planned = false;
+        let Some((to, bytes, finished)) = uplink.take_turn(most) else { return };
+        let lasts = bandwidth.bytes.time_for(bytes).max(bandwidth.packets.time_for(bytes.div_ceil(packet_bytes)));
+        let ends = self.agenda.now + lasts;
+        uplink.busy_until = ends;
+        finished.into_iter().for_each(|queued| self.transmit(from, to, queued.packet, queued.sent, ends));
+        self.plan_turn(from);
+    }
+
+    fn plan_turn(&mut self, from: NodeId) {
+        let uplink = &mut self.machines[from].uplink;
+        if !uplink.connections.is_empty() && !std::mem::replace(&mut uplink.is_turn_planned, true) {
+            self.agenda.plan(uplink.busy_until, Event::Turn(from));
+        }
+    }
+}
