@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The timings and bounds of one replica. The defaults suit round trips of up to about 20 ms.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Config {
-    /// How long a replica that hears a leader promises not to vote. **It must be the same on every member.**
+    /// For how long a leader asks its followers not to vote. Members may differ in it, and it may change at any time.
     pub lease: Duration,
     /// How often a leader asks for an answer, and a candidate for a vote.
     pub heartbeat: Duration,
@@ -38,11 +38,8 @@ pub struct Window {
 }
 
 impl Config {
-    /// How long after sending a message that a quorum answered a leader may serve. The tenth that is given up allows
-    /// for any two clocks whose rates differ by less than that.
-    pub(crate) fn serving_lease(&self) -> Duration {
-        self.lease - self.lease / 10
-    }
+    /// The longest lease that a follower grants. It would have to wait out a longer one at its next start too.
+    pub const MAX_LEASE: Duration = Duration::from_secs(60);
 
     /// For how long pulses may stand in for heartbeats, or a leader that nobody seems able to replace may wait for a
     /// quorum. One that has stopped working must lose the lead in the end.

@@ -16,7 +16,7 @@ pub(crate) struct Follower {
     history: Option<History>,
     /// The log is known to be the leader's up to here. Beyond it may lie a tail from another term.
     held: Index,
-    /// The latest stamp seen on an append.
+    /// The latest stamp seen on an append, with the lease that was promised for it.
     stamp: Stamp,
     /// Whether the leader is owed an answer. Many appends share one.
     owes_answer: bool,
@@ -29,24 +29,24 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    /// Accepts `leader` for this term, and renews the promise that its lease rests on.
-    pub(crate) fn hear(&mut self, local: &mut Local, now: Time, leader: Header) {
+    /// Accepts `leader` for this term.
+    pub(crate) fn hear(&mut self, leader: Header) {
         if self.history != leader.history {
             *self = Self { history: leader.history, ..Self::default() };
         }
         (self.leader, self.leader_to_be) = (Some(leader.from), None);
-        local.promise(now);
     }
 
     pub(crate) fn on_append(&mut self, local: &mut Local, now: Time, leader: NodeId, append: Append) {
-        self.stamp = self.stamp.max(append.stamp);
+        let stamp = Stamp { lease: local.promise(now, append.stamp.lease), ..append.stamp };
+        self.stamp = self.stamp.max(stamp);
         self.leaders_commit = self.leaders_commit.max(append.commit);
         self.floor = append.floor;
 
         // What is committed here is in the log of every leader from now on, so it needs no comparing.
         if append.previous.index > local.log.commit() && !local.log.holds(append.previous) {
             let outcome = Outcome::Missing(local.log.meeting_point(append.previous));
-            let answer = Answer { stamp: append.stamp, phase: local.phase(now), outcome };
+            let answer = Answer { stamp, phase: local.phase(now), outcome };
             return local.send(leader, Body::Answer(answer));
         }
 
@@ -62,7 +62,8 @@ impl Follower {
     }
 
     /// Returns whether the snapshot replaced the log.
-    pub(crate) fn on_snapshot(&mut self, local: &mut Local, ledger: Ledger) -> bool {
+    pub(crate) fn on_snapshot(&mut self, local: &mut Local, now: Time, ledger: Ledger) -> bool {
+        local.promise(now, local.hard.lease);
         let last = ledger.last();
         let needed = last.index > local.log.commit() && !local.log.holds(last);
         if needed {

@@ -34,6 +34,8 @@ pub(crate) struct Local {
     promise: (Term, Time),
     /// It may have made a promise before it started, to a term that it never stored. No release can void that one.
     starting_until: Time,
+    /// A longer lease is being stored. Until that write is on disk, it promises no more than this one.
+    shorter_lease: Option<(Duration, WriteId)>,
     /// The loss that its disk still records, until this write is there.
     ending_loss: Option<(Status, WriteId)>,
     /// Messages, each with the write that must be on disk before it goes.
@@ -56,9 +58,10 @@ impl Local {
         let mut rng = fastrand::Rng::with_seed(boot.seed);
         let stored_hard = stored.hard;
         let log = Log::restore(stored);
+        let hard = HardState::at_start(stored_hard, boot, Incarnation(rng.u64(..)), config.lease);
         let mut local = Self {
             id,
-            hard: HardState::at_start(stored_hard, boot, Incarnation(rng.u64(..))),
+            hard,
             disk: Disk::holding(stored_hard, log.last().index),
             log,
             campaign_at: Time::NEVER,
@@ -66,7 +69,8 @@ impl Local {
             retiring: false,
             wills_used: 0,
             promise: (Term(0), Time::ZERO),
-            starting_until: now + config.lease,
+            starting_until: now + hard.lease,
+            shorter_lease: None,
             ending_loss: None,
             outbox: Vec::new(),
             seed: rng.u64(..),
@@ -112,15 +116,38 @@ impl Local {
 
     // Promises and timers.
 
-    /// Promises the leader of the current term not to vote or campaign for a lease. An earlier `now` than the last
-    /// takes nothing back, since the leader is serving on what it has been told.
-    pub(crate) fn promise(&mut self, now: Time) {
-        self.promise = (self.term(), self.promise.1.max(now + self.config.lease));
+    /// Promises the leader of the current term not to vote or campaign for the lease that it has `asked` for, or for as
+    /// much of that as a restart would wait out. Returns the lease promised. An earlier `now` than the last takes nothing
+    /// back, since the leader is serving on what it has been told.
+    pub(crate) fn promise(&mut self, now: Time, asked: Duration) -> Duration {
+        self.store_lease(now, asked.min(Config::MAX_LEASE));
+        let lease = asked.min(self.stored_lease());
+        self.promise = (self.term(), self.promise.1.max(now + lease));
         self.interregnum = Interregnum::default();
         self.campaign_after(self.promise.1);
         // A leader's will can overtake the last things that it said.
         if self.hard.release == Some(Release::posthumous(self.term())) {
             self.campaign_at = now;
+        }
+        lease
+    }
+
+    /// Has `lease` stored: at once if it is longer than the last, and otherwise once it covers every earlier promise.
+    pub(crate) fn store_lease(&mut self, now: Time, lease: Duration) {
+        if lease > self.hard.lease {
+            let stored = self.stored_lease();
+            self.hard.lease = lease;
+            self.shorter_lease = Some((stored, self.disk.write_for(&self.hard)));
+        } else if self.promise.1.max(self.starting_until) <= now + lease {
+            self.hard.lease = lease;
+        }
+    }
+
+    /// The least that its next start would wait, whenever it crashed.
+    fn stored_lease(&self) -> Duration {
+        match self.shorter_lease {
+            Some((lease, write)) if !self.disk.has_completed(write) => lease.min(self.hard.lease),
+            _ => self.hard.lease,
         }
     }
 

@@ -1,5 +1,7 @@
 //! What replicas say to each other. Any message may be lost, repeated, delayed or overtaken.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Entry, History, Incarnation, Index, Ledger, NodeId, Position, Standing, Term, Time};
@@ -95,6 +97,16 @@ pub struct Stamp {
     pub round: u64,
     /// The leader's clock. Leases rest on this.
     pub sent: Time,
+    /// From the leader, the lease that it asks for. In an answer, the lease that the follower has promised.
+    pub lease: Duration,
+}
+
+impl Stamp {
+    /// Until when a leader may rely on an answer with this stamp. The tenth that is given up allows for any two clocks
+    /// whose rates differ by less than that.
+    pub(crate) fn lease_end(self) -> Time {
+        self.sent + (self.lease - self.lease / 10)
+    }
 }
 
 /// Extends a follower's log.

@@ -144,9 +144,8 @@ impl Replica {
         self.local.log.note_applied(floor.min(self.local.disk.flushed()));
     }
 
-    /// Replaces the settings. The lease must stay the same.
+    /// Replaces the settings. Promises already made, and the lease that rests on them, run their course.
     pub fn configure(&mut self, config: Config) {
-        assert_eq!(config.lease, self.local.config.lease, "promises already made rest on the lease");
         self.local.config = config;
     }
 }

@@ -13,7 +13,7 @@ use crate::candidate::{self, Candidate};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::Local;
-use crate::{Answer, Body, Canvass, Header, Index, Message, NodeId, Offer, Outcome, Refusal, Release, Time};
+use crate::{Answer, Body, Canvass, Header, Index, Message, NodeId, Offer, Outcome, Refusal, Release, Stamp, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Role {
@@ -51,6 +51,7 @@ impl Role {
             (Body::Append(append), _) => self.follow(local, now, header).on_append(local, now, header.from, append),
             (Body::Pulse(stamp), _) if is_own_history => {
                 self.follow(local, now, header);
+                let stamp = Stamp { lease: local.promise(now, stamp.lease), ..stamp };
                 let answer = Answer { stamp, phase: local.phase(now), outcome: Outcome::Present };
                 local.send(header.from, Body::Answer(answer));
             }
@@ -75,13 +76,13 @@ impl Role {
         self.shares_history(local, now, header, Some(ledger.last().index))
             && self.shares_term(local, now, header)
             && !matches!(self, Self::Leader(_))
-            && self.follow(local, now, header).on_snapshot(local, ledger)
+            && self.follow(local, now, header).on_snapshot(local, now, ledger)
     }
 
     pub(crate) fn tick(&mut self, local: &mut Local, now: Time) {
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(local) => self.abdicate(local, now),
-            Self::Leader(_) => {}
+            Self::Leader(_) => local.store_lease(now, local.config.lease),
             _ if now >= local.campaign_at && local.waits_for_disk() => self.wait_for_disk(local, now),
             _ if now >= local.campaign_at => self.campaign(local, now, true),
             Self::Candidate(candidate) if now >= candidate.canvass_at => candidate.canvass(local, now),
@@ -164,7 +165,7 @@ impl Role {
             self.stand_down(local, now);
         }
         let Self::Follower(follower) = self else { unreachable!("a leader follows nobody in its own term") };
-        follower.hear(local, now, leader);
+        follower.hear(leader);
         follower
     }
 

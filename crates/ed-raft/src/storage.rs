@@ -1,5 +1,7 @@
 //! What a replica asks its host to keep, and what it must be told when it starts again.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Entry, Incarnation, Index, Ledger, NodeId, Release, Roster, Standing, Status, Term};
@@ -26,6 +28,8 @@ pub struct HardState {
     pub vote: Option<(NodeId, Incarnation)>,
     /// The latest release that it knows of. Keeping it lets a group that was stopped in good order go on without a cut.
     pub release: Option<Release>,
+    /// No promise not to vote that it has made lasts longer than this, so its next start waits as long.
+    pub lease: Duration,
     /// Its incarnation and status.
     pub standing: Standing,
     /// The [`Boot::disk_incarnation`] under which it took its own.
@@ -36,7 +40,7 @@ pub struct HardState {
 
 impl HardState {
     /// The state in which to start. While the disk's incarnation lasts, the standing stays as it was.
-    pub(crate) fn at_start(stored: Option<Self>, boot: Boot, fresh: Incarnation) -> Self {
+    pub(crate) fn at_start(stored: Option<Self>, boot: Boot, fresh: Incarnation, lease: Duration) -> Self {
         let status = match stored {
             Some(stored) if stored.disk_incarnation == boot.disk_incarnation => return stored,
             _ if boot.loss.is_some() && boot.loss != stored.and_then(|stored| stored.loss) => Status::Damaged,
@@ -46,7 +50,8 @@ impl HardState {
         };
         let (term, vote, release) = stored.map(|stored| (stored.term, stored.vote, stored.release)).unwrap_or_default();
         let standing = Standing { incarnation: fresh, status };
-        Self { term, vote, release, standing, disk_incarnation: boot.disk_incarnation, loss: boot.loss }
+        let lease = stored.map_or(lease, |stored| stored.lease);
+        Self { term, vote, release, lease, standing, disk_incarnation: boot.disk_incarnation, loss: boot.loss }
     }
 }
 

@@ -81,6 +81,8 @@ pub(crate) struct Leader {
     round: u64,
     /// The latest stamp that a quorum has answered.
     confirmed: Option<Stamp>,
+    /// Until when the promises of a quorum let it serve.
+    lease_end: Time,
     elected_at: Time,
     /// Whether every follower must be sent something in the next round, entries or not.
     round_wanted: bool,
@@ -103,6 +105,7 @@ impl Leader {
             followers: BTreeMap::new(),
             round: 0,
             confirmed: None,
+            lease_end: Time::ZERO,
             elected_at: now,
             round_wanted: true,
             heartbeat_at: now.next_multiple_of(local.config.heartbeat),
@@ -135,7 +138,7 @@ impl Leader {
 
     pub(crate) fn serving(&self, local: &Local, now: Time) -> Result<Receipt, Refusal> {
         let receipt = self.settled(local)?;
-        let has_lease = self.confirmed.is_some_and(|stamp| now < stamp.sent + local.config.serving_lease());
+        let has_lease = now < self.lease_end;
         if has_lease { Ok(receipt) } else { Err(Refusal::NoLease) }
     }
 

@@ -16,7 +16,7 @@ impl Leader {
             self.heartbeat_at = now.next_multiple_of(local.config.heartbeat);
         }
         let wanted = std::mem::take(&mut self.round_wanted);
-        let stamp = Stamp { round: self.round + 1, sent: now };
+        let stamp = Stamp { round: self.round + 1, sent: now, lease: local.config.lease };
         let (floor, is_stuck, before) = (self.floor(local), self.is_stuck(local, now), out.len());
 
         for (&id, progress) in &mut self.followers {
@@ -54,7 +54,7 @@ impl Leader {
         if is_lapse && now >= self.pulsed_at + local.config.heartbeat {
             self.pulsed_at = now;
             self.round += 1;
-            let stamp = Stamp { round: self.round, sent: now };
+            let stamp = Stamp { round: self.round, sent: now, lease: local.config.lease };
             self.followers.keys().for_each(|&id| local.send(id, Body::Pulse(stamp)));
             self.confirm(local, stamp);
         }
@@ -108,7 +108,7 @@ impl Leader {
         }
         self.admit(local, sender.from, incarnation);
         self.advance_commit(local);
-        self.confirm(local, Stamp { round: self.round, sent: now });
+        self.confirm(local, Stamp { round: self.round, sent: now, lease: local.config.lease });
     }
 
     /// Whether the next round would send anything but heartbeats that are due.
@@ -135,6 +135,8 @@ impl Leader {
     /// Renews the lease, and lets barriers through. This replica agrees with itself up to `own`.
     fn confirm(&mut self, local: &Local, own: Stamp) {
         self.confirmed = self.confirmed.max(self.agreed(local, own, |progress| progress.answered));
+        let promised = self.agreed(local, own.lease_end(), |progress| progress.answered.map(Stamp::lease_end));
+        self.lease_end = self.lease_end.max(promised.unwrap_or(Time::ZERO));
     }
 
     /// The index after which entries must stay in memory: for some follower, or for this replica should it crash.

@@ -87,6 +87,14 @@ impl Group {
         let change = |change| move |replica: &mut Replica, now| replica.change(now, change);
         match words {
             ["hand", "over", "from", host, "to", to] => self.ask(host, |replica, now| replica.hand_over(now, id(to))),
+            ["set", "lease", lease, "at", hosts @ ..] => {
+                for id in ids(hosts) {
+                    let host = self.host(id);
+                    host.config.lease = span(lease);
+                    let config = host.config.clone();
+                    host.call(|replica, _| replica.configure(config));
+                }
+            }
             ["abdicate", host] => _ = self.host(id(host)).call(Replica::abdicate),
             ["retire", host] => _ = self.host(id(host)).call(|replica, _| replica.retire()),
             ["add", member, "at", host] => self.ask(host, change(Change::Add(id(member)))),
