@@ -81,6 +81,7 @@ Each page begins where the one before fell short.
 ## Changing a cluster
 
 - [Where the placement lives](where-the-placement-lives.md): in one more replicated group, which no put needs.
+- [Settings, addresses and the lease have one home](one-home-for-settings.md): the placement, and the file only finds the cluster.
 - [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
 - [Refounding a shard](refounding-a-shard.md): a restore and a forced recovery both begin a new history, on one replica.
 

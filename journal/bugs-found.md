@@ -504,3 +504,11 @@ ioredis adds its prefix only to commands that it knows, so `ED.MARK` and `ED.SYN
 All four recipes took every error for one that might pass.
 
 Found by review. Held by `recipes_sync_the_shard_of_the_prefixed_key` and `no_recipe_repeats_a_read_that_cannot_succeed`.
+
+## Node: an edited cluster file changed what one node believed
+
+Each node read its settings, and its peers' addresses, from its own file at every start. Raising `replicas` made `edkv status` claim copies that did not exist, one edited window
+gave that node another bound on loss than the rest, and a new address was overwritten by the file of any peer that still had the old one.
+[Settings now live in the placement](one-home-for-settings.md).
+
+Found by trying an operator's slips on real nodes. Held by the tests in `e2e/settings.rs`.

@@ -14,6 +14,8 @@ use crate::{Duty, Error, Node, NodeEntry, Placement};
 pub enum Order {
     /// Adds a node, or gives one that is there new addresses.
     Add(NodeEntry),
+    /// A running node's word on its own addresses. Another node may have had them, and not yet have announced its own.
+    Announce(NodeEntry),
     /// Takes a node's replicas away from it.
     Drain(String),
     /// Undoes a drain, or a removal that has not finished. The moves under way turn back.
@@ -36,12 +38,32 @@ pub enum Order {
     },
     /// Sets [`Placement::pace`].
     Pace(u32),
+    /// Changes a setting: see [`Settings::with`](crate::Settings::with).
+    Set {
+        /// The setting.
+        name: String,
+        /// Its new value.
+        value: String,
+    },
 }
 
 /// Why an order was refused.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct BadOrder(String);
+
+impl From<Error> for BadOrder {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Invalid { field, problem } => Self(format!("{field} {problem}")),
+            other => Self(other.to_string()),
+        }
+    }
+}
+
+fn check(entry: &NodeEntry) -> Result<(), BadOrder> {
+    Ok(entry.check(|field| format!("the node's {field}"))?)
+}
 
 fn refuse<T>(why: String) -> Result<T, BadOrder> {
     Err(BadOrder(why))
@@ -53,6 +75,10 @@ impl Placement {
         let mut draft = self.clone();
         match order {
             Order::Add(entry) => draft.add(entry)?,
+            Order::Announce(entry) => {
+                check(entry)?;
+                draft.node_mut(&entry.id)?.take_addresses(entry);
+            }
             Order::Drain(id) => draft.node_mut(id)?.duty = Duty::Draining,
             Order::Undrain(id) => draft.undrain(id)?,
             Order::Remove(id) => draft.remove(id)?,
@@ -62,6 +88,7 @@ impl Placement {
             Order::Replace { old, new } => draft.add(new).and_then(|()| draft.remove(old))?,
             Order::Home { shards, zone } => draft.set_home(shards, zone)?,
             Order::Pace(pace) => draft.pace = *pace,
+            Order::Set { name, value } => draft.settings = self.settings.with(name, value)?,
         }
         Ok(self.succeeded_by(draft))
     }
@@ -72,9 +99,7 @@ impl Placement {
 
     fn add(&mut self, entry: &NodeEntry) -> Result<(), BadOrder> {
         let NodeEntry { id, zone, .. } = entry;
-        if let Err(Error::Invalid { field, problem }) = entry.check(|field| format!("the node's {field}")) {
-            return refuse(format!("{field} {problem}"));
-        }
+        check(entry)?;
         if self.has_removed(id) {
             return refuse(format!("{id} was removed, and an id is never used again: its old disk might come back"));
         }

@@ -6,11 +6,11 @@
 //! The placement is itself kept by a replicated group, the **registry**. It is numbered after the last shard, and is
 //! placed and moved like any of them. A **group** is a shard or the registry.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, NodeEntry, Settings};
+use crate::{NodeEntry, Settings};
 
 /// The nodes of a cluster, and the replicas of each shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +102,14 @@ impl Node {
         Self { number, id, zone, client, peer, http, duty: Duty::Active, revision: 0 }
     }
 
-    pub(crate) fn take_addresses(&mut self, entry: &NodeEntry) {
+    /// This node as a cluster file would list it.
+    pub fn entry(&self) -> NodeEntry {
+        let Self { id, zone, client, peer, http, .. } = self.clone();
+        NodeEntry { id, zone, client, peer, http }
+    }
+
+    /// Gives it the addresses in `entry`.
+    pub fn take_addresses(&mut self, entry: &NodeEntry) {
         (self.client, self.peer, self.http) = (entry.client.clone(), entry.peer.clone(), entry.http.clone());
     }
 
@@ -207,16 +214,6 @@ impl Placement {
     pub fn peers_of(&self, node: u32) -> Vec<u32> {
         let members = self.groups_on(node).flat_map(|group| self.group(group).holders());
         BTreeSet::from_iter(members.filter(|&member| member != node)).into_iter().collect()
-    }
-
-    /// Gives each node that `file` lists the addresses that it has there.
-    pub fn take_addresses(&mut self, file: &ClusterFile) {
-        let entries: HashMap<_, _> = file.nodes.iter().map(|entry| (&entry.id, entry)).collect();
-        for node in &mut self.nodes {
-            if let Some(entry) = entries.get(&node.id) {
-                node.take_addresses(entry);
-            }
-        }
     }
 
     pub(crate) fn has_active_node(&self, zone: &str) -> bool {

@@ -4,11 +4,13 @@
 //! can pass them. An election would then erase acknowledged puts, and add to the load. So the few letters that keep or
 //! find a leader have a connection to each peer that is otherwise silent, and a thread that is otherwise idle.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ed_raft::NodeId;
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::sleep;
 
 use crate::clock;
 use crate::node::Node;
@@ -46,15 +48,15 @@ impl Express {
 
 pub(crate) async fn run(node: Arc<Node>, Queue(mut queue): Queue) {
     let mut links = Links::new(node.clone(), AS_LANE);
-    let mut looks = interval(node.settings().timing.lease / LOOKS_IN_A_LEASE);
-    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut look = pin!(sleep(Duration::ZERO));
     loop {
         tokio::select! {
             Some((to, shard, letter)) = queue.recv() => {
                 links.queue(to, shard, letter);
                 links.send_queued();
             }
-            _ = looks.tick() => {
+            () = &mut look => {
+                look.set(sleep(node.settings().timing.lease / LOOKS_IN_A_LEASE));
                 let now = clock::now();
                 links.review(now.time);
                 node.each_group(|shard| (shard.number(), shard.pulse(now)))

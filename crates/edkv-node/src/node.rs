@@ -1,5 +1,6 @@
 //! What all of a node's threads share: its shards, each behind its own lock, and what it knows of the cluster.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
@@ -28,8 +29,10 @@ const UNCOUNTED_BYTES: u64 = 16 << 10;
 const LEASES_FOR_A_FLUSH: u32 = 10;
 
 pub(crate) struct Node {
-    /// This node's entry in the placement, as it was at the start.
+    /// This node's entry in the placement as it was at the start, with the addresses that it was started with.
     pub(crate) me: edkv_cluster::Node,
+    /// The peer address that the cluster file gives each node, by id.
+    pub(crate) listed_peers: HashMap<String, String>,
     /// The cluster's name and its number of shards, which never change.
     pub(crate) cluster_name: String,
     pub(crate) shards: u32,
@@ -108,6 +111,7 @@ impl Node {
             placement: watch::Sender::new(Arc::new(placement)),
             security: options.security.clone(),
             linger: options.linger,
+            listed_peers: options.listed_nodes().iter().map(|it| (it.id.clone(), it.peer.clone())).collect(),
             me,
         }
     }

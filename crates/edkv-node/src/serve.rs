@@ -7,6 +7,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
+use edkv_cluster::NodeEntry;
 use edkv_log::{Log, Owner, RealDisk, Recovered, Witness};
 use edkv_secure::PeerTls;
 use parking_lot::Mutex;
@@ -63,6 +64,13 @@ pub struct Options {
     pub security: Security,
 }
 
+impl Options {
+    /// The nodes of the cluster file, if there is one.
+    pub(crate) fn listed_nodes(&self) -> &[NodeEntry] {
+        if let Origin::File(file) = &self.origin { &file.nodes } else { &[] }
+    }
+}
+
 /// Why a node could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -110,7 +118,10 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
     if let Origin::File(file) = &options.origin {
         placement.unused_in(file).iter().for_each(|line| tracing::warn!("not used: {line}"));
     }
-    let me = placement.node_named(&options.node).ok_or_else(|| Error::UnknownNode(options.node.clone()))?.clone();
+    let mut me = placement.node_named(&options.node).ok_or_else(|| Error::UnknownNode(options.node.clone()))?.clone();
+    if let Some(entry) = options.listed_nodes().iter().find(|entry| entry.id == me.id) {
+        me.take_addresses(entry);
+    }
 
     runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -136,6 +147,7 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
             tokio::spawn(http::serve(node.clone(), listener));
         }
         tokio::spawn(peers::gossip(node.clone()));
+        tokio::spawn(peers::announce_addresses(node.clone()));
         tokio::spawn(call_the_roll(node.clone()));
         tokio::spawn(plan_for_ever(node.clone()));
         let executor = executor.and_then(|command| Executor::appoint(&node, command));

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod bench;
+mod config;
 mod descriptors;
 mod dev;
 mod inspect;
@@ -60,6 +61,8 @@ enum Command {
     Node(node::Command),
     /// Give shards another home zone, while the cluster serves
     Home(node::HomeArgs),
+    /// Show the cluster's settings, or change one while the cluster serves
+    Config(config::Args),
     /// Copy every shard's durable state to a directory, while the cluster serves
     Backup(salvage::backup::Args),
     /// Put a backup in the place of what a cluster holds
@@ -101,6 +104,7 @@ fn main() -> ExitCode {
         Command::Top(args) => top::run(args),
         Command::Node(command) => node::run(command),
         Command::Home(args) => node::home(args),
+        Command::Config(args) => config::run(args),
         Command::Backup(args) => salvage::backup::run(args),
         Command::Restore(args) => salvage::restore::run(args),
         Command::Recover(args) => salvage::recover::run(args),

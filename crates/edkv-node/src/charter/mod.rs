@@ -59,11 +59,10 @@ impl Charter {
             (Origin::Join(_), Some(saved)) => saved,
             (Origin::Join(addresses), None) => Self::join(addresses, id, tls).await,
             (Origin::File(file), saved) => {
-                let mut placement = match saved {
+                let placement = match saved {
                     Some(saved) => saved.placement,
                     None => wait_to_be_known(file, id, tls).await,
                 };
-                placement.take_addresses(file);
                 Self { placement }
             }
         };

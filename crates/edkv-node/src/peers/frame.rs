@@ -1,5 +1,6 @@
 //! What peers say to each other, once they have shaken hands. `framing` tells one [`Frame`] from the next.
 
+use edkv_cluster::NodeEntry;
 use serde::{Deserialize, Serialize};
 
 use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
@@ -25,6 +26,8 @@ pub enum Frame {
     News(News),
     /// How lately each shard has served.
     Served(Ages),
+    /// The sender's own addresses, for the registry's leader.
+    Addresses(NodeEntry),
 }
 
 impl Frame {

@@ -64,11 +64,26 @@ pub(super) async fn dial(node: &Node, to: NodeId, lane: usize, mut failed: impl 
     }
 }
 
+/// Calls `to` at its address in the placement, and at the same time at any other that the cluster file gives it.
 async fn call(node: &Node, to: NodeId, lane: usize) -> io::Result<(Stream, u64)> {
     let placement = node.placement();
     let peer = placement.node(to.0).ok_or(io::ErrorKind::NotFound)?;
-    let (tls, names) = (node.security.peer_tls.as_ref(), [&*node.cluster_name, &node.me.id, &peer.id]);
-    let mut stream = place_call(&peer.peer, tls, names, &details(node, lane)).await?;
+    let by_placement = call_at(node, &peer.peer, &peer.id, lane);
+    let Some(listed) = node.listed_peers.get(&peer.id).filter(|&listed| *listed != peer.peer) else {
+        return by_placement.await;
+    };
+    // Either call ends the other by succeeding, so here a success is the error.
+    let end_on_success = |outcome: io::Result<_>| outcome.map_or_else(Ok, Err);
+    let by_file = async { end_on_success(call_at(node, listed, &peer.id, lane).await) };
+    match tokio::try_join!(async { end_on_success(by_placement.await) }, by_file) {
+        Ok((error, _)) => Err(error),
+        Err(welcomed) => Ok(welcomed),
+    }
+}
+
+async fn call_at(node: &Node, address: &str, to: &str, lane: usize) -> io::Result<(Stream, u64)> {
+    let (tls, names) = (node.security.peer_tls.as_ref(), [&*node.cluster_name, &node.me.id, to]);
+    let mut stream = place_call(address, tls, names, &details(node, lane)).await?;
     // If it does not like this node's certificate, this is where that shows.
     let answer = read_line(&mut stream).await.map_err(|error| blame_tls("the call", error))?;
     if answer.strip_prefix("refused: ") == Some(REMOVED) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ed_raft::NodeId;
 use edkv_secure::Stream;
 
+use super::addresses::take_announcement;
 use super::{Frame, Hearing};
 use crate::buffer::ReadBuffer;
 use crate::clock;
@@ -45,6 +46,7 @@ pub(crate) async fn listen_to(
                 }
                 Frame::News(news) => news.tell(&*node),
                 Frame::Served(ages) => node.availability.merge(now.time, ages),
+                Frame::Addresses(entry) => take_announcement(&node, caller, entry),
             }
             if hearing.ends_with(size, || clock::now().time) {
                 tokio::task::yield_now().await;

@@ -7,6 +7,7 @@
 //!
 //! If the node dies, its `executor` makes one last call to each follower, with its `will`.
 
+mod addresses;
 mod executor;
 mod frame;
 mod gossip;
@@ -17,6 +18,7 @@ mod listen;
 mod opening;
 mod will;
 
+pub(crate) use self::addresses::announce_addresses;
 pub use self::executor::execute_will;
 pub use self::frame::Frame;
 pub(crate) use self::gossip::gossip;

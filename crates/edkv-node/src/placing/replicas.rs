@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use ed_raft::{Boot, Config, NodeId, Window};
-use edkv_cluster::{Node, Placement, Settings};
+use edkv_cluster::{Node, Placement, Settings, Timing};
 use edkv_log::Recovered;
 
 use super::Host;
@@ -36,7 +36,7 @@ pub fn start_replica(
         shard: group,
         node: host.id(),
         founders: if founders.contains(&host.id().0) { ids(founders) } else { Vec::new() },
-        config: protocol_config(placement.settings),
+        config: protocol_config(placement, group),
         boot: Boot { seed: host.entropy(), ..boot },
     };
     let mut shard = Shard::recover(start, log, || host.now())?;
@@ -64,6 +64,7 @@ pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
 
 fn direct(shard: &mut Shard, placement: &Placement, home: &Node) {
     let placed = placement.group(shard.number());
+    shard.configure(protocol_config(placement, shard.number()));
     shard.set_home(NodeId(home.number));
     let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
     shard.aim(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });
@@ -73,7 +74,14 @@ fn ids(numbers: &[u32]) -> Vec<NodeId> {
     numbers.iter().copied().map(NodeId).collect()
 }
 
-fn protocol_config(Settings { timing, window, .. }: Settings) -> Config {
+/// No setting may stop the registry, since only the registry can change the setting back. So it keeps the default window,
+/// and takes the cluster's lease only if that is longer than the default.
+fn protocol_config(placement: &Placement, group: u32) -> Config {
+    let Settings { mut timing, mut window, .. } = placement.settings;
+    if group == placement.registry_number() {
+        window = Default::default();
+        timing.lease = timing.lease.max(Timing::default().lease);
+    }
     Config {
         lease: timing.lease,
         heartbeat: timing.heartbeat_interval(),

@@ -89,7 +89,7 @@ impl Session<'_> {
             (b"get", _) => {}
             // These only choose how Redis lays a hash out in memory, so no reply depends on them.
             (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.accept(args),
-            _ => return Err(bad_input("edkv is configured by its cluster file; only CONFIG GET is supported")),
+            _ => return Err(bad_input("only CONFIG GET is supported; `edkv config set` changes a setting")),
         }
         let limit = self.node.settings().max_memory.unwrap_or(0).to_string();
         let settings = [("appendonly", "yes"), ("maxmemory", &limit), ("maxmemory-policy", "noeviction"), ("save", "")];

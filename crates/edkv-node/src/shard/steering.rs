@@ -38,6 +38,11 @@ enum Stage {
 }
 
 impl Shard {
+    /// Takes up the timings and the window of `config`, which may have changed since the start.
+    pub fn configure(&mut self, Config { lease, heartbeat, stagger, window, .. }: Config) {
+        self.replica.configure(Config { lease, heartbeat, stagger, window, ..self.replica.config().clone() });
+    }
+
     /// Names the node that should lead.
     pub fn set_home(&mut self, home: NodeId) {
         self.steering.home = Some(home);

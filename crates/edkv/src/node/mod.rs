@@ -130,6 +130,9 @@ impl Watch {
         self.remote.run(async |client| {
             let order = order(&client)?;
             let mut cluster = PlacementClient::new(client, self.remote.timeout);
+            if let Some(Order::Add(new) | Order::Replace { new, .. }) = &order {
+                cluster.check_addresses(new).await?;
+            }
             match &order {
                 Some(order) => cluster.give(order).await?,
                 None => cluster.catch_up().await?,

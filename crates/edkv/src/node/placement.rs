@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use edkv_client::{Client, Connection, Error, ShardInfo};
-use edkv_cluster::{Order, Placement};
+use edkv_cluster::{NodeEntry, Order, Placement};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,7 +25,7 @@ pub(crate) async fn latest(client: &Client, patience: Duration) -> Option<Placem
     Some(cluster.look().await.ok()?.0)
 }
 
-pub(super) struct PlacementClient {
+pub(crate) struct PlacementClient {
     client: Client,
     patience: Duration,
     /// The client addresses of the nodes. The first is the one to ask.
@@ -35,13 +35,13 @@ pub(super) struct PlacementClient {
 }
 
 impl PlacementClient {
-    pub(super) fn new(client: Client, patience: Duration) -> Self {
+    pub(crate) fn new(client: Client, patience: Duration) -> Self {
         let addresses = client.nodes().into_iter().map(|node| node.address).collect();
         Self { client, patience, addresses, version: 0 }
     }
 
     /// Gives `order` to the registry's leader until it is durable. Giving it twice does no harm.
-    pub(super) async fn give(&mut self, order: &Order) -> Result<(), Failure> {
+    pub(crate) async fn give(&mut self, order: &Order) -> Result<(), Failure> {
         let (order, deadline) = (serde_json::to_string(order).expect("it is plain data"), self.deadline());
         while Instant::now() < deadline {
             match self.ask(async |node| node.call(&["ED.PLACE", &order]).await).await {
@@ -63,13 +63,13 @@ impl PlacementClient {
         Err(Failure::new(
             Exit::Unknown,
             "no majority of the registry's nodes answers, so the order may or may not take effect",
-            "It is safe to give it again. `edkv status` shows which nodes are missing.",
+            "Give it again to finish it, or the opposite order to cancel it. `edkv status` shows which nodes are missing.",
         ))
     }
 
     /// Learns how far the orders that others gave have taken the placement. Any one node may not have heard of the
     /// last yet, and would say that all is done. But the registry's leader has, so all its replicas are asked.
-    pub(super) async fn catch_up(&mut self) -> Result<(), Failure> {
+    pub(crate) async fn catch_up(&mut self) -> Result<(), Failure> {
         let (placement, _) = self.look().await?;
         for node in placement.holders(placement.registry_number()) {
             if let Ok(theirs) = self.ask_at(&node.client, read_placement).await {
@@ -80,7 +80,7 @@ impl PlacementClient {
     }
 
     /// The placement, and who leads each shard.
-    pub(super) async fn look(&mut self) -> Result<(Placement, Vec<ShardInfo>), Failure> {
+    pub(crate) async fn look(&mut self) -> Result<(Placement, Vec<ShardInfo>), Failure> {
         let (deadline, mut asked) = (self.deadline(), 0);
         while asked < LEAST_ASKED || Instant::now() < deadline {
             asked += 1;
@@ -100,8 +100,25 @@ impl PlacementClient {
         Err(Failure::new(Exit::Failed, "no node answers", "Any moves go on, and `edkv node progress` shows them."))
     }
 
+    /// Refuses new addresses for a node that is running at others: it would announce those again.
+    pub(crate) async fn check_addresses(&mut self, wanted: &NodeEntry) -> Result<(), Failure> {
+        let (placement, _) = self.look().await?;
+        match placement.node_named(&wanted.id) {
+            Some(node)
+                if node.zone == wanted.zone && node.entry() != *wanted && self.answers_at(&node.client).await =>
+            {
+                Err(Failure::new(
+                    Exit::BadInput,
+                    &format!("{} is running at other addresses, so nothing changed", node.id),
+                    "Give it the new addresses in its cluster file, and restart it. If no file lists it, stop it first.",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether a node is running at this client address.
-    pub(super) async fn answers_at(&self, address: &str) -> bool {
+    pub(crate) async fn answers_at(&self, address: &str) -> bool {
         self.ask_at(address, read_placement).await.is_ok()
     }
 

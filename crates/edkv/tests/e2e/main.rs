@@ -21,6 +21,7 @@ mod redis_tools;
 mod restarts;
 mod routing;
 mod salvage;
+mod settings;
 mod stalls;
 mod strangers;
 mod support;

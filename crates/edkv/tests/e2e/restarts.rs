@@ -1,11 +1,9 @@
 //! What survives when nodes go and come back, and where leadership ends up.
 
-use std::time::Duration;
-use std::{fs, thread};
+use std::thread;
 
 use anyhow::Result;
-use edkv_cluster::{ClusterFile, Timing};
-use edkv_lab::{Congestion, Node, Options, Slowness, wait_for};
+use edkv_lab::{Congestion, Node, Options, Slowness};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard};
 
@@ -181,26 +179,4 @@ fn stop_and_sync(options: Options, waves: &[&[usize]], returning: &[usize]) -> R
     returning.iter().try_for_each(|&node| nodes[node].start())?;
     router.sync_from(&marks)?;
     router.check(&records)
-}
-
-#[test]
-fn nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under_the_longer() -> Result<()> {
-    let long = Timing { lease: Duration::from_secs(5), ..small().timing };
-    let cluster = start(Options { timing: long, ..small() })?;
-    let (leader, key) = (cluster.home_node(0), &key_for_shard(0, cluster.file().shards));
-    let mut client = leader.connect()?;
-    receipt(&client.call(&["ED.SET", key, "old", "DURABLE"])?)?;
-
-    let followers: Vec<&Node> = cluster.replicas(0).filter(|node| node.id() != leader.id()).collect();
-    fs::write(cluster.file_path(), ClusterFile { timing: small().timing, ..cluster.file().clone() }.to_toml())?;
-    followers.iter().for_each(|node| node.kill());
-    followers.iter().try_for_each(|node| node.start())?;
-    let mut in_turn = followers.iter().cycle();
-    wait_for("the followers to go on without their leader", || {
-        receipt(&in_turn.next().unwrap().connect()?.call(&["ED.SET", key, "new", "DURABLE"])?)
-    })?;
-
-    let stale = client.call(&["GET", key])?;
-    assert!(is_refusal(&stale), "the old leader answered {stale:?}");
-    Ok(())
 }

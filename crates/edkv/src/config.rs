@@ -1,0 +1,56 @@
+//! `edkv config`: the cluster's settings, which are kept in the placement.
+
+use std::process::ExitCode;
+
+use edkv_cluster::Order;
+use serde_json::json;
+
+use crate::node::placement::PlacementClient;
+use crate::remote::{Exit, Remote, Report};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Change one setting on every node, with no restart
+    Set {
+        /// A name that `edkv config` lists, such as window.age
+        name: String,
+        /// Its new value, as in the cluster file, such as 100ms or 4GiB
+        value: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+}
+
+pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
+    let (change, remote) = match command {
+        Some(Command::Set { name, value, remote }) => (Some((name, value)), remote),
+        None => (None, remote),
+    };
+    remote.run(async |client| {
+        let mut cluster = PlacementClient::new(client, remote.timeout);
+        let settings = match change {
+            Some((name, value)) => {
+                let before = cluster.look().await?.0.settings;
+                cluster.give(&Order::Set { name: name.clone(), value: value.clone() }).await?;
+                // Once the order is durable, nothing may fail: a command that reports failure has had no effect.
+                let after = before.with(&name, &value).unwrap_or(before);
+                after.list().into_iter().filter(|(listed, _)| *listed == name).collect()
+            }
+            None => {
+                cluster.catch_up().await?;
+                cluster.look().await?.0.settings.list()
+            }
+        };
+        let text: String = settings.iter().map(|(name, value)| format!("{name} = {value}\n")).collect();
+        Ok(Report { exit: Exit::Done, text: text.into(), advice: String::new(), json: json!(settings) })
+    })
+}

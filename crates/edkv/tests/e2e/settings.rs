@@ -1,0 +1,192 @@
+//! Settings and addresses have one home, the placement: `edkv config` changes them, and an edited file does not.
+
+use std::fs;
+use std::process::{Command, Output};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use edkv_cluster::{ClusterFile, NodeEntry, Timing};
+use edkv_lab::{Cluster, Node, Options, wait_for};
+use edkv_wire::key_for_shard;
+
+use crate::support::{EDKV, Records, Router, address, is_refusal, receipt, small, start, wait_until};
+
+/// Runs `edkv LINE` through the node at `address`.
+fn edkv(address: &str, line: &str) -> Result<Output> {
+    Ok(Command::new(EDKV).args(line.split(' ')).args(["--timeout", "60s", "--addr", address]).output()?)
+}
+
+/// The same, for a command that must succeed. Returns what it printed.
+fn succeed(address: &str, line: &str) -> Result<String> {
+    let output = edkv(address, line)?;
+    ensure!(output.status.success(), "edkv {line}: {output:?}");
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+fn wait_for_lease<'a>(nodes: impl IntoIterator<Item = &'a Node>, lease: Duration) -> Result<()> {
+    let has_heard = |node: &Node| Ok(node.placement()?.settings.timing.lease == lease);
+    nodes.into_iter().try_for_each(|node| wait_until("the new lease", || has_heard(node)))
+}
+
+#[test]
+fn a_setting_reaches_every_node_with_no_cut_and_outlasts_a_restart() -> Result<()> {
+    let cluster = start(small())?;
+    let (a0, mut router, records) = (&address(&cluster, "a0"), Router::new(&cluster), Records::small(0..100));
+    let marks = router.mark_all()?;
+    cluster.node("c0").stop()?;
+
+    assert_eq!(succeed(a0, "config set window.entries 7")?, "window.entries = 7\n");
+    for lease in ["4s", "2s"] {
+        succeed(a0, &format!("config set timing.lease {lease}"))?;
+        router.save(&records)?;
+    }
+    cluster.node("c0").start()?;
+    wait_for_lease(cluster.nodes(), Duration::from_secs(2))?;
+    cluster.wait_ready()?;
+    router.sync_from(&marks)?;
+
+    cluster.stop_all()?;
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    cluster.wait_ready()?;
+    let listed = succeed(a0, "config")?;
+    assert!(listed.contains("timing.lease = 2s\n") && listed.contains("window.entries = 7\n"), "{listed}");
+    router.check(&records)
+}
+
+#[test]
+fn a_new_window_holds_at_once() -> Result<()> {
+    let cluster = start(Options { timing: Timing { lease: Duration::from_secs(10), ..small().timing }, ..small() })?;
+    let (leader, key) = (cluster.home_node(0), &key_for_shard(0, cluster.file().shards));
+    for line in ["config set window.age 10m", "config set window.entries 3"] {
+        succeed(&address(&cluster, leader.id()), line)?;
+    }
+    let mut client = leader.connect()?;
+    wait_until("the window to take exactly three writes", || {
+        cluster.nodes().iter().for_each(Node::resume);
+        receipt(&client.call(&["ED.SET", key, "durable", "DURABLE"])?)?;
+        cluster.replicas(0).filter(|node| node.id() != leader.id()).for_each(Node::pause);
+        let replies = (0..5).map(|_| client.call(&["SET", key, "speculative"])).collect::<Result<Vec<_>>>()?;
+        Ok(replies.iter().filter(|reply| !is_refusal(reply)).count() == 3)
+    })
+}
+
+#[test]
+fn a_change_that_cannot_be_made_is_refused() -> Result<()> {
+    let cluster = start(small())?;
+    let a0 = &address(&cluster, "a0");
+    let before = succeed(a0, "config")?;
+    let moved = "node add a0 --zone a --client 127.0.0.1:1 --peer 127.0.0.1:2";
+    let changes = ["replicas 5", "shards 9", "window 1", "window.age 0s", "timing.lease 1000h", "max_memory lots"];
+    for line in changes.map(|change| format!("config set {change}")).iter().map(String::as_str).chain([moved]) {
+        assert_eq!(edkv(a0, line)?.status.code(), Some(2), "{line}");
+    }
+    assert_eq!(succeed(a0, "config")?, before);
+    assert_eq!(cluster.current_placement()?.version, 0);
+    Ok(())
+}
+
+#[test]
+fn a_lease_too_short_for_the_network_can_be_set_back() -> Result<()> {
+    let cluster = start(Options { rtt: "30ms".parse()?, ..small() })?;
+    let (a0, mut router, records) = (&address(&cluster, "a0"), Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    succeed(a0, "config set timing.lease 10ms")?;
+    wait_until("the shards to stop serving", || Ok(cluster.node("a0").serving()?.is_empty()))?;
+    succeed(a0, "config set timing.lease 1500ms")?;
+    cluster.wait_ready()?;
+    router.check(&records)
+}
+
+#[test]
+fn nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under_the_longer() -> Result<()> {
+    let long = Timing { lease: Duration::from_secs(5), ..small().timing };
+    let cluster = start(Options { timing: long, ..small() })?;
+    // The registry is at home with shard 0, so it goes on without the leader of shard 1.
+    let (leader, key) = (cluster.home_node(1), &key_for_shard(1, cluster.file().shards));
+    let mut client = leader.connect()?;
+    receipt(&client.call(&["ED.SET", key, "old", "DURABLE"])?)?;
+
+    let followers: Vec<&Node> = cluster.replicas(1).filter(|node| node.id() != leader.id()).collect();
+    cluster.change_network(|network| network.cut_off(&[leader.id()]));
+    let short = Duration::from_millis(1500);
+    cluster.order(&edkv_cluster::Order::Set { name: "timing.lease".into(), value: "1500ms".into() })?;
+    wait_for_lease(followers.iter().copied(), short)?;
+    // A node saves the placement in its first lull.
+    std::thread::sleep(short / 3);
+    followers.iter().for_each(|node| node.kill());
+    followers.iter().try_for_each(|node| node.start())?;
+    let mut in_turn = followers.iter().cycle();
+    wait_for("the followers to go on without their leader", || {
+        receipt(&in_turn.next().unwrap().connect()?.call(&["ED.SET", key, "new", "DURABLE"])?)
+    })?;
+
+    let stale = client.call(&["GET", key])?;
+    assert!(is_refusal(&stale), "the old leader answered {stale:?}");
+    Ok(())
+}
+
+#[test]
+fn an_edited_file_is_named_in_the_log_and_not_used() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, records, before) = (Router::new(&cluster), Records::small(0..100), cluster.current_placement()?);
+    router.save(&records)?;
+    let mut edited = ClusterFile { replicas: 1, shards: 7, leader_zones: vec!["c".into()], ..cluster.file().clone() };
+    edited.window.entries = 1;
+    fs::write(cluster.file_path(), edited.to_toml())?;
+
+    for node in cluster.nodes() {
+        node.restart()?;
+        cluster.wait_ready()?;
+        assert_eq!((node.placement()?, node.status()?.copies), (before.clone(), 3));
+        for field in ["`replicas`", "`shards`", "`leader_zones`", "`window.entries`"] {
+            assert!(node.log().lines().any(|line| line.contains("WARN") && line.contains(field)), "no {field}");
+        }
+    }
+    router.check(&records)
+}
+
+/// Restarts `node` from a file of its own, in which the nodes are `entries`.
+fn restart_with(cluster: &Cluster, node: &Node, entries: &[NodeEntry]) -> Result<()> {
+    let file = cluster.dir().join(node.id()).with_extension("toml");
+    fs::write(&file, ClusterFile { nodes: entries.to_vec(), ..cluster.file().clone() }.to_toml())?;
+    let mut command = Command::new(EDKV);
+    command.args(["serve", "--threads", "1", "--node", node.id(), "--cluster"]).arg(file);
+    node.start_stand_in(command.arg("--data").arg(node.data_dir()).arg("--runtime-dir").arg(node.witness_dir()))
+}
+
+/// The entry of `node`, with the addresses that the lab has set aside for `other`.
+fn at_addresses_of(other: &Node, node: &Node) -> NodeEntry {
+    let NodeEntry { id, zone, .. } = node.entry();
+    NodeEntry { id, zone, peer: other.addresses().listen_peer.to_string(), ..other.entry() }
+}
+
+fn wait_until_healthy_at(entry: &NodeEntry) -> Result<()> {
+    wait_until("the cluster to be healthy", || {
+        let status = Command::new(EDKV).args(["status", "--timeout", "2s", "--addr", &entry.client]).output()?;
+        Ok(status.status.success())
+    })?;
+    ensure!(succeed(&entry.client, "get trip")?.trim_end() == "paid", "the synced key has gone");
+    Ok(())
+}
+
+#[test]
+fn a_node_announces_its_new_addresses_to_peers_whose_files_have_the_old() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    succeed(&address(&cluster, "a0"), "put trip paid --durable")?;
+    let moved = cluster.node("c0");
+    let entries = [cluster.node("a0").entry(), cluster.node("b0").entry(), at_addresses_of(cluster.node("c1"), moved)];
+    moved.stop()?;
+    restart_with(&cluster, moved, &entries)?;
+    wait_until_healthy_at(&entries[0])
+}
+
+#[test]
+fn a_cluster_survives_every_node_taking_the_addresses_of_another() -> Result<()> {
+    let cluster = start(small())?;
+    succeed(&address(&cluster, "a0"), "put trip paid --durable")?;
+    let nodes = cluster.nodes();
+    let entries: Vec<_> = (0..3).map(|place| at_addresses_of(&nodes[(place + 1) % 3], &nodes[place])).collect();
+    cluster.stop_all()?;
+    nodes.iter().try_for_each(|node| restart_with(&cluster, node, &entries))?;
+    wait_until_healthy_at(&entries[0])
+}
