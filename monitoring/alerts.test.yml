@@ -154,6 +154,19 @@ tests:
           - exp_labels: { job: edkv, instance: a0, severity: ticket }
             exp_annotations: { summary: "Checkpoints on a0 do not keep up with its log" }
 
+  - name: a clock that is behind is as wrong as one that is ahead
+    interval: 1m
+    input_series:
+      - { series: 'edkv_clock_skew_seconds{job="edkv", instance="a0"}', values: 0x4 -7200x10 }
+      - { series: 'edkv_clock_skew_seconds{job="edkv", instance="b0"}', values: 0.2x15 }
+    alert_rule_test:
+      - { alertname: EdkvClockSkew, eval_time: 4m }
+      - alertname: EdkvClockSkew
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "The wall clock of a0 differs from the other replicas' by 7200 s" }
+
   - name: a node without a limit is never nearly full
     interval: 1m
     input_series:

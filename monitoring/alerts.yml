@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: "An epoch of shard {{ $labels.shard }} ended cut, so puts may have been lost"
 
+      - alert: EdkvClockSkew
+        expr: abs(edkv_clock_skew_seconds) > 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} differs from the other replicas' by {{ $value }} s"
+
       - alert: EdkvNodeNotReady
         expr: edkv_ready == 0
         for: 10m

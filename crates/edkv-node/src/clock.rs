@@ -1,6 +1,6 @@
 //! The node's only sources of time and chance.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ed_raft::Time;
 use rustix::time::{ClockId, clock_gettime};
@@ -9,7 +9,8 @@ use crate::shard::Now;
 
 /// Reads both clocks. The boot clock runs on through a suspend, as a lease requires, and nobody can set it.
 pub(crate) fn now() -> Now {
-    Now { time: Time(nanos(ClockId::Boottime)), unix_ms: nanos(ClockId::Realtime) / 1_000_000 }
+    let time = Time(nanos(ClockId::Boottime));
+    Now { time, unix_ms: UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64) }
 }
 
 /// The processor time that the calling thread has used.

@@ -21,8 +21,9 @@ const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.
 /// A name, a type, some help, and how to read the figure.
 type Figure<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
-const OF_THE_NODE: [Figure<NodeStatus>; 6] = [
+const OF_THE_NODE: [Figure<NodeStatus>; 7] = [
     ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
+    ("clock_skew_seconds", GAUGE, "How far its wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
     ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
     ("memory_bytes", GAUGE, "The memory that the keys take", |node| node.memory_bytes as f64),
     ("max_memory_bytes", GAUGE, "The limit on that, or 0", |node| node.max_memory_bytes as f64),

@@ -195,6 +195,20 @@ impl Node {
         self.memory.load(Ordering::Relaxed) < self.max_memory.load(Ordering::Relaxed)
     }
 
+    /// The Unix time according to the first of this node's groups that has a leader, or else its own clock.
+    pub(crate) fn shard_time(&self, now: Now) -> u64 {
+        self.each_group(|shard| shard.shard_time(now)).flatten().next().unwrap_or(now.unix_ms)
+    }
+
+    /// The largest difference between this node's wall clock and the time in one of its groups.
+    fn clock_skew_ms(&self) -> i64 {
+        let skew = |shard: &mut Shard| {
+            let now = clock::now();
+            Some(now.unix_ms.wrapping_sub(shard.shard_time(now)?) as i64)
+        };
+        self.each_group(skew).flatten().max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
+    }
+
     /// The latest epoch of `shard` that this node knows of, and its leader unless it is known to be gone.
     pub(crate) fn reign(&self, shard: u32) -> (Term, Option<NodeId>) {
         let local = self.with_shard(shard, |shard| {
@@ -244,6 +258,7 @@ impl Node {
             max_memory_bytes: self.settings().max_memory.unwrap_or(0),
             log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
+            clock_skew_ms: self.clock_skew_ms(),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
             registry: self.with_shard(self.registry_number(), describe),

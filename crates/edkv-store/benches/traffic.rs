@@ -27,7 +27,7 @@ impl Node {
     fn run(&mut self, driver: usize, args: &[&[u8]]) {
         let shard = driver % self.stores.len();
         self.out.clear();
-        let context = Context { now_ms: 0, index: self.index + 1, room: usize::MAX, may_grow: true };
+        let context = Context { now_ms: 0, uncertainty_ms: 0, index: self.index + 1, room: usize::MAX, may_grow: true };
         let outcome = self.stores[shard].execute(lookup(args[0]).unwrap(), args, context, &mut self.out).unwrap();
         if let Some(effect) = outcome.effect {
             self.index += 1;

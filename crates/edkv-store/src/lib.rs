@@ -10,7 +10,7 @@
 //!
 //! let (mut leader, mut follower) = (Store::new(1), Store::new(2));
 //! let args: [&[u8]; 3] = [b"SET", b"driver:7", b"51.5,-0.1"];
-//! let context = Context { now_ms: 0, index: 1, room: usize::MAX, may_grow: true };
+//! let context = Context { now_ms: 0, uncertainty_ms: 0, index: 1, room: usize::MAX, may_grow: true };
 //! let outcome = leader.execute(lookup(args[0]).unwrap(), &args, context, &mut Writer::default()).unwrap();
 //!
 //! let effect = outcome.effect.unwrap();

@@ -21,8 +21,10 @@ const KEPT_UNDOS: usize = 256;
 /// What the store must be told for each command, because it knows neither the clock nor the log.
 #[derive(Clone, Copy, Debug)]
 pub struct Context {
-    /// Unix time in milliseconds.
+    /// A Unix time in milliseconds that has surely been reached. Keys expire by it.
     pub now_ms: u64,
+    /// How much later than that it may really be. Lifetimes are counted from the later time, so none ends early.
+    pub uncertainty_ms: u64,
     /// The log index that the effect will get, if there is one.
     pub index: u64,
     /// The largest effect that the window has room for.
@@ -155,6 +157,10 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn now_ms(&self) -> u64 {
         self.context.now_ms
+    }
+
+    pub(crate) fn latest_ms(&self) -> u64 {
+        self.context.now_ms.saturating_add(self.context.uncertainty_ms)
     }
 
     pub(crate) fn random(&mut self) -> &mut fastrand::Rng {

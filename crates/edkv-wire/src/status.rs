@@ -27,6 +27,8 @@ pub struct NodeStatus {
     pub log_bytes: u64,
     /// The size of the checkpoints that a restart would load.
     pub checkpoint_bytes: u64,
+    /// How far its wall clock is ahead of the majority of its shards' replicas. Negative if it is behind.
+    pub clock_skew_ms: i64,
     /// The flushes of its log.
     pub flushes: Timings,
     /// The syncs that it has answered, and their waits.

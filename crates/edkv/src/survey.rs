@@ -16,6 +16,8 @@ use crate::text::gather;
 const MAX_ASKING: usize = 128;
 /// A node that takes longer than this to describe itself counts as down.
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
+/// NTP keeps clocks far closer than this. The alert `EdkvClockSkew` has the same bound.
+const NOTABLE_SKEW_MS: u64 = 1000;
 
 /// What the nodes said, each at a slightly different moment.
 pub(crate) struct Survey {
@@ -165,6 +167,7 @@ impl Survey {
                 problems
                     .push(format!("Node {id} does not answer at {address} ({error}). Start it, or check the network."));
             }
+            problems.extend(node.clock_problem());
             let remarks = node.replicas().filter_map(|replica| Some((replica.shard, self.remark(replica)?)));
             problems.extend(gather(remarks).map(|remark| format!("On {id}, {remark}")));
             let registry = node.status.iter().filter_map(|status| self.remark(status.registry.as_ref()?));
@@ -225,6 +228,18 @@ impl Node {
             Some((false, false)) => "not ready",
             Some((false, true)) => "not ready, draining",
         }
+    }
+
+    fn clock_problem(&self) -> Option<String> {
+        let skew_ms = self.status.as_ref()?.clock_skew_ms;
+        let by = humantime::format_duration(Duration::from_secs((skew_ms.unsigned_abs() + 500) / 1000));
+        let (id, way) = (&self.info.id, if skew_ms > 0 { "ahead of" } else { "behind" });
+        (skew_ms.unsigned_abs() > NOTABLE_SKEW_MS).then(|| {
+            format!(
+                "The wall clock of {id} is {by} {way} the other replicas' clocks. Keys expire by the majority's time, \
+                 so correct it before another goes wrong."
+            )
+        })
     }
 
     fn groups(&self) -> impl Iterator<Item = &ReplicaStatus> {

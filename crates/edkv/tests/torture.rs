@@ -60,6 +60,7 @@ scenarios![
     partitions,
     zone_cut,
     no_majority,
+    wrong_clocks,
     empty_disk,
     old_disk,
     damaged_log,

@@ -35,7 +35,7 @@ fn contents(store: &mut Store) -> Contents {
 
 /// Reads at time zero, when nothing has expired.
 fn read(store: &mut Store, command: &[u8], key: &[u8]) -> Reply {
-    let (context, mut out) = (Context { now_ms: 0, index: 0, room: 0, may_grow: false }, Writer::default());
+    let (context, mut out) = (Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, may_grow: false }, Writer::default());
     store.execute(lookup(command).unwrap(), &[command, key], context, &mut out).unwrap();
     Reply::parse(out.as_bytes()).unwrap().unwrap().0
 }

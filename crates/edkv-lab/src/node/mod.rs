@@ -261,7 +261,7 @@ impl Node {
 
         let mut command = Command::new("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]);
-        self.preload_into(&mut command);
+        self.preload_into(&mut command)?;
         if options.low_priority {
             command.args(["nice", "-n", "19"]);
         }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{self, Command};
 use std::sync::LazyLock;
@@ -42,9 +43,25 @@ impl Node {
         self.write_fault("flush-delay-micros", &micros.to_string())
     }
 
-    pub(super) fn preload_into(&self, command: &mut Command) {
+    /// Sets its wall clock so many seconds ahead of the true time, at once. The offset outlasts a restart.
+    pub fn set_clock_offset(&self, seconds: i64) -> Result<()> {
+        Ok(self.clock_offset_file()?.write_all_at(&seconds.to_ne_bytes(), 0)?)
+    }
+
+    /// The node maps this file into its memory, so it is changed in place.
+    fn clock_offset_file(&self) -> Result<File> {
+        fs::create_dir_all(self.faults_dir())?;
+        let path = self.faults_dir().join("clock-offset-seconds");
+        let file = File::options().create(true).truncate(false).write(true).open(path)?;
+        file.set_len(size_of::<i64>() as u64)?;
+        Ok(file)
+    }
+
+    pub(super) fn preload_into(&self, command: &mut Command) -> Result<()> {
+        self.clock_offset_file()?;
         command.env("LD_PRELOAD", format!("/proc/{}/fd/{}", process::id(), LIBRARY.as_raw_fd()));
         command.env("EDKV_LAB_FAULTS", self.faults_dir());
+        Ok(())
     }
 
     /// Renames the file into place, so that the node never reads half of it.

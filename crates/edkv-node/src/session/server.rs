@@ -69,9 +69,9 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// `TIME`
+    /// `TIME`. Clients compute deadlines from it, so it is the time by which keys expire, whatever this node's clock says.
     pub(super) fn time(&mut self, _: Args) -> Result<(), Stop> {
-        let (unix_ms, out) = (self.now.unix_ms, self.out());
+        let (unix_ms, out) = (self.node.shard_time(self.now), self.out());
         out.array(2);
         out.bulk((unix_ms / 1000).to_string());
         out.bulk((unix_ms % 1000 * 1000).to_string());

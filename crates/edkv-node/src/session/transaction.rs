@@ -182,7 +182,7 @@ impl Session<'_> {
         let (watches, mut late) = (std::mem::take(&mut self.transaction.watches), Vec::new());
         let receipts = self.on_shard(slot, true, |shard, now: Now, out| {
             shard.serving(now)?;
-            if !watches.iter().all(|watch| shard.store().is_unchanged(watch, now.unix_ms)) {
+            if !watches.iter().all(|watch| shard.store().is_unchanged(watch, shard.wall_time(now).earliest_ms)) {
                 out.nil_array();
                 return Ok(None);
             }

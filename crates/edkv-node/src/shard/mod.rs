@@ -40,13 +40,14 @@ use self::steering::Steering;
 use self::transfer::{Incoming, Outgoing};
 pub use self::transfer::{Part, TransferId};
 pub use self::waiting::{Awaited, Question, Verdict, Wait};
+pub use self::wall_clock::WallTime;
 
 /// Both of the host's clocks, read together.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     /// For leases and timeouts. It runs through a suspend, and goes back only as far as one thread is behind another.
     pub time: Time,
-    /// For the expiry of keys. It may jump.
+    /// The node's wall clock. It may be wrong or jump, so keys expire by [`Shard::wall_time`].
     pub unix_ms: u64,
 }
 
@@ -291,6 +292,7 @@ impl Shard {
         self.replica.applied();
         self.is_making_room &= leading.is_some() && !self.replica.is_all_committed();
         self.review_withholding();
+        self.review_clocks();
     }
 
     /// Whether it only waits to be dropped, and stores and sends nothing more.

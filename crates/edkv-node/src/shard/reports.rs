@@ -8,7 +8,7 @@ use std::time::Duration;
 use ed_raft::{Message, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::wall_clock::ClockBounds;
+use super::wall_clock::{ClockBounds, MajorityClock};
 use super::{Letter, Now, Shard};
 
 /// What a node is short of. Its host tells each replica, with [`Shard::set_shortage`].
@@ -33,10 +33,10 @@ pub struct Report {
 }
 
 /// The last word of another replica.
-pub(super) struct Heard {
-    pub(super) from: NodeId,
-    pub(super) at: Time,
-    pub(super) clock: Option<ClockBounds>,
+struct Heard {
+    from: NodeId,
+    at: Time,
+    clock: Option<ClockBounds>,
     report: Report,
 }
 
@@ -45,12 +45,13 @@ pub(super) struct Reports {
     /// The latest clock reading that the replica has been given. Readings may be given out of order.
     latest: Now,
     /// At most one for each member.
-    pub(super) heard: Vec<Heard>,
+    heard: Vec<Heard>,
+    pub(super) majority_clock: MajorityClock,
 }
 
 impl Reports {
     pub(super) fn new(now: Now) -> Self {
-        Self { shortage: Shortage::default(), latest: now, heard: Vec::new() }
+        Self { shortage: Shortage::default(), latest: now, heard: Vec::new(), majority_clock: MajorityClock::OWN }
     }
 
     pub(super) fn note_time(&mut self, now: Now) {
@@ -59,10 +60,14 @@ impl Reports {
         }
     }
 
+    pub(super) fn clock_of(&self, member: NodeId) -> Option<ClockBounds> {
+        self.heard.iter().find(|heard| heard.from == member)?.clock
+    }
+
     /// Adds this node's report to `message`.
     pub(super) fn attach(&self, message: Message) -> (NodeId, Letter) {
         let echo_ms = self.heard.iter().find(|heard| heard.from == message.to).map(|heard| heard.report.sent_ms);
-        let (unix_ms, sent_ms) = (self.latest.unix_ms, self.latest.monotonic_ms());
+        let (unix_ms, sent_ms) = (self.majority_clock.corrected(self.latest), self.latest.monotonic_ms());
         (message.to, Letter::Raft(message, Some(Report { shortage: self.shortage, unix_ms, sent_ms, echo_ms })))
     }
 }
@@ -84,7 +89,7 @@ impl Shard {
         let lease = replica.config().lease;
         let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);
         let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
-        let clock = measured.map(|measured| measured.narrowed_by(earlier)).or(earlier);
+        let clock = measured.or(earlier);
 
         // A follower hears only its leader, so what it once heard from the others can only grow stale.
         let is_following = replica.leader() == Some(sender);

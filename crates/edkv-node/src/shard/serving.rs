@@ -7,7 +7,7 @@ use edkv_store::{Context, NeedsWindow, Scan, Transaction, Watch};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
-use super::{Now, Shard, Urgency};
+use super::{Now, Shard, Urgency, WallTime};
 
 /// The most keys that one collection expires, so that it never holds up a put for long.
 const EXPIRE_AT_ONCE: usize = 128;
@@ -87,7 +87,7 @@ impl Shard {
     /// Starts to watch a key. The watch breaks if this replica stops leading.
     pub fn watch_key(&mut self, now: Now, key: &[u8]) -> Result<Watch, Refusal> {
         self.serving(now)?;
-        Ok(self.store.watch(key, now.unix_ms))
+        Ok(self.store.watch(key, self.wall_time(now).earliest_ms))
     }
 
     /// Ends a watch.
@@ -97,7 +97,8 @@ impl Shard {
 
     /// Logs the deletion of some keys that have expired. Returns when to come back for more, if that is soon.
     pub(super) fn expire(&mut self, now: Now) -> Time {
-        let is_due = |shard: &Self| shard.store.next_expiry().is_some_and(|expiry| expiry <= now.unix_ms);
+        let now_ms = self.wall_time(now).earliest_ms;
+        let is_due = |shard: &Self| shard.store.next_expiry().is_some_and(|expiry| expiry <= now_ms);
         if !is_due(self) || self.writable(now).is_err() {
             return Time::NEVER;
         }
@@ -120,7 +121,14 @@ impl Shard {
 
     fn context(&self, now: Now, may_grow: bool) -> Context {
         let index = self.replica.last().index + 1;
-        Context { now_ms: now.unix_ms, index: index.0, room: self.room(now), may_grow }
+        let WallTime { earliest_ms, latest_ms } = self.wall_time(now);
+        Context {
+            now_ms: earliest_ms,
+            uncertainty_ms: latest_ms.saturating_sub(earliest_ms),
+            index: index.0,
+            room: self.room(now),
+            may_grow,
+        }
     }
 
     fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {

@@ -1,8 +1,26 @@
 //! The time by which keys expire: that of a majority of the voters' wall clocks.
+//!
+//! Each [report](super::reports) bounds its sender's clock, as NTP does: the clock was read between an echoed time and
+//! now. Within those bounds a clock is taken to agree with this node's. So while a majority of clocks are right, their
+//! time *is* this node's, and otherwise it is their median, to within those bounds.
+//!
+//! A leader that has not heard from every voter may be unable to tell which clock is wrong. It then keeps both ends of
+//! the range: deadlines are counted from the later end, and keys expire by the earlier one.
 
 use std::time::Duration;
 
-use super::Now;
+use smallvec::SmallVec;
+
+use super::{Now, Shard};
+
+/// The range that the true Unix time is in, unless a majority of the clocks are wrong. Usually its ends are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WallTime {
+    /// A majority of the clocks have reached this.
+    pub earliest_ms: u64,
+    /// A majority have not passed this.
+    pub latest_ms: u64,
+}
 
 /// Bounds on another node's wall clock, as milliseconds to add to this node's monotonic clock. They stay true when
 /// this node's own wall clock jumps.
@@ -12,18 +30,125 @@ pub(super) struct ClockBounds {
     high: i64,
 }
 
+/// A leader's bounds on both ends of its [`WallTime`]. They are worked out as reports arrive, and not for each command.
+#[derive(Clone, Copy)]
+pub(super) struct MajorityClock {
+    earliest: ClockBounds,
+    latest: ClockBounds,
+    /// The width of the widest bounds on another voter's clock.
+    widest_ms: u64,
+}
+
 impl ClockBounds {
+    /// This node's own clock, whatever that reads.
+    const OWN: Self = Self { low: i64::MIN, high: i64::MAX };
+    /// A clock that has reached no deadline.
+    const UNKNOWN: Self = Self { low: i64::MIN, high: i64::MIN };
+
     /// The bounds on a clock that read `unix_ms` at some moment between `since_ms` and `now`, unless that span is over
-    /// `longest`. Each bound has slack for the rounding to milliseconds.
-    pub(super) fn measure(unix_ms: u64, since_ms: u64, now: Now, longest: Duration) -> Option<Self> {
-        let span = now.monotonic_ms().checked_sub(since_ms).filter(|&span| Duration::from_millis(span) <= longest)?;
-        let low = i64::try_from(unix_ms).ok()? - now.monotonic_ms() as i64;
-        Some(Self { low: low - 1, high: low.saturating_add(span as i64 + 1) })
+    /// a lease. They have slack for rounding, and for a monotonic clock that drifts for a lease as fast as a lease allows.
+    pub(super) fn measure(unix_ms: u64, since_ms: u64, now: Now, lease: Duration) -> Option<Self> {
+        let lease_ms = lease.as_millis() as u64;
+        let span = now.monotonic_ms().checked_sub(since_ms).filter(|&span| span <= lease_ms)?;
+        let (offset, slack) = (i64::try_from(unix_ms).ok()? - now.monotonic_ms() as i64, 2 + lease_ms as i64 / 8);
+        Some(Self { low: offset - slack, high: offset.saturating_add(span as i64 + slack) })
     }
 
-    /// Keeps what an earlier measurement showed too, unless the two differ because the clock has been set or has drifted.
-    pub(super) fn narrowed_by(self, earlier: Option<Self>) -> Self {
-        let both = earlier.map(|earlier| Self { low: self.low.max(earlier.low), high: self.high.min(earlier.high) });
-        both.filter(|both| both.low <= both.high).unwrap_or(self)
+    /// The time within the bounds that is nearest to this node's own clock.
+    fn read(self, now: Now) -> u64 {
+        let at = |offset| now.monotonic_ms().saturating_add_signed(offset);
+        now.unix_ms.max(at(self.low)).min(at(self.high))
+    }
+}
+
+impl MajorityClock {
+    pub(super) const OWN: Self = Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0 };
+
+    /// `own` says whether this node is a voter. Reading a clock preserves order, so the nth reading of the voters'
+    /// clocks is the reading of their nth bounds.
+    fn of(own: bool, others: impl Iterator<Item = ClockBounds> + Clone, voters: usize) -> Self {
+        let widest_ms = others.clone().map(|it| it.high.abs_diff(it.low)).max().unwrap_or(0);
+        let known = others.chain(own.then_some(ClockBounds::OWN));
+        let (mut lows, mut highs): (SmallVec<[_; 8]>, SmallVec<[_; 8]>) = known.map(|it| (it.low, it.high)).unzip();
+        lows.sort_unstable();
+        highs.sort_unstable();
+        let nth = |n: usize| Some(ClockBounds { low: *lows.get(n)?, high: highs[n] });
+        let majority = voters / 2 + 1;
+        Self {
+            earliest: lows.len().checked_sub(majority).and_then(nth).unwrap_or(ClockBounds::UNKNOWN),
+            latest: majority.min(lows.len()).checked_sub(1).and_then(nth).unwrap_or(ClockBounds::OWN),
+            widest_ms,
+        }
+    }
+
+    /// Where another node's clock overrules this one's, the far side of its bounds counts, so no error is early.
+    fn read(self, now: Now) -> WallTime {
+        let (earliest, latest) = (self.earliest.read(now), self.latest.read(now));
+        WallTime {
+            earliest_ms: earliest.saturating_sub(if earliest < now.unix_ms { self.widest_ms } else { 0 }),
+            latest_ms: latest.saturating_add(if latest > now.unix_ms { self.widest_ms } else { 0 }),
+        }
+    }
+
+    /// The wall clock that a replica reports. A leader corrects its own, so that followers can tell who is wrong.
+    pub(super) fn corrected(self, now: Now) -> u64 {
+        now.unix_ms.max(self.earliest.read(now)).min(self.latest.read(now))
+    }
+}
+
+impl Shard {
+    /// The time by which this replica expires keys, if it leads.
+    pub fn wall_time(&self, now: Now) -> WallTime {
+        self.reports.majority_clock.read(now)
+    }
+
+    /// The time from which the shard counts new deadlines, if this replica leads or has heard that from its leader.
+    pub fn shard_time(&self, now: Now) -> Option<u64> {
+        match self.replica.leader()? {
+            leader if leader == self.replica.id() => Some(self.wall_time(now).latest_ms),
+            leader => Some(self.reports.clock_of(leader)?.read(now)),
+        }
+    }
+
+    /// Must follow every change of role, of members, or of their reports.
+    pub(super) fn review_clocks(&mut self) {
+        let (roster, me) = (self.replica.roster(), self.replica.id());
+        let others = roster.members().iter().filter(|it| it.id != me && roster.is_voter(it.id));
+        let clocks = others.filter_map(|voter| self.reports.clock_of(voter.id));
+        self.reports.majority_clock = match self.replica.leading() {
+            Some(_) => MajorityClock::of(roster.is_voter(me), clocks, roster.voters().count()),
+            None => MajorityClock::OWN,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ed_raft::Time;
+
+    use super::*;
+
+    const TRUE_MS: u64 = 1_000_000;
+
+    /// Every way for a minority to be wrong, and for the leader to lack any of the other clocks.
+    #[test]
+    fn the_true_time_is_in_the_range_and_is_all_of_it_once_the_right_clocks_are_known() {
+        for (voters, case) in (1..=6).flat_map(|voters| (0..6u32.pow(voters)).map(move |case| (voters, case))) {
+            let digit = |voter| case / 6u32.pow(voter) % 6;
+            let clock = |voter| TRUE_MS - 5000 + 5000 * u64::from(digit(voter) % 3);
+            let known: Vec<_> = (0..voters).filter(|&voter| voter == 0 || digit(voter) < 3).collect();
+            let (majority, is_right) = (voters as usize / 2 + 1, |&voter: &u32| clock(voter) == TRUE_MS);
+            if (0..voters).filter(is_right).count() < majority || known.len() < majority {
+                continue;
+            }
+            let bounds = |&voter: &u32| ClockBounds { low: clock(voter) as i64, high: clock(voter) as i64 };
+            let majority_clock = MajorityClock::of(true, known[1..].iter().map(bounds), voters as usize);
+            let time = majority_clock.read(Now { time: Time::ZERO, unix_ms: clock(0) });
+            let range = time.earliest_ms..=time.latest_ms;
+            assert!(range.contains(&TRUE_MS), "{voters} voters, case {case}: {range:?}");
+            if known.iter().copied().filter(is_right).count() >= majority {
+                assert_eq!(range, TRUE_MS..=TRUE_MS);
+            }
+        }
     }
 }

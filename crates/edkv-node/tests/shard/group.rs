@@ -16,6 +16,8 @@ pub(crate) struct Group {
     pub(crate) cut_off: BTreeSet<u32>,
     /// If set, dismissals are kept here instead of being delivered.
     pub(crate) held: Option<Vec<Letter>>,
+    /// How many milliseconds ahead a wall clock is, on the nodes where it is wrong.
+    pub(crate) skews: BTreeMap<u32, i64>,
     pub(crate) rate: Option<u64>,
     /// How long a flush takes, on the nodes where it takes any time.
     pub(crate) slow_disks: BTreeMap<u32, Duration>,
@@ -30,7 +32,7 @@ impl Group {
 
     /// The seed decides the history.
     pub(crate) fn with_seed(seed: u64) -> Self {
-        let now = Now { time: Time::ZERO, unix_ms: 0 };
+        let now = Now { time: Time::ZERO, unix_ms: 1 << 40 };
         let start = |node: u32| {
             let founders = ids(if node < 3 { &[0, 1, 2] } else { &[] });
             let boot = Boot { disk_incarnation: 1, loss: None, seed: seed + u64::from(node) };
@@ -44,6 +46,7 @@ impl Group {
             now,
             cut_off: BTreeSet::new(),
             held: None,
+            skews: BTreeMap::new(),
             rate: None,
             slow_disks: BTreeMap::new(),
             flushes: Vec::new(),
@@ -66,23 +69,31 @@ impl Group {
     /// Lets a millisecond pass.
     pub(crate) fn tick(&mut self) {
         self.now.time = self.now.time + Duration::from_millis(1);
+        self.now.unix_ms += 1;
         (0..4).for_each(|node| self.turn(node));
     }
 
+    pub(crate) fn clocks_of(&self, node: u32) -> Now {
+        let skew = self.skews.get(&node).copied().unwrap_or(0);
+        Now { unix_ms: self.now.unix_ms.saturating_add_signed(skew), ..self.now }
+    }
+
     pub(crate) fn turn(&mut self, node: u32) {
+        let now = self.clocks_of(node);
         let (shard, mut output, mut letters) = (&mut self.shards[node as usize], Output::default(), Vec::new());
-        shard.collect(self.now, true, &mut output);
+        shard.collect(now, true, &mut output);
         if let Some(token) = output.deliver(0, &mut Batch::new(), |to, letter| letters.push((to, letter))) {
             self.flushes.push((node, self.now.time + self.slow_disks.get(&node).copied().unwrap_or_default(), token));
         }
         for (_, _, token) in self.flushes.extract_if(.., |&mut (on, end, _)| on == node && end <= self.now.time) {
-            shard.flushed(self.now, token);
+            shard.flushed(now, token);
         }
         for (to, letter) in letters {
+            let now = self.clocks_of(to.0);
             match &mut self.held {
                 _ if self.cut_off.contains(&node) || self.cut_off.contains(&to.0) => {}
                 Some(held) if matches!(letter, Letter::Dismissed(_)) => held.push(letter),
-                _ => self.shards[to.0 as usize].receive(self.now, NodeId(node), letter),
+                _ => self.shards[to.0 as usize].receive(now, NodeId(node), letter),
             }
         }
     }

@@ -65,7 +65,7 @@ pub(crate) fn chunks_of(mut snapshot: Snapshot) -> Vec<Vec<u8>> {
 pub(crate) fn values_in(chunks: &[Vec<u8>]) -> Vec<Option<i64>> {
     let (mut store, mut values) = (Store::new(0), Vec::new());
     chunks.iter().for_each(|chunk| store.load_chunk(chunk).expect("a snapshot can be loaded"));
-    let context = Context { now_ms: 0, index: 0, room: 0, may_grow: false };
+    let context = Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, may_grow: false };
     let read = store.execute_all(context, &mut Writer::default(), |transaction, out| {
         values.extend((0..KEYS).map(|key| perform(Step::Get(key), false, |get| call(transaction, get, out))));
     });

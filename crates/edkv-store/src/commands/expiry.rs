@@ -38,12 +38,14 @@ impl TimeFormat {
     }
 
     fn deadline(self, time: i64, call: &Call) -> Result<i64> {
-        let deadline = time.checked_mul(self.unit_ms).and_then(|ms| ms.checked_add(self.origin(call) as i64));
+        // A lifetime that is not above zero has ended by every clock.
+        let origin = if time > 0 { self.origin(call) } else { self.origin(call).min(call.transaction.now_ms()) };
+        let deadline = time.checked_mul(self.unit_ms).and_then(|ms| ms.checked_add_unsigned(origin));
         deadline.ok_or_else(|| invalid_time(call))
     }
 
     fn origin(self, call: &Call) -> u64 {
-        if self.from_now { call.transaction.now_ms() } else { 0 }
+        if self.from_now { call.transaction.latest_ms() } else { 0 }
     }
 }
 

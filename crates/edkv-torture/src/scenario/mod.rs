@@ -1,11 +1,12 @@
 //! Stories of misfortune, played on a cluster of real processes on this machine.
 //!
 //! A scenario is a script that hurts the cluster through a `Stage`, and says what it expects beyond the promises.
-//! The scripts are grouped by what they strike: `processes`, the `network`, `disks`, and `changes` to the
+//! The scripts are grouped by what they strike: `processes`, the `network`, `disks`, `clocks`, and `changes` to the
 //! cluster. Those in `salvage` back it up, restore it and recover it.
 
 mod aim;
 mod changes;
+mod clocks;
 mod disks;
 mod expect;
 mod network;
@@ -35,7 +36,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 22] = [
+pub static ALL: [Scenario; 23] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("will", "Nodes are killed, and their executors tell the others", processes::will),
@@ -49,6 +50,7 @@ pub static ALL: [Scenario; 22] = [
     Scenario::new("partitions", "One-way and partial partitions", network::partitions),
     Scenario::new("zone-cut", "A zone is cut off along with its clients", network::zone_cut),
     Scenario::new("no-majority", "No majority is left at all", network::no_majority),
+    Scenario::new("wrong-clocks", "A minority's wall clocks are hours ahead, and then behind", clocks::wrong),
     Scenario::new("empty-disk", "A node returns with an empty disk", disks::empty),
     Scenario::new("old-disk", "A node returns with an old copy of its disk", disks::old),
     Scenario::new("damaged-log", "A node returns with a damaged log", disks::damaged),

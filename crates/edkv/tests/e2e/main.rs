@@ -6,6 +6,7 @@ mod bench;
 mod catch_up;
 mod changes;
 mod client;
+mod clocks;
 mod command_line;
 mod dev;
 mod disk;

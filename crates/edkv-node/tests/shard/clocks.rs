@@ -1,0 +1,124 @@
+//! Keys expire by the majority's wall clock.
+
+use std::time::Duration;
+
+use ed_raft::NodeId;
+use edkv_wire::resp::Writer;
+
+use crate::group::Group;
+
+const TWO_HOURS: i64 = 7_200_000;
+/// Twice the width of the bounds on a clock: a heartbeat, and a quarter of the lease.
+const SLACK_MS: u64 = 160;
+
+impl Group {
+    /// The reply of `node` to a command whose arguments are separated by spaces.
+    fn call(&mut self, node: u32, line: &str) -> String {
+        let args: Vec<&[u8]> = line.split(' ').map(str::as_bytes).collect();
+        let (spec, now, mut out) = (edkv_store::lookup(args[0]).unwrap(), self.clocks_of(node), Writer::default());
+        self.shards[node as usize].execute(now, true, &mut out, |keys, out| keys.run(spec, &args, out)).unwrap();
+        String::from_utf8_lossy(&out.as_bytes()[1..]).trim_end().to_owned()
+    }
+
+    fn pass(&mut self, time: Duration) {
+        (0..time.as_millis()).for_each(|_| self.tick());
+    }
+
+    /// Ticks until node 1 or 2 serves, and no further.
+    fn fail_over(&mut self) -> u32 {
+        self.cut_off.insert(0);
+        loop {
+            self.tick();
+            if let Some(node) = [1, 2].into_iter().find(|&node| self.shards[node as usize].serving(self.now).is_ok()) {
+                return node;
+            }
+        }
+    }
+
+    fn assert_expiry_is_late_by_at_most(&mut self, leader: u32, slack_ms: u64) {
+        let at = self.now.unix_ms + 500;
+        assert_eq!(self.call(leader, "SET relative 1 PX 500"), "OK");
+        assert_eq!(self.call(leader, &format!("SET absolute 1 PXAT {at}")), "OK");
+        self.pass(Duration::from_millis(500));
+        assert_eq!(self.call(leader, "EXISTS relative absolute"), "2");
+        let before = self.shards[leader as usize].store().len();
+        self.pass(Duration::from_millis(1 + slack_ms));
+        assert_eq!(self.shards[leader as usize].store().len(), before - 2);
+    }
+}
+
+#[test]
+fn with_right_clocks_a_key_expires_in_its_very_millisecond_though_a_follower_is_down() {
+    let mut group = Group::new();
+    group.assert_expiry_is_late_by_at_most(0, 0);
+    let leader = group.fail_over();
+    group.assert_expiry_is_late_by_at_most(leader, 0);
+}
+
+#[test]
+fn one_clock_that_jumps_either_way_moves_no_deadline() {
+    for (node, skew) in [(0, TWO_HOURS), (0, -TWO_HOURS), (1, TWO_HOURS), (1, -TWO_HOURS)] {
+        let mut group = Group::new();
+        group.call(0, "SET before 1 EX 3600");
+        group.skews.insert(node, skew);
+        group.call(0, "SET at-once 1 EX 3600");
+        assert_eq!(group.call(0, "TTL before"), "3600");
+        group.wait();
+        group.assert_expiry_is_late_by_at_most(0, SLACK_MS);
+        for node in 0..3 {
+            let time = group.shards[node as usize].shard_time(group.clocks_of(node)).unwrap();
+            assert!(time.abs_diff(group.now.unix_ms) <= SLACK_MS);
+        }
+        group.skews.clear();
+        assert_eq!([group.call(0, "TTL before"), group.call(0, "TTL at-once")], ["3597", "3597"]);
+    }
+}
+
+#[test]
+fn a_new_leader_counts_the_clock_of_the_one_that_died() {
+    for (node, skew) in [(1, TWO_HOURS), (1, -TWO_HOURS), (2, TWO_HOURS), (2, -TWO_HOURS)] {
+        let mut group = Group::new();
+        group.skews.insert(node, skew);
+        group.call(0, "SET before 1 EX 3600");
+        group.pass(Duration::from_millis(100));
+        let leader = group.fail_over();
+        assert_eq!(group.call(leader, "TTL before"), "3600");
+        group.assert_expiry_is_late_by_at_most(leader, SLACK_MS);
+    }
+}
+
+#[test]
+fn a_leader_that_knows_only_two_clocks_which_differ_expires_nothing_early() {
+    for (node, skew) in [(1, TWO_HOURS), (1, -TWO_HOURS), (2, TWO_HOURS), (2, -TWO_HOURS)] {
+        let mut group = Group::new();
+        group.call(0, "SET before 1 EX 3600");
+        group.wait();
+        // While node 1 follows node 2, it forgets the clock of node 0.
+        for home in [2, 1] {
+            group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(home)));
+            group.wait();
+            group.cut_off.insert(0);
+        }
+        group.skews.insert(node, skew);
+        group.wait();
+        let time = group.shards[1].wall_time(group.clocks_of(1));
+        assert!(time.latest_ms - time.earliest_ms > 3_600_000);
+        group.call(1, "MSET during 1 doomed 1");
+        group.call(1, "EXPIRE during 3600");
+        group.call(1, "EXPIRE doomed 0");
+        assert_eq!(group.call(1, "EXISTS before during doomed"), "2");
+
+        group.skews.clear();
+        group.wait();
+        assert_eq!(group.call(1, "EXISTS before during"), "2");
+    }
+}
+
+#[test]
+fn a_majority_of_clocks_that_are_set_is_followed() {
+    let mut group = Group::new();
+    group.call(0, "SET key 1 EX 3600");
+    group.skews.extend([(1, TWO_HOURS), (2, TWO_HOURS)]);
+    group.wait();
+    assert!(group.shards[0].store().is_empty());
+}

@@ -1,0 +1,66 @@
+//! A script that sets wall clocks wrong. The load's keys never expire, so it brings keys of its own.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use edkv_lab::{Cluster, Node, wait_for};
+use edkv_wire::resp::Reply;
+use edkv_wire::{key_for_shard, shard_of, slot};
+
+use super::Stage;
+use super::stage::names;
+use crate::record::Stranded;
+use crate::report::Line;
+
+const TWO_HOURS: i64 = 7200;
+
+/// In each round a minority's clocks jump while they lead. Then a node with a right clock is killed, and one with a
+/// wrong clock restarts. Keys with an hour to live are saved at every step.
+pub(super) fn wrong(stage: &mut Stage) -> Result<()> {
+    let (mut keys, nodes) = (Vec::new(), stage.nodes());
+    for (first, offset) in [(0, TWO_HOURS), (1, -TWO_HOURS)] {
+        let wrong: Vec<&Node> = nodes.iter().skip(first).take(stage.minority()).collect();
+        save_keys(stage.cluster, &mut keys)?;
+        wrong.iter().try_for_each(|node| node.set_clock_offset(offset))?;
+        stage.hold(format!("The clock of {} jumps by {offset} s", names(&wrong)), Stranded::Nobody, stage.spell)?;
+        save_keys(stage.cluster, &mut keys)?;
+
+        for victim in [stage.all_but(&wrong)[0], wrong[0]] {
+            stage.kill(victim)?;
+            stage.hold_through_failover(format!("{} is killed", victim.id()), Stranded::Nobody, &[victim])?;
+            save_keys(stage.cluster, &mut keys)?;
+            stage.revive()?;
+        }
+        wrong.iter().try_for_each(|node| node.set_clock_offset(0))?;
+        stage.hold("The clocks are corrected".to_owned(), Stranded::Nobody, Duration::ZERO)?;
+        stage.heal()?;
+    }
+
+    let replies = keys.iter().map(|key| call(stage.cluster, &["EXISTS", key])).collect::<Result<Vec<_>>>()?;
+    let gone = replies.iter().filter(|&reply| *reply != Reply::Int(1)).count();
+    let figure = format!("{gone} of {} durable keys with an hour to live are gone", keys.len());
+    stage.expect(move |_| Line::new("No key expires early", gone == 0, figure));
+    Ok(())
+}
+
+/// Adds one durable key to each shard.
+fn save_keys(cluster: &Cluster, keys: &mut Vec<String>) -> Result<()> {
+    let shards = cluster.file().shards;
+    for shard in 0..shards {
+        let key = format!("{{{}}}expiring:{}", key_for_shard(shard, shards), keys.len());
+        call(cluster, &["ED.SET", &key, "1", "EX", "3600", "DURABLE"])?;
+        keys.push(key);
+    }
+    Ok(())
+}
+
+/// Asks the key's leader until the reply is no error.
+fn call(cluster: &Cluster, command: &[&str]) -> Result<Reply> {
+    let shard = shard_of(slot(command[1].as_bytes()), cluster.file().shards);
+    wait_for(&format!("an answer to {} in shard {shard}", command[0]), || {
+        match cluster.leader(shard).context("no node serves the shard")?.connect()?.call(command)? {
+            Reply::Error(error) => bail!(error),
+            reply => Ok(reply),
+        }
+    })
+}

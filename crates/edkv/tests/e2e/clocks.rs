@@ -1,0 +1,92 @@
+//! A minority's wall clocks move no key's deadline, and are reported.
+
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use edkv_lab::{Cluster, Node, Options};
+use edkv_wire::resp::Reply;
+
+use crate::support::{EDKV, Router, address, led_by_a0, ok, start, wait_until};
+
+const TWO_HOURS: i64 = 7200;
+/// No test takes this long, in seconds.
+const SLACK: i64 = 900;
+
+fn unix_time() -> Result<i64> {
+    Ok(UNIX_EPOCH.elapsed()?.as_secs() as i64)
+}
+
+/// Saves keys that have an hour to live, by a relative and by an absolute deadline.
+fn save_for_an_hour(cluster: &Cluster, name: &str) -> Result<Vec<String>> {
+    let (mut router, at) = (Router::new(cluster), (unix_time()? + 3600).to_string());
+    let (marks, keys) = (router.mark_all()?, (0..40).map(|number| format!("{name}:{number}")).collect::<Vec<_>>());
+    for (key, [option, time]) in keys.iter().zip([["EX", "3600"], ["EXAT", &at]].into_iter().cycle()) {
+        assert_eq!(router.call(&["SET", key, "1", option, time])?, ok());
+    }
+    router.sync_from(&marks)?;
+    Ok(keys)
+}
+
+fn assert_an_hour_is_left(cluster: &Cluster, keys: &[String]) -> Result<()> {
+    let mut router = Router::new(cluster);
+    for key in keys {
+        let ttl: i64 = router.call(&["TTL", key])?.as_int().context("TTL gives a number")?;
+        assert!((3600 - SLACK..=3604).contains(&ttl), "{key} has a TTL of {ttl}");
+    }
+    Ok(())
+}
+
+fn wait_for_skew(node: &Node, seconds: i64) -> Result<()> {
+    wait_until("the node to measure its skew", || Ok(node.metric("edkv_clock_skew_seconds")?.round() as i64 == seconds))
+}
+
+#[test]
+fn a_rolling_restart_with_a_minority_of_wrong_clocks_erases_no_key() -> Result<()> {
+    for (replicas, offset) in [(3, TWO_HOURS), (5, -TWO_HOURS)] {
+        let cluster = start(Options { replicas, ..led_by_a0() })?;
+        let mut keys = save_for_an_hour(&cluster, "before")?;
+        for node in &cluster.nodes()[..replicas / 2] {
+            node.set_clock_offset(offset)?;
+        }
+        keys.extend(save_for_an_hour(&cluster, "after")?);
+        for node in &cluster.nodes()[..2] {
+            node.restart()?;
+            cluster.wait_ready()?;
+            assert_an_hour_is_left(&cluster, &keys)?;
+        }
+        cluster.node("a0").stop()?;
+        let mut router = Router::new(&cluster);
+        for key in &keys {
+            assert_eq!(router.call(&["EXISTS", key])?, Reply::Int(1));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wrong_clock_is_reported_and_neither_delays_expiry_nor_shows_in_time() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    for (id, offset, words) in [("a0", -TWO_HOURS, "a0 is 2h behind"), ("b0", TWO_HOURS, "b0 is 2h ahead")] {
+        let node = cluster.node(id);
+        node.set_clock_offset(offset)?;
+        wait_for_skew(node, offset)?;
+        wait_for_skew(cluster.node("c0"), 0)?;
+        let status = Command::new(EDKV).args(["status", "--addr", &address(&cluster, "c0")]).output()?;
+        let text = String::from_utf8(status.stdout)?;
+        assert!(text.contains(words) && text.matches("wall clock").count() == 1, "{text}");
+
+        let reply = node.connect()?.call(&["TIME"])?;
+        let time: i64 =
+            reply.as_array().and_then(|parts| parts[0].as_str()).context("TIME gives two strings")?.parse()?;
+        assert!((time - unix_time()?).abs() < SLACK);
+
+        let mut router = Router::new(&cluster);
+        let soon = (UNIX_EPOCH.elapsed()? + Duration::from_millis(100)).as_millis().to_string();
+        assert_eq!(router.call(&["SET", "brief", "1", "PXAT", &soon])?, ok());
+        wait_until("the key to expire", || Ok(router.call(&["EXISTS", "brief"])? == Reply::Int(0)))?;
+        node.set_clock_offset(0)?;
+        wait_for_skew(node, 0)?;
+    }
+    Ok(())
+}
