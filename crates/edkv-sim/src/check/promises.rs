@@ -16,6 +16,8 @@ use crate::{Count, Tally};
 
 /// A request that reached a host.
 pub(crate) struct Call {
+    /// The true time of day when its host read the clocks.
+    pub(crate) now_ms: u64,
     pub(crate) request: Request,
     /// The true time when it did.
     pub(crate) arrived: Time,
@@ -50,6 +52,7 @@ struct Checker<'a> {
     truth: &'a Ledger,
     window: Window,
     has_wrong_wall_clocks: bool,
+    has_wild_clocks: bool,
     violations: &'a mut Violations,
     tally: &'a mut Tally,
 }
@@ -71,8 +74,9 @@ pub(crate) fn check_promises(
     violations: &mut Violations,
     tally: &mut Tally,
 ) {
-    let has_wrong_wall_clocks = !scenario.wrong_wall_clocks.is_empty();
-    let mut checker = Checker { truth, window: scenario.config.window, has_wrong_wall_clocks, violations, tally };
+    let (has_wrong_wall_clocks, has_wild_clocks) = (!scenario.wrong_wall_clocks.is_empty(), scenario.wild_clocks);
+    let mut checker =
+        Checker { truth, window: scenario.config.window, has_wrong_wall_clocks, has_wild_clocks, violations, tally };
     let mut epochs: BTreeMap<Term, Vec<Ran>> = BTreeMap::new();
     // For each number of answers, the latest epoch to have run anything in so many.
     let mut latest_epochs = Vec::with_capacity(answers.len());
@@ -102,9 +106,9 @@ impl Checker<'_> {
     fn check_epoch(&mut self, inherited: Keys, epoch: &[Ran]) -> Keys {
         let (mut keys, mut surviving, mut last_write) = (inherited, inherited, Index(0));
         let mut lost = Vec::new();
-        for ran @ &Ran { answer, steps, results, receipt, .. } in epoch {
+        for ran @ &Ran { call, answer, steps, results, receipt } in epoch {
             let expired = self.check_expiry(keys, ran);
-            let expected = keys.run_expiring(steps, receipt.index, answer.now_ms, expired);
+            let expected = keys.run_expiring(steps, receipt.index, call.now_ms, expired);
             let said = || format!("request {}, {steps:?}, got {results:?} with {}", answer.call, Words(&receipt));
             self.violations.require(expected.allows(results), Rule::History, || {
                 format!("{}, but the history says {:?}", said(), expected.results)
@@ -134,22 +138,21 @@ impl Checker<'_> {
         surviving.unwatched()
     }
 
-    /// Returns a bit for each key that the shard took to have expired. With true wall clocks, those must be just the
-    /// overdue keys. With a wrong one, a key may expire late but never early: the fewest that explain the results count.
-    fn check_expiry(&mut self, keys: Keys, &Ran { answer, steps, results, receipt, .. }: &Ran) -> u8 {
-        let overdue = keys.overdue(answer.now_ms);
-        if !self.has_wrong_wall_clocks {
-            return overdue;
-        }
+    /// Returns a bit for each key that the shard took to have expired: the fewest that explain the results. A key must
+    /// have if it was overdue when the call arrived, and may have if it was by the answer. With a wrong wall clock, a key
+    /// may expire late but never early. Wild clocks cannot be told from wall clocks that jump, so they excuse both.
+    fn check_expiry(&mut self, keys: Keys, &Ran { call, answer, steps, results, receipt }: &Ran) -> u8 {
+        let (due, overdue) = (keys.overdue(call.now_ms), keys.overdue(answer.now_ms));
+        let required = if self.has_wrong_wall_clocks || self.has_wild_clocks { 0 } else { due };
         let explains =
-            |&expired: &u8| { keys }.run_expiring(steps, receipt.index, answer.now_ms, expired).allows(results);
-        let subsets_of = |bits: u8| (0..=bits).filter(move |subset| subset & !bits == 0);
+            |&expired: &u8| { keys }.run_expiring(steps, receipt.index, call.now_ms, expired).allows(results);
+        let subsets_of = |bits: u8| (required..=bits).filter(move |set| set & !bits == 0 && set & required == required);
         let expired = subsets_of(overdue).chain(subsets_of(keys.overdue(u64::MAX))).find(explains).unwrap_or(overdue);
-        self.violations.require(expired & !overdue == 0, Rule::Expiry, || {
+        self.violations.require(expired & !overdue == 0 || self.has_wild_clocks, Rule::Expiry, || {
             let key = (expired & !overdue).trailing_zeros();
             format!("request {}, {steps:?}, got {results:?}: key {key} expired before its deadline", answer.call)
         });
-        if !explains(&overdue) && expired & !overdue == 0 {
+        if self.has_wrong_wall_clocks && !explains(&due) && expired & !due == 0 {
             self.tally.count(Count::LateExpiries);
         }
         expired

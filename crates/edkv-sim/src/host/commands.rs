@@ -24,7 +24,8 @@ impl Connection {
             return count_and_scan(shard, now);
         }
         let watch = &mut self.0[usize::from(steps[0].key())];
-        let is_unchanged = watch.as_ref().is_some_and(|watch| shard.store().is_unchanged(watch, now.unix_ms));
+        let is_unchanged =
+            watch.as_ref().is_some_and(|watch| shard.store().is_unchanged(watch, shard.wall_time(now).earliest_ms));
         let steps = if matches!(steps[0], Step::IfUnchanged(_)) && !is_unchanged { &steps[..1] } else { steps };
 
         let mut results = Vec::new();

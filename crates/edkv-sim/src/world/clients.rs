@@ -97,10 +97,17 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn note_call(&mut self, id: NodeId, shard: usize, request: Request) -> Ticket {
+        let now_ms = self.time_of_day();
         let ShardRecord { calls, answers, .. } = &mut self.shards[shard];
         let number = calls.len();
         trace!(self, "n{id} gets request {number} for shard {shard}: {}", Words(&request));
-        calls.push(Call { request, arrived: self.agenda.now, clock: self.io.now, answers_before: answers.len() });
+        calls.push(Call {
+            request,
+            now_ms,
+            arrived: self.agenda.now,
+            clock: self.io.now,
+            answers_before: answers.len(),
+        });
         Ticket { shard, number }
     }
 

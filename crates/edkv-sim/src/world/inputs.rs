@@ -4,6 +4,7 @@
 //! *taken*, with a reading of the clock, and then *handed in*. Now and then others overtake it in between.
 
 use ed_raft::{Change, NodeId, Time};
+use edkv_node::shard::Now;
 
 use super::machine::Machine;
 use super::{Event, World, trace};
@@ -17,8 +18,8 @@ pub(super) enum Input<P> {
     Request(usize, Request),
     /// A request that has been taken, and written down.
     Call(Ticket),
-    /// An input that was taken a while ago, and what the clock read then.
-    Late(Time, Box<Self>),
+    /// An input that was taken a while ago, and what the clocks read then.
+    Late(Now, Box<Self>),
     HandOver(usize, NodeId),
     Change(usize, Change),
     /// A revision of a shard's placement.
@@ -74,8 +75,8 @@ impl<H: Host> World<H> {
         self.read_clock(id);
         let input = match input {
             Input::Late(reading, input) => {
-                trace!(self, "n{id}'s thread goes on, with a time that is {:.1?} old", self.io.now - reading);
-                self.io.now = reading;
+                trace!(self, "n{id}'s thread goes on, with a time that is {:.1?} old", self.io.now - reading.time);
+                (self.io.now, self.io.now_ms) = (reading.time, reading.unix_ms);
                 return Some(*input);
             }
             Input::Request(shard, request) => Input::Call(self.note_call(id, shard, request)),
@@ -86,7 +87,7 @@ impl<H: Host> World<H> {
             return Some(input);
         }
         let goes_on = self.agenda.now + self.io.rng.scaled(self.scenario.config.lease * 2, 7);
-        self.plan_input(goes_on, id, Input::Late(self.io.now, Box::new(input)));
+        self.plan_input(goes_on, id, Input::Late(self.io.clocks(), Box::new(input)));
         None
     }
 
