@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use ed_raft::{NodeId, Term, Time};
+use ed_raft::{NodeId, Receipt, Term, Time};
 
+use super::defects::Defect;
 use super::inputs::Input;
 use super::{Event, Words, World, trace};
 use crate::Count;
@@ -29,7 +30,7 @@ pub(crate) enum Trial {
     FullStop,
     /// A replica moves to another machine, as in a drain.
     Move,
-    /// The leader, and perhaps more of a minority, gets a severe defect that lasts.
+    /// A minority, nearly always with the leader in it, gets a severe defect that lasts.
     SickLeader,
     /// Every machine becomes slow in the same way.
     AllSlow,
@@ -61,6 +62,7 @@ impl<H: Host> World<H> {
         match trial {
             Trial::SickLeader => self.try_sick_leader(shard, leader, hardware),
             Trial::AllSlow => self.try_all_slow(shard, hardware),
+            _ if self.io.rng.percent(25) => self.try_planned_work_with_sick_followers(trial, shard, leader, hardware),
             _ => self.try_planned_work(trial, shard, hardware),
         }
     }
@@ -116,22 +118,43 @@ impl<H: Host> World<H> {
         for _ in 0..if trial == Trial::FullStop { 1 } else { self.io.rng.u32(1..=2) } {
             let pause = self.io.rng.scaled(self.scenario.config.lease * 4, 4);
             self.run_for(pause);
-            self.do_planned_work(trial, shard);
+            let (leader, voters) = (self.any_leader(shard).filter(|_| self.io.rng.percent(80)), self.voters(shard));
+            let chosen = leader.unwrap_or(self.io.rng.pick(&voters));
+            self.do_planned_work(trial, shard, chosen);
         }
         self.end_trial();
         for (shard, skip) in answers_before.into_iter().enumerate() {
-            let lost: Vec<_> = self.lost_puts(shard, skip).collect();
-            self.violations.require(lost.is_empty(), Rule::Planned, || {
-                format!("{trial:?} with {defect:?} lost {} puts of shard {shard}, from {}", lost.len(), Words(&lost[0]))
-            });
+            let lost = self.lost_puts(shard, skip).collect();
+            self.require_none_lost(trial, shard, defect, lost);
         }
     }
 
-    fn do_planned_work(&mut self, trial: Trial, shard: usize) {
-        let lease = self.scenario.config.lease;
-        let voters = self.voters(shard);
-        let leader = self.any_leader(shard).filter(|_| self.io.rng.percent(80));
-        let (chosen, successor) = (leader.unwrap_or(self.io.rng.pick(&voters)), self.io.rng.pick(&voters));
+    /// The leader and a majority are healthy, so that leader's puts must all survive. Later epochs are not checked: once
+    /// the leader has stopped, or the lead has gone to a sick machine, there may be no healthy majority.
+    fn try_planned_work_with_sick_followers(&mut self, trial: Trial, shard: usize, leader: NodeId, hardware: Hardware) {
+        self.io.tally.count(Count::PlannedTrials);
+        let (epoch, skip) = (self.latest_term(shard), self.shards[shard].answers.len());
+        let (defect, lease) = (self.draw_severe_defect(hardware), self.scenario.config.lease);
+        let until = self.agenda.now + lease * 40;
+        self.draw_minority(shard, leader, false).into_iter().for_each(|id| self.set_defect(id, defect, until));
+        let pause = self.io.rng.scaled(lease * 4, 6);
+        self.run_for(pause);
+        self.do_planned_work(trial, shard, leader);
+        self.end_trial();
+        let lost = self.lost_puts(shard, skip).filter(|receipt| receipt.epoch == epoch).collect();
+        self.require_none_lost(trial, shard, defect, lost);
+    }
+
+    fn require_none_lost(&mut self, trial: Trial, shard: usize, defect: Defect, lost: Vec<Receipt>) {
+        self.violations.require(lost.is_empty(), Rule::Planned, || {
+            format!("{trial:?} with {defect:?} lost {} puts of shard {shard}, from {}", lost.len(), Words(&lost[0]))
+        });
+    }
+
+    /// `chosen` is the machine to stop, or to hand over from.
+    fn do_planned_work(&mut self, trial: Trial, shard: usize, chosen: NodeId) {
+        let (lease, voters) = (self.scenario.config.lease, self.voters(shard));
+        let successor = self.io.rng.pick(&voters);
         match trial {
             Trial::HandOver if self.scenario.moves => self.set_home(shard, successor),
             Trial::HandOver => self.feed(chosen, Input::HandOver(shard, successor)),
@@ -162,11 +185,8 @@ impl<H: Host> World<H> {
     /// A majority is healthy. So writes must keep becoming durable, and a machine that has lost the lead to a healthy one
     /// must not get it back.
     fn try_sick_leader(&mut self, shard: usize, leader: NodeId, hardware: Hardware) {
-        let mut sick = self.voters(shard);
-        self.io.rng.shuffle(&mut sick);
-        sick.sort_by_key(|&id| id != leader);
-        let minority = (sick.len() as u32 - 1) / 2;
-        sick.truncate(self.io.rng.u32(1..=minority.max(1)).min(minority) as usize);
+        let is_leader_sick = self.io.rng.percent(85);
+        let sick = self.draw_minority(shard, leader, is_leader_sick);
         if sick.is_empty() {
             return self.end_trial();
         }
@@ -175,6 +195,11 @@ impl<H: Host> World<H> {
         let until = self.agenda.now + lease * LONGEST_OUTAGE + self.io.rng.scaled(lease * 128, 2);
         let defect = self.draw_severe_defect(hardware);
         sick.iter().for_each(|&id| self.set_defect(id, defect, until));
+        if self.io.rng.percent(25) {
+            // A restart cures nothing, but the process forgets whatever it had learned of its own state.
+            let at = self.agenda.now + self.io.rng.up_to(until - self.agenda.now);
+            self.agenda.plan(at, Event::Stop(sick[0]));
+        }
 
         let outage = self.longest_outage(shard, until);
         self.violations.require(outage <= lease * LONGEST_OUTAGE, Rule::Outage, || {
@@ -218,6 +243,16 @@ impl<H: Host> World<H> {
             }
         }
         longest
+    }
+
+    /// A minority of the voters, of any size but none, with or without the leader. A group of one or two has none.
+    fn draw_minority(&mut self, shard: usize, leader: NodeId, has_leader: bool) -> Vec<NodeId> {
+        let mut voters = self.voters(shard);
+        self.io.rng.shuffle(&mut voters);
+        voters.sort_by_key(|&id| (id == leader) != has_leader);
+        let most = (voters.len() as u32 - 1) / 2;
+        voters.truncate(self.io.rng.u32(most.min(1)..=most) as usize);
+        voters
     }
 
     fn voters(&self, shard: usize) -> Vec<NodeId> {

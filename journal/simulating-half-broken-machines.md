@@ -1,0 +1,66 @@
+# Simulating large values and half-broken machines
+
+2027-01-05
+
+A million seeds had passed, and yet a plain stop under values of 256 KiB lost 362 of 2,404 acknowledged puts. A leader with a hung
+disk kept the lead for ever, and one wrong wall clock erased synced keys. The simulator could see none of that, for three reasons:
+
+- A message or a flush took the same time whatever its size, and every entry was under 100 bytes.
+- Losing puts within the window was always allowed, whatever had caused the loss.
+- `progress` was demanded only after every fault had ended, and all machines shared one wall clock.
+
+`docs/simulator.md` says what it does now. This page says why, and what it finds in the code from before the fixes.
+
+## Choices
+
+**Trials, and not only more faults.** The new faults also strike at random, where the old rules check them. But "planned work loses
+nothing" and "serves while the fault lasts" hold only if nothing else is wrong. One option was to work out from a random run when a
+majority had been healthy. That needs a model of the product's own timeouts, which would forgive the bugs that it copied. It was not
+built. A trial does one thing to a healthy group, so its check is a few lines and knows nothing of the product. Three trials in ten
+follow a run of random faults, so that they begin from whatever state those left.
+
+**Scaled sizes.** Nearly all seeds divide every size and bandwidth by 256 to 1,024, headers included. One in 200 has real sizes, which
+would show a bound in bytes that the product does not take from its settings.
+
+**A link is a scheduler, and not a formula.** Giving each message a finishing time as it is sent costs no events. But a time that has
+been given cannot change when another connection becomes busy or the link narrows. So connections take turns of at most a 64th of a lease.
+
+**A flush takes what was there when it began.** The old model let a flush take along whatever arrived while it waited, which makes a
+slow disk look twice as fast as it is. Seeds without sizes keep the old way, as one more interleaving.
+
+**Expiry is inferred from replies.** With a wrong clock about, a key may rightly expire late, so the model cannot know which keys have
+gone. It looks for a set of expired keys that explains each reply, first among the overdue ones. If only a key that is not yet due explains
+it, `expiry` is broken. Seeds with true clocks are still checked to the millisecond.
+
+## What it finds in the old code
+
+The checks were written from the reports of the bugs, before any fix existed. At c9056e1, whose handover, steering, stop and expiry are
+still those of 0699a59:
+
+    cargo run -p edkv-sim -- node --seeds 10000 --keep-going
+    cargo run -p edkv-sim -- raft --seeds 10000 --keep-going
+
+| Rule | `node`: seeds that fail | First | `raft`: seeds that fail | First |
+|---|---|---:|---|---:|
+| `planned` | 140 (of 956 trials) | 207 | 11 (of 370 trials) | 957 |
+| `silent-loss` | 78 | 62 | | |
+| `outage` | 281 (of 318 trials) | 29 | 593 (of 673 trials) | 8 |
+| `expiry` | 77 | 94 | | |
+
+No other rule broke. `flapping` could not, since the sick leader never lost the lead. The two sweeps took 34 s and 8 s on six threads of
+a busy machine. By kind, among the first 4,000 seeds of `node`:
+
+| What happened | Failed | Of | A seed for `node --replay` | What it shows |
+|---|---:|---:|---:|---|
+| A stop of one machine | 35 | 155 | 207 | 3 puts lost with flushes of 59 ms; and a stop that loses puts and reports nothing |
+| A stop of all | 8 | 81 | 483 | 11 puts lost |
+| A change of home | 12 | 71 | 208 | 33 puts lost |
+| A move | 2 | 78 | 678 | 2 puts lost |
+| Hung disk | 22 | 22 | 55 | No durable write for 10.1 s, until the fault ended |
+| Crawling writes | 23 | 23 | 233 | None for 36 leases |
+| Very slow flushes | 15 | 23 | 329 | |
+| Small messages only | 36 | 36 | 40 | None for 71 leases |
+| Crawling link | 16 | 23 | 29 | None for 71 leases |
+| A wrong wall clock | 28 | 371 | 94 | A key that was not due read as missing |
+
+At that commit a sweep passed over the new rules unless it was told to seek one, so that the tests stayed usable until the fixes came.
