@@ -512,3 +512,7 @@ gave that node another bound on loss than the rest, and a new address was overwr
 [Settings now live in the placement](one-home-for-settings.md).
 
 Found by trying an operator's slips on real nodes. Held by the tests in `e2e/settings.rs`.
+
+## Node: one `MULTI` had 256 guesses at the administrator's password
+
+See [An audit log that cannot be flooded](audit-log.md#one-guess-for-each-connection). Found by review. Held by `a_connection_gets_one_guess_however_it_batches_them`.

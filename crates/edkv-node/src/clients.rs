@@ -12,6 +12,7 @@ use edkv_secure::Stream;
 use rustix::net::sockopt;
 use tokio::io::AsyncWrite;
 
+use crate::audit::Who;
 use crate::buffer::ReadBuffer;
 use crate::crew;
 use crate::node::Node;
@@ -28,7 +29,8 @@ pub(crate) async fn attend(node: Arc<Node>, stream: Stream, input: ReadBuffer) -
     sockopt::set_socket_keepalive(stream.socket(), true)?;
     sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
 
-    let mut connection = Connection { stream, input, session: Session::new(&node), thread: None, at_end: false };
+    let who = Who::at(stream.socket().peer_addr()?);
+    let mut connection = Connection { stream, input, session: Session::new(&node, who), thread: None, at_end: false };
     while poll_fn(|cx| connection.poll_stint(cx)).await? == Next::Yield {
         tokio::task::yield_now().await;
     }

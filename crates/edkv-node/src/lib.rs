@@ -19,6 +19,7 @@
 //!
 //! No connection reaches a client thread or a lane until the `door` knows whose it is.
 
+mod audit;
 pub mod backup;
 mod buffer;
 mod charter;

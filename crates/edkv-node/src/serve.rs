@@ -141,6 +141,7 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         let node = Arc::new(Node::new(me, &options, placement, lanes, express));
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
+        tokio::spawn(crate::audit::count_suppressed());
         tokio::spawn(admit_peers(node.clone(), peer_listener, start_peer_threads(&node, express_queue)?));
         tokio::spawn(admit_clients(node.clone(), client_listener, Crew::start(options.threads, node.linger)?));
         if let Some(listener) = http_listener {

@@ -4,35 +4,38 @@ use std::io;
 
 use edkv_secure::Stream;
 use edkv_wire::resp::{Limits, RequestParser, Writer};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::audit::Who;
 use crate::buffer::ReadBuffer;
 use crate::security::Security;
-use crate::session::vet;
+use crate::session::Login;
 
 /// Enough for `HELLO` with all its options.
 const LIMITS: Limits = Limits { request_bytes: 4 << 10, args: 16, inline_bytes: 4 << 10 };
-/// A stranger is hung up on after this many requests. Some clients send several before they read the first refusal.
+/// A stranger is hung up on at its first wrong password, or after this many requests without one. Some clients send
+/// several before they read the first refusal.
 const MAX_REQUESTS: usize = 16;
 
 /// Returns once `input` starts with a request that has a right password. That request is left for the session to run.
 pub(super) async fn challenge(security: &Security, tcp: TcpStream, input: &mut ReadBuffer) -> io::Result<Stream> {
+    let mut login = Login::new(security, Who::at(tcp.peer_addr()?));
     let mut stream = match &security.client_tls {
         Some(tls) => tls.accept(tcp).await?,
         None => tcp.into(),
     };
-    if security.rights_of_strangers().data {
+    if login.rights.data {
         return Ok(stream);
     }
 
     let (mut parser, mut requests) = (RequestParser::new(LIMITS), 0);
-    while requests < MAX_REQUESTS {
+    while requests < MAX_REQUESTS && !login.has_failed {
         let mut refusal = Writer::default();
         match parser.parse(input.unread()) {
             Ok(Some(request)) => {
-                match vet(security, &request.args.iter().collect::<Vec<_>>()) {
-                    Ok(_) => return Ok(stream),
+                match login.attempt(security, &request.args.iter().collect::<Vec<_>>()) {
+                    Ok(()) => return Ok(stream),
                     Err(error) if !request.args.is_empty() => refusal.error(error),
                     Err(_) => {}
                 }
@@ -51,5 +54,8 @@ pub(super) async fn challenge(security: &Security, tcp: TcpStream, input: &mut R
         stream.write_all(refusal.as_bytes()).await?;
         stream.flush().await?;
     }
+    // To close with requests unread would reset the connection, and the client might never see the refusal.
+    stream.shutdown().await?;
+    tokio::io::copy(&mut (&mut stream).take(LIMITS.request_bytes as u64), &mut tokio::io::sink()).await?;
     Err(io::ErrorKind::PermissionDenied.into())
 }

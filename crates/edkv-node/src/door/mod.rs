@@ -9,11 +9,10 @@ mod lobby;
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_secure::Stream;
-use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -21,6 +20,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use self::challenge::challenge;
 pub(crate) use self::lobby::Lobby;
+use crate::audit::{self, Topic, Who};
 use crate::buffer::ReadBuffer;
 use crate::crew::Crew;
 use crate::node::Node;
@@ -31,8 +31,6 @@ use crate::{clients, express};
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// What a client is told when there is no room for it, in the words that Redis's clients know.
 const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
-/// How many different refusals are logged, and in what time. Strangers must not be able to fill the disk.
-const MAX_COMPLAINTS: (usize, Duration) = (32, Duration::from_secs(60));
 
 /// A way to give a thread a peer's connection, and to say whose it is.
 pub(crate) type PeerDoor = mpsc::Sender<(Stream, NodeId)>;
@@ -108,33 +106,21 @@ fn max_descriptors() -> usize {
 
 /// Lets peers in, and gives each to the thread that will listen to it.
 pub(crate) async fn admit_peers(node: Arc<Node>, listener: TcpListener, doors: PeerDoors) {
-    let shared = Arc::new((node, doors, Lobby::default(), Mutex::new(Complaints::default())));
-    let visit = |tcp| {
+    let shared = Arc::new((node, doors, Lobby::default()));
+    let visit = |tcp: TcpStream| {
         let shared = shared.clone();
         async move {
-            let (node, doors, lobby, complaints) = &*shared;
+            let (node, doors, lobby) = &*shared;
+            let Ok(who) = tcp.peer_addr().map(Who::at) else { return };
             match lobby.host(peers::answer(node, tcp)).await {
                 // A thread outlives its senders, so this cannot fail.
                 Ok(Some((stream, caller))) => drop(doors.for_caller(caller).send((stream, caller.node)).await),
-                Err(why) if why.kind() == io::ErrorKind::PermissionDenied => complaints.lock().log(why.to_string()),
+                Err(why) if why.kind() == io::ErrorKind::PermissionDenied => {
+                    audit::record(Topic::RefusedPeer, who, why)
+                }
                 Ok(None) | Err(_) => {}
             }
         }
     };
     accept_each(listener, visit).await;
-}
-
-/// The refusals that have been logged lately. A refused node keeps calling, and once is enough to say so.
-#[derive(Default)]
-struct Complaints(Vec<(String, Instant)>);
-
-impl Complaints {
-    fn log(&mut self, why: String) {
-        let (most, span) = MAX_COMPLAINTS;
-        self.0.retain(|(_, at)| at.elapsed() < span);
-        if self.0.len() < most && self.0.iter().all(|(said, _)| *said != why) {
-            tracing::warn!("refused a call to the peer address: {why}");
-            self.0.push((why, Instant::now()));
-        }
-    }
 }

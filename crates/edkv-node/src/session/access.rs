@@ -1,11 +1,14 @@
-//! `AUTH` and `HELLO`, and the check that a client may run a command.
+//! `AUTH` and `HELLO`, the check that a client may run a command, and the auditing of administrative ones.
+
+use std::fmt::Display;
 
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Protocol;
 
-use super::catalog::{Action, Command};
+use super::catalog::{Action, Command, Run};
 use super::server::REDIS_VERSION;
 use super::{Args, Session, Stop};
+use crate::audit::{self, Topic, Who};
 use crate::security::{Rights, Security};
 
 const DEFAULT_USER: &[u8] = b"default";
@@ -57,10 +60,35 @@ fn refusal(text: &'static str) -> ErrorReply {
     ErrorReply::Other(text.into())
 }
 
-/// The rights that the password in a request earns. If it has none, or a wrong one, the error is the reply to give.
-pub(crate) fn vet(security: &Security, args: Args) -> Result<Rights, ErrorReply> {
-    let (user, password) = Greeting::parse(args)?.login.ok_or(refusal("NOAUTH Authentication required."))?;
-    security.log_in(user, password).ok_or(refusal("WRONGPASS invalid username-password pair or user is disabled."))
+/// Who a connection's client is, and what it may do.
+pub(crate) struct Login {
+    pub(crate) who: Who,
+    pub(crate) rights: Rights,
+    /// It has given a wrong password, and must be hung up on.
+    pub(crate) has_failed: bool,
+}
+
+impl Login {
+    /// For a client that has given no password yet.
+    pub(crate) fn new(security: &Security, who: Who) -> Self {
+        Self { who, rights: security.rights_of_strangers(), has_failed: false }
+    }
+
+    /// Judges the password in a request. If it has none, or a wrong one, the error is the reply to give.
+    ///
+    /// Every guess comes here, and none is judged after a wrong one, however the client has batched them.
+    pub(crate) fn attempt(&mut self, security: &Security, args: Args) -> Result<(), ErrorReply> {
+        let login = Greeting::parse(args)?.login.filter(|_| !self.has_failed);
+        let (user, password) = login.ok_or(refusal("NOAUTH Authentication required."))?;
+        let Some(rights) = security.log_in(user, password) else {
+            self.has_failed = true;
+            let user = ["default", "admin"].into_iter().find(|known| known.as_bytes() == user).unwrap_or("unknown");
+            audit::record(Topic::FailedLogin, Who { user, ..self.who }, "wrong password");
+            return Err(refusal("WRONGPASS invalid username-password pair or user is disabled."));
+        };
+        (self.rights, self.who.user) = (rights, if rights.admin { "admin" } else { "default" });
+        Ok(())
+    }
 }
 
 impl Session<'_> {
@@ -68,11 +96,36 @@ impl Session<'_> {
     pub(super) fn permit(&self, command: Command) -> Result<Command, Stop> {
         match command.action {
             Action::Local(_) | Action::Steer(_) => Ok(command),
-            Action::Admin(_) if self.rights.admin => Ok(command),
-            Action::Admin(_) => Err(refusal("NOPERM this command needs the password for administration").into()),
-            _ if self.rights.data => Ok(command),
+            Action::Admin(_) if self.login.rights.admin => Ok(command),
+            Action::Admin(_) => {
+                audit::record(Topic::Forbidden(command.name), self.login.who, "");
+                Err(refusal("NOPERM this command needs the password for administration").into())
+            }
+            _ if self.login.rights.data => Ok(command),
             _ => Err(no_access_to_keys()),
         }
+    }
+
+    /// Runs an administrative command, and enters it in the audit log. Its arguments may hold keys and values, so the
+    /// line has only its name, and whatever it has chosen to tell [`Self::audit`].
+    pub(super) fn administer(&mut self, name: &'static str, run: Run, args: Args) -> Result<(), Stop> {
+        let outcome = run(self, args);
+        let (who, detail) = (self.login.who, std::mem::take(&mut self.audit_detail));
+        match &outcome {
+            Ok(()) => audit::record(Topic::Done(name), who, detail),
+            // The rest of an error may repeat the request.
+            Err(Stop::Error(error)) => {
+                let code = error.to_string().split(' ').next().unwrap_or_default().to_owned();
+                audit::record(Topic::Failed(name), who, format!("{code} {detail}").trim_end());
+            }
+            Err(Stop::Held) => {}
+        }
+        outcome
+    }
+
+    /// Says what the administrative command that is running does.
+    pub(super) fn audit(&mut self, detail: impl Display) {
+        self.audit_detail = detail.to_string();
     }
 
     /// `AUTH [user] password`
@@ -113,10 +166,7 @@ impl Session<'_> {
     fn log_in(&mut self, args: Args) -> Result<(), ErrorReply> {
         Greeting::parse(args)?;
         if !self.node.security.rights_of_strangers().admin {
-            let vetted = vet(&self.node.security, args);
-            // Otherwise whoever has one password could guess at the other as fast as it can send.
-            self.is_closing |= vetted.is_err();
-            self.rights = vetted?;
+            self.login.attempt(&self.node.security, args).inspect_err(|_| self.is_closing = true)?;
         }
         Ok(())
     }

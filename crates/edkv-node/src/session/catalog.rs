@@ -7,12 +7,12 @@ use edkv_wire::resp::Writer;
 
 use super::{Args, Session, Stop, bad_input};
 
-type Run = for<'a> fn(&mut Session<'a>, Args) -> Result<(), Stop>;
+pub(super) type Run = for<'a> fn(&mut Session<'a>, Args) -> Result<(), Stop>;
 
 #[derive(Clone, Copy)]
 pub(super) struct Command {
     /// In lower case.
-    name: &'static str,
+    pub(super) name: &'static str,
     /// The number of arguments, the name included, or minus the least number.
     arity: i32,
     pub(super) action: Action,
@@ -33,7 +33,7 @@ pub(super) enum Action {
     Steer(Run),
     /// Has no key, and is about this node or this session.
     Local(Run),
-    /// Has no key, and needs the password for administration.
+    /// Has no key, and needs the password for administration. Each use is entered in the audit log.
     Admin(Run),
 }
 

@@ -26,7 +26,7 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Limits, RequestParser, Writer};
 use smallvec::SmallVec;
 
-pub(crate) use self::access::vet;
+pub(crate) use self::access::Login;
 use self::bell::Bell;
 use self::catalog::{Action, Command};
 use self::keyspace::Listing;
@@ -34,9 +34,9 @@ use self::replies::Replies;
 use self::routing::Batch;
 use self::salvage::Salvage;
 use self::transaction::Transaction;
+use crate::audit::Who;
 use crate::clock;
 use crate::node::Node;
-use crate::security::Rights;
 use crate::shard::Now;
 
 /// How long a command is held, unless the client says otherwise with `ED.HOLD`.
@@ -47,7 +47,9 @@ type Args<'a> = &'a [&'a [u8]];
 
 pub(crate) struct Session<'a> {
     node: &'a Node,
-    rights: Rights,
+    login: Login,
+    /// What the administrative command that is running has said of itself.
+    audit_detail: String,
     /// Taken out while a request borrows from it.
     parser: Option<RequestParser>,
     replies: Replies,
@@ -91,10 +93,11 @@ fn number(word: &[u8]) -> Result<u64, Stop> {
 }
 
 impl<'a> Session<'a> {
-    pub(crate) fn new(node: &'a Node) -> Self {
+    pub(crate) fn new(node: &'a Node, who: Who) -> Self {
         Self {
             node,
-            rights: node.security.rights_of_strangers(),
+            login: Login::new(&node.security, who),
+            audit_detail: String::new(),
             parser: Some(RequestParser::new(Limits::default())),
             replies: Replies::default(),
             bell: Bell::new(),
@@ -200,11 +203,8 @@ impl<'a> Session<'a> {
             Action::Data(spec) => self.data(spec, args),
             Action::Receipted(spec) => self.receipted(spec, args),
             Action::Mark => self.mark(args),
-            Action::Routed(run)
-            | Action::Survey(run)
-            | Action::Steer(run)
-            | Action::Local(run)
-            | Action::Admin(run) => run(self, args),
+            Action::Routed(run) | Action::Survey(run) | Action::Steer(run) | Action::Local(run) => run(self, args),
+            Action::Admin(run) => self.administer(command.name, run, args),
         }
     }
 

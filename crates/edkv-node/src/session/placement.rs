@@ -1,5 +1,7 @@
 //! The commands behind `edkv node`: reading the placement, and giving orders about it. Both speak JSON.
 
+use edkv_cluster::Order;
+
 use super::{Args, Session, Stop, bad_input};
 use crate::placing::{self, Outcome};
 
@@ -13,7 +15,8 @@ impl Session<'_> {
 
     /// `ED.PLACE order`: a version in which the order is in force, or `PENDING` if it should be given again.
     pub(super) fn place(&mut self, args: Args) -> Result<(), Stop> {
-        let order = serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad order: {error}")))?;
+        let order: Order = serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad order: {error}")))?;
+        self.audit(serde_json::to_string(&order).expect("an order is plain data"));
         match placing::take_order(self.node, &order) {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),

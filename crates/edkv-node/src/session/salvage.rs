@@ -23,6 +23,7 @@ impl Session<'_> {
             (b"begin", [shard], _) => {
                 let export = self.on_own_replica(group(shard)?, |shard| shard.export())?;
                 let export = export.ok_or_else(|| ErrorReply::TryAgain("this replica holds nothing yet".into()))?;
+                self.audit(format_args!("begins to copy shard {}", export.as_of.shard));
                 self.out().receipt(export.as_of);
                 self.salvage = Some(Box::new(Salvage::Backup(export.keys)));
             }
@@ -73,6 +74,7 @@ impl Session<'_> {
     }
 
     fn announce(&mut self, shard: u32, History(history): History, source: &str) {
+        self.audit(format_args!("refounds shard {shard} from {source}"));
         tracing::warn!(shard, "an operator has refounded the shard from {source}, as history {history:016x}");
         self.out().bulk(format!("{history:016x}"));
     }

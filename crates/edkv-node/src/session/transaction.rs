@@ -93,7 +93,7 @@ impl Session<'_> {
         if self.transaction.is_open() {
             return Err(bad_input("WATCH inside MULTI is not allowed"));
         }
-        if !self.rights.data {
+        if !self.login.rights.data {
             return Err(no_access_to_keys());
         }
         let (slot, keys) = (common_slot(args[1..].iter().copied())?, &args[1..]);

@@ -57,7 +57,7 @@ fn nothing_runs_without_a_right_password_and_none_reaches_the_log() -> Result<()
         assert_error(&mut client, command, "NOAUTH");
     }
     for command in ["AUTH sesam", "AUTH sesame!", "AUTH admin sesame", "AUTH eve sesame", "HELLO 2 AUTH default x"] {
-        assert_error(&mut client, command, "WRONGPASS");
+        assert_error(&mut cluster.node("a0").connect()?, command, "WRONGPASS");
     }
     client.send_raw(b"HELLO 2 AUTH default sesame\r\nGET k\r\n")?;
     assert!(client.receive()?.as_array().is_some());
@@ -95,6 +95,57 @@ fn neither_password_does_the_other_s_work() -> Result<()> {
 }
 
 #[test]
+fn a_connection_gets_one_guess_however_it_batches_them() -> Result<()> {
+    let cluster = with_passwords()?;
+    let batches = [("", ""), ("AUTH sesame\r\n", ""), ("AUTH sesame\r\nMULTI\r\n", "EXEC\r\n")];
+    for (before, after) in batches.into_iter().chain([("AUTH sesame\r\nMULTI\r\nGET k\r\n", "EXEC\r\n")]) {
+        for guess in ["AUTH admin", "HELLO 2 AUTH admin"] {
+            let guesses = format!("{guess} wrong\r\n").repeat(10) + &format!("{guess} root-key\r\n");
+            let mut stream = TcpStream::connect(cluster.node("a0").addresses().client)?;
+            stream.write_all(format!("{before}{guesses}{after}").as_bytes())?;
+            let heard = String::from_utf8(await_hang_up(&mut stream)?)?;
+            let last = heard.lines().last().unwrap_or_default();
+            assert!(heard.matches("WRONGPASS").count() == 1 && last.starts_with('-'), "{before}{guess}: {heard}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_log_says_who_did_what_though_failed_logins_flood_it() -> Result<()> {
+    let cluster = with_passwords()?;
+    let (mut data, mut admin) = (log_in(&cluster, "sesame")?, log_in(&cluster, "root-key")?);
+    for guess in 0..500 {
+        let login = format!("AUTH user-sesame-{guess} guess-{guess}");
+        assert_error(&mut cluster.node("a0").connect()?, &login, "WRONGPASS");
+    }
+    assert_error(&mut data, "FLUSHDB", "NOPERM");
+    assert_error(&mut admin, "FLUSHALL sesame", "ERR");
+    for command in [&["ED.PLACE", r#"{"pace":7}"#][..], &["ED.BACKUP", "BEGIN", "3"], &["FLUSHALL"]] {
+        wait_until("the command to work", || Ok(!matches!(admin.call(command)?, Reply::Error(_))))?;
+    }
+    cluster.node("a0").stop()?;
+
+    let log = cluster.node("a0").log();
+    for (what, user) in [
+        ("failed login", "unknown"),
+        ("forbade FLUSHDB", "default"),
+        ("failed to run FLUSHALL: ERR", "admin"),
+        (r#"ran ED.PLACE: {"pace":7}"#, "admin"),
+        ("ran ED.BACKUP: begins to copy shard 3", "admin"),
+        ("ran FLUSHALL", "admin"),
+    ] {
+        let words = [format!("audit: {what}"), "from=127.".to_owned(), format!("user={user}")];
+        assert!(log.lines().any(|line| words.iter().all(|word| line.contains(word))), "no {words:?} in {log}");
+    }
+    let count = |line: &str| line.split_once("suppressed ")?.1.split(' ').next()?.parse::<usize>().ok();
+    let failures: Vec<_> = log.lines().filter(|line| line.contains("failed login")).map(count).collect();
+    assert!(failures.len() < 100 && !log.contains("sesame") && !log.contains("guess-"), "{log}");
+    assert_eq!(failures.iter().map(|count| count.unwrap_or(1)).sum::<usize>(), 500);
+    Ok(())
+}
+
+#[test]
 fn a_stranger_gets_few_guesses_little_memory_and_little_time() -> Result<()> {
     let cluster = with_passwords()?;
     let addresses = cluster.node("a0").addresses();
@@ -105,7 +156,7 @@ fn a_stranger_gets_few_guesses_little_memory_and_little_time() -> Result<()> {
     let ports = [addresses.client, addresses.listen_peer, addresses.http];
     let silent: Vec<_> = ports.iter().map(|&address| send(address, b"A")).collect::<Result<_, _>>()?;
 
-    let guesses = "AUTH guess\r\n".repeat(16) + "AUTH sesame\r\n";
+    let guesses = "AUTH guess\r\nAUTH sesame\r\n";
     let heard = String::from_utf8(await_hang_up(&mut send(addresses.client, guesses.as_bytes())?)?)?;
     assert!(heard.contains("WRONGPASS") && !heard.contains("+OK"), "{heard}");
     for oversized in ["*2\r\n$4\r\nAUTH\r\n$5000\r\n", "*1000\r\n"] {
