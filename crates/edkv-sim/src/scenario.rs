@@ -76,6 +76,9 @@ impl Scenario {
             rng.shuffle(&mut machines);
             scenario.wrong_wall_clocks = machines[..(scenario.fewest_voters as usize - 1) / 2].to_vec();
         }
+        if scenario.trial.is_none() && rng.percent(20) {
+            scenario.faults.push((Fault::ChangeLease, rng.pick(&[1, 3, 9])));
+        }
         scenario
     }
 

@@ -107,6 +107,10 @@ impl Host for Bare {
         let _ = self.replica.hand_over(io.now, successor);
     }
 
+    fn configure(&mut self, config: Config) {
+        self.replica.configure(Config { favoured: self.replica.config().favoured, ..config });
+    }
+
     fn retire(&mut self, io: &mut Io<Packet>) {
         self.replica.retire();
         if io.rng.bool() {

@@ -11,7 +11,7 @@ use std::fmt::Display;
 
 pub(crate) use bare::Bare;
 pub(crate) use commands::{call, chunks_of, values_in};
-use ed_raft::{Body, Change, Entry, LinkState, Message, NodeId, Replica, Time};
+use ed_raft::{Body, Change, Config, Entry, LinkState, Message, NodeId, Replica, Time};
 use edkv_node::shard::{Now, Target};
 use fastrand::Rng;
 pub(crate) use node::Node;
@@ -49,6 +49,8 @@ pub(crate) trait Host: Sized {
     fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Self::Packet>);
     /// Asks that `successor` should lead.
     fn hand_over(&mut self, shard: usize, successor: NodeId, io: &mut Io<Self::Packet>);
+    /// Takes up other timings.
+    fn configure(&mut self, config: Config);
     /// Warns that it will be stopped. The second warning is the last.
     fn retire(&mut self, io: &mut Io<Self::Packet>);
     /// Begins a stop that takes as long as the host sees fit, as on `SIGTERM`.

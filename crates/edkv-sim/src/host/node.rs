@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Wake;
 
-use ed_raft::{Boot, Change, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
+use ed_raft::{Boot, Change, Config, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_log::{Batch, Chores, Log, Options};
 use edkv_node::shard::{
     Awaited, Checkpoint, FlushToken, Letter, Now, Output, Part, Question, Shard, Start, Target, Verdict, Wait,
@@ -156,6 +156,10 @@ impl Host for Node {
 
     fn hand_over(&mut self, shard: usize, successor: NodeId, _: &mut Io<Packet>) {
         self.shards[shard].0.set_home(successor);
+    }
+
+    fn configure(&mut self, config: Config) {
+        self.shards.iter_mut().for_each(|(shard, _)| shard.configure(config.clone()));
     }
 
     fn retire(&mut self, _: &mut Io<Packet>) {

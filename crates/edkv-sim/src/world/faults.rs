@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ed_raft::{Change, NodeId, Time};
+use ed_raft::{Change, Config, NodeId, Time};
 
 use super::clock::{Clock, HONEST_RATES, WILD_RATES};
 use super::healing::LONGEST_FAULT;
@@ -53,6 +53,8 @@ pub(crate) enum Fault {
     Disaster,
     /// The victim's disk goes to another host, as a pod's volume does, and may meet a witness that it left there.
     Relocate,
+    /// The victim, or every machine, takes up another lease. A restart goes back to the seed's own.
+    ChangeLease,
 }
 
 impl Fault {
@@ -109,6 +111,7 @@ impl<H: Host> World<H> {
             Fault::Replace => self.replace(id),
             Fault::Relocate if self.io.rng.percent(80) => self.relocate(id),
             Fault::Relocate => self.scenario.machines().for_each(|id| self.relocate(id)),
+            Fault::ChangeLease => self.change_lease(id),
             Fault::HandOver => {
                 let successor = self.any_machine();
                 self.scenario.machines().for_each(|id| self.feed(id, Input::HandOver(shard, successor)));
@@ -149,6 +152,15 @@ impl<H: Host> World<H> {
                     *end = until.max(*end);
                 }
             }
+        }
+    }
+
+    fn change_lease(&mut self, victim: NodeId) {
+        let (usual, reaches_all) = (&self.scenario.config, self.io.rng.bool());
+        let lease = usual.lease * self.io.rng.pick(&[1, 2, 4, 12]) / 2;
+        let config = Config { lease, heartbeat: usual.heartbeat.min(lease / 3), ..usual.clone() };
+        for id in self.scenario.machines().filter(|&id| reaches_all || id == victim) {
+            self.feed(id, Input::Configure(config.clone()));
         }
     }
 

@@ -3,7 +3,7 @@
 //! A real node has several threads, and each reads the clock before it takes a shard's lock. So here an input is first
 //! *taken*, with a reading of the clock, and then *handed in*. Now and then others overtake it in between.
 
-use ed_raft::{Change, NodeId, Time};
+use ed_raft::{Change, Config, NodeId, Time};
 use edkv_node::shard::Now;
 
 use super::machine::Machine;
@@ -24,6 +24,7 @@ pub(super) enum Input<P> {
     Change(usize, Change),
     /// A revision of a shard's placement.
     Aim(usize, usize),
+    Configure(Config),
     Retire,
     Terminate {
         restarts: bool,
@@ -108,6 +109,10 @@ impl<H: Host> World<H> {
             Input::Call(ticket) => host.request(ticket, &self.shards[ticket.shard].calls[ticket.number].request, io),
             Input::HandOver(shard, successor) => host.hand_over(shard, successor, io),
             Input::Aim(shard, revision) => self.aim(id, shard, revision),
+            Input::Configure(config) => {
+                trace!(self, "n{id} takes up a lease of {:?}", config.lease);
+                host.configure(config);
+            }
             Input::Retire => host.retire(io),
             Input::Terminate { restarts } => self.begin_stop(id, restarts),
             Input::Change(shard, change) if host.change(shard, change, io) => {
