@@ -26,6 +26,10 @@ covers a longer lease, but not a shorter one: the file would say 200 ms while a 
 
 A disk that is old or empty may have forgotten its lease. That does no harm, since its vote counts only when every member agrees, the old leader too.
 
+The simulator now changes leases in a fifth of its seeds, and we seeded three bugs. It caught a leader that relies on its own lease at seed 694, and a start
+that waits only for the configured lease at seed 44,847. It missed a promise made before it is stored, in 100,000 seeds: that needs a slow flush, a crash and a
+partition within one lease. Only the script `a_longer_lease_is_promised_only_once_it_is_stored` catches that one.
+
 ## A setting must not stop the group that could change it back
 
 A lease of 10 ms on a network with 30 ms round trips stops every shard. If it stopped the registry as well, no command could undo it.
