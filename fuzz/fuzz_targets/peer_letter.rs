@@ -120,7 +120,7 @@ impl Machine {
 
     fn serve(&mut self, now: Now, key: u8) {
         let (set, args) = (edkv_store::lookup(b"set").unwrap(), [&b"set"[..], &[key], b"value"]);
-        let put = self.shard.execute(now, true, &mut Writer::default(), |it, out| it.run(set, &args, out));
+        let put = self.shard.execute(now, &mut Writer::default(), |it, out| it.run(set, &args, out));
         let mut wait = Wait::new(Question::Sync(put.ok()));
         let _ = self.shard.ask(now, &mut wait);
         self.shard.status(now, |_| None);

@@ -16,7 +16,7 @@ use crate::{Data, Entry, History, Index, Ledger, Payload, Position, Roster, Stor
 /// takes long.
 const FORGET_AT_ONCE: u64 = 1024;
 /// A queue of entries may always keep room for this many.
-const KEPT_ENTRIES: usize = 512;
+const KEPT_ENTRIES: usize = 128;
 
 /// Gives back the room that a backlog took, once that has gone.
 pub(crate) fn trim<T>(queue: &mut VecDeque<T>) {
@@ -182,7 +182,20 @@ impl Log {
     pub(crate) fn note_applied(&mut self, floor: Index) {
         let most = FORGET_AT_ONCE + 2 * self.commit().since(self.applied);
         self.applied = self.commit();
-        let forgotten = self.count_to(floor.min(self.applied).min(self.base.index + most));
+        self.forget(floor.min(self.base.index + most));
+    }
+
+    /// Forgets the oldest entries, until those up to `through` take no more than `bytes`.
+    pub(crate) fn forget_beyond(&mut self, through: Index, bytes: u64) {
+        let excess_ends = self.total_at(through).saturating_sub(bytes);
+        if excess_ends > self.base_bytes {
+            let before = self.items.partition_point(|item| item.bytes < excess_ends);
+            self.forget(self.base.index + before as u64 + 1);
+        }
+    }
+
+    fn forget(&mut self, through: Index) {
+        let forgotten = self.count_to(through.min(self.applied));
         self.items.range(..forgotten).for_each(|item| item.entry.prefetch());
         for item in self.items.drain(..forgotten) {
             self.base = Position { term: item.entry.term, index: self.base.index + 1 };

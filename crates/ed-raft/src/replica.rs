@@ -144,6 +144,19 @@ impl Replica {
         self.local.log.note_applied(floor.min(self.local.disk.flushed()));
     }
 
+    /// Keeps no more than `bytes` of the entries that are [retained](Self::retained_bytes), for a host that is short of
+    /// memory. A follower that needed the others gets a snapshot. What follows a snapshot that is under way stays, or
+    /// its follower would need another.
+    pub fn limit_retained(&mut self, bytes: u64) {
+        if !self.as_leader().is_ok_and(Leader::has_transfer) {
+            self.local.log.forget_beyond(self.last_retained(), bytes);
+        }
+    }
+
+    fn last_retained(&self) -> Index {
+        self.local.log.commit().min(self.local.disk.flushed())
+    }
+
     /// Replaces the settings. Promises already made, and the lease that rests on them, run their course.
     pub fn configure(&mut self, config: Config) {
         self.local.config = config;
@@ -428,5 +441,15 @@ impl Replica {
     /// The size of the entries that it holds in memory.
     pub fn log_bytes(&self) -> u64 {
         self.local.log.bytes(Index(0), self.last().index)
+    }
+
+    /// The size of those that are committed and flushed, and are kept only for followers that lag.
+    pub fn retained_bytes(&self) -> u64 {
+        self.local.log.bytes(Index(0), self.last_retained())
+    }
+
+    /// The size of those that its own disk does not hold yet.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.local.log.bytes(self.local.disk.flushed(), self.last().index)
     }
 }

@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, ReadBuf};
 
-const FIRST_BYTES: usize = 4 << 10;
+const FIRST_BYTES: usize = 2 << 10;
 
 /// Starts small, grows while reads fill it, and outgrows `usual_bytes` only for as long as one message needs that.
 /// Whoever parses it must refuse a message that is too long: that is what bounds it.
@@ -35,6 +35,25 @@ impl ReadBuffer {
         self.end == self.bytes.len()
     }
 
+    pub(crate) fn memory(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// The memory that the next read must add, because one message fills the whole buffer.
+    pub(crate) fn needed_growth(&self) -> usize {
+        if self.unread().len() == self.bytes.len() { self.bytes.len() / 2 } else { 0 }
+    }
+
+    /// Gives back the memory that is not in use, if that is most of it.
+    pub(crate) fn shrink(&mut self) {
+        let len = self.unread().len();
+        if len <= self.bytes.len() / 4 && self.bytes.len() > FIRST_BYTES {
+            let mut bytes = vec![0; FIRST_BYTES.max(2 * len)];
+            bytes[..len].copy_from_slice(self.unread());
+            (self.bytes, self.start, self.end) = (bytes, 0, len);
+        }
+    }
+
     /// Reads once. Zero bytes mean the end of the stream.
     pub(crate) fn poll_fill(
         &mut self,
@@ -58,8 +77,10 @@ impl ReadBuffer {
             self.bytes.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
         }
-        if self.is_full() || (was_full && size < self.usual_bytes) {
-            self.bytes.resize(size * 2, 0);
+        let more = if was_full && size < self.usual_bytes { size } else { self.needed_growth() };
+        if more > 0 {
+            self.bytes.reserve_exact(more);
+            self.bytes.resize(size + more, 0);
         } else if self.end == 0 && size > 4 * self.usual_bytes {
             self.bytes = vec![0; self.usual_bytes];
         }

@@ -9,14 +9,16 @@ use std::thread::ThreadId;
 use std::time::Duration;
 
 use edkv_secure::Stream;
+use edkv_wire::resp::Allowance;
 use rustix::net::sockopt;
 use tokio::io::AsyncWrite;
 
 use crate::audit::Who;
 use crate::buffer::ReadBuffer;
-use crate::crew;
+use crate::memory::Account;
 use crate::node::Node;
 use crate::session::Session;
+use crate::{clock, crew};
 
 /// The most requests' worth that one connection runs before it lets the others on its thread run.
 pub(crate) const READ_BYTES: usize = 32 << 10;
@@ -24,14 +26,20 @@ pub(crate) const READ_BYTES: usize = 32 << 10;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Serves one client until it goes away. `input` holds what it sent at the door.
-pub(crate) async fn attend(node: Arc<Node>, stream: Stream, input: ReadBuffer) -> io::Result<()> {
+pub(crate) async fn attend(
+    node: Arc<Node>,
+    stream: Stream,
+    input: ReadBuffer,
+    account: Arc<Account>,
+) -> io::Result<()> {
     sockopt::set_tcp_user_timeout(stream.socket(), SILENCE_TIMEOUT.as_millis() as u32)?;
     sockopt::set_socket_keepalive(stream.socket(), true)?;
     sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
 
     let who = Who::at(stream.socket().peer_addr()?);
-    let mut connection = Connection { stream, input, session: Session::new(&node, who), thread: None, at_end: false };
-    while poll_fn(|cx| connection.poll_stint(cx)).await? == Next::Yield {
+    let session = Session::new(&node, who, account.clone());
+    let mut connection = Connection { stream, input, session, account, thread: None, at_end: false };
+    while poll_fn(|cx| connection.poll_within_budget(cx)).await? == Next::Yield {
         tokio::task::yield_now().await;
     }
     Ok(())
@@ -41,6 +49,7 @@ struct Connection<'a> {
     stream: Stream,
     input: ReadBuffer,
     session: Session<'a>,
+    account: Arc<Account>,
     /// The thread that gave it its last stint.
     thread: Option<ThreadId>,
     /// Whether the client has sent all that it will. It may still be waiting for replies.
@@ -55,6 +64,28 @@ enum Next {
 }
 
 impl Connection<'_> {
+    /// Polls the connection, and then charges it for all that it holds. It is closed if it may not keep that.
+    fn poll_within_budget(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
+        let next = self.poll_stint(cx);
+        let holds_snapshot = self.session.holds_snapshot();
+        if matches!(next, Poll::Ready(Ok(Next::Close) | Err(_))) || self.account.report(self.memory(), holds_snapshot) {
+            return next;
+        }
+        self.input.shrink();
+        self.session.shrink();
+        if self.account.appeal(self.memory(), holds_snapshot) { next } else { self.drop_for_memory(cx) }
+    }
+
+    fn memory(&self) -> usize {
+        self.input.memory() + self.session.memory()
+    }
+
+    fn drop_for_memory(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
+        self.account.count_as_dropped();
+        let _ = Pin::new(&mut self.stream).poll_write(cx, self.session.last_words());
+        Poll::Ready(Ok(Next::Close))
+    }
+
     /// Runs, writes and reads until each of the three has to wait.
     fn poll_stint(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
         let thread = Some(std::thread::current().id());
@@ -62,12 +93,16 @@ impl Connection<'_> {
             // With no descriptor to spare, the old thread goes on watching the socket. That is only slower.
             let _ = self.stream.move_here();
             self.session.wake_through(cx.waker().clone());
+            self.account.wake_through(cx.waker().clone());
         }
 
         let mut has_had_enough = false;
         loop {
             let consumed = crew::running(|| self.session.run(self.input.unread()));
             self.input.consume(consumed);
+            if self.session.has_overflowed() {
+                return self.drop_for_memory(cx);
+            }
 
             let was_backed_up = self.session.is_backed_up();
             if self.poll_write(cx)?.is_ready() && !was_backed_up && self.session.is_finished(self.at_end) {
@@ -81,6 +116,9 @@ impl Connection<'_> {
             }
 
             let continues = !self.input.unread().is_empty();
+            if self.input.needed_growth() > READ_BYTES && !self.account.grant(self.input.needed_growth()) {
+                return self.drop_for_memory(cx);
+            }
             self.at_end = ready!(self.input.poll_fill(cx, &mut self.stream))? == 0;
             self.session.begin_batch(continues);
             has_had_enough = self.input.is_full();
@@ -92,6 +130,9 @@ impl Connection<'_> {
             match ready!(Pin::new(&mut self.stream).poll_write(cx, self.session.unsent()))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 count => self.session.sent(count),
+            }
+            if !self.session.unsent().is_empty() {
+                self.account.note_progress(clock::now().time);
             }
         }
         Pin::new(&mut self.stream).poll_flush(cx)

@@ -21,12 +21,19 @@ const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.
 /// A name, a type, some help, and how to read the figure.
 type Figure<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
-const OF_THE_NODE: [Figure<NodeStatus>; 7] = [
+const OF_THE_NODE: [Figure<NodeStatus>; 14] = [
     ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
     ("clock_skew_seconds", GAUGE, "How far its wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
     ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
     ("memory_bytes", GAUGE, "The memory that the keys take", |node| node.memory_bytes as f64),
-    ("max_memory_bytes", GAUGE, "The limit on that, or 0", |node| node.max_memory_bytes as f64),
+    ("max_key_memory_bytes", GAUGE, "The most that they may take", |node| node.memory.max_key_bytes as f64),
+    ("max_memory_bytes", GAUGE, "The bound on the process", |node| node.memory.max_process_bytes as f64),
+    ("resident_memory_bytes", GAUGE, "What the process holds", |node| node.memory.resident_bytes as f64),
+    ("heap_memory_bytes", GAUGE, "What the allocator has handed out", |node| node.memory.heap_bytes as f64),
+    ("client_memory_bytes", GAUGE, "What clients' connections hold", |node| node.memory.client_bytes as f64),
+    ("window_memory_bytes", GAUGE, "Windows, with their undo records", |node| node.memory.window_bytes as f64),
+    ("retained_memory_bytes", GAUGE, "Entries kept for slow followers", |node| node.memory.retained_bytes as f64),
+    ("clients_dropped", COUNTER, "Connections closed for want of memory", |node| node.memory.clients_dropped as f64),
     ("log_bytes", GAUGE, "The log that a restart would replay", |node| node.log_bytes as f64),
     ("checkpoint_bytes", GAUGE, "The checkpoints that it would load", |node| node.checkpoint_bytes as f64),
 ];

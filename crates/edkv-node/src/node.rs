@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -15,16 +15,14 @@ use tokio::sync::{Notify, watch};
 use crate::clock;
 use crate::express::Express;
 use crate::lane::Lanes;
+use crate::memory::{Memory, UNCOUNTED_BYTES, UsageCell};
 use crate::metrics::Metrics;
 use crate::placing::{Availability, Host, Leaders};
 use crate::security::Security;
 use crate::serve::Options;
-use crate::shard::{Now, Shard, Urgency};
+use crate::shard::{Now, Shard, Shortage, Urgency, Usage};
 use crate::storage::LogQueue;
 
-/// How far a shard's memory may drift before a client's thread, and not only its lane, updates the node's total. All
-/// threads share that counter, so it is not for every put.
-const UNCOUNTED_BYTES: u64 = 16 << 10;
 /// A disk is taken to have stopped when a write has waited for so many leases.
 const LEASES_FOR_A_FLUSH: u32 = 10;
 
@@ -36,8 +34,6 @@ pub(crate) struct Node {
     /// The cluster's name and its number of shards, which never change.
     pub(crate) cluster_name: String,
     pub(crate) shards: u32,
-    /// A copy of the setting, or `u64::MAX`, that a put can read without a lock.
-    max_memory: AtomicU64,
     pub(crate) security: Security,
     /// How long a thread waits, for a lock or for the next request, before it sleeps.
     pub(crate) linger: Duration,
@@ -51,8 +47,7 @@ pub(crate) struct Node {
     pub(crate) leaders: Leaders,
     pub(crate) availability: Availability,
     pub(crate) metrics: Metrics,
-    /// The memory that the keys of all its shards take.
-    pub(crate) memory: AtomicU64,
+    pub(crate) memory: Arc<Memory>,
     pub(crate) stopping: AtomicBool,
     /// Rung when the node learns that it has been removed from the cluster.
     pub(crate) removed: Notify,
@@ -65,7 +60,7 @@ struct Berth {
     /// Nobody holds this for more than some tens of microseconds, and nobody holds two.
     shard: Mutex<Option<Box<Shard>>>,
     /// The shard's part of the node's `memory`. It changes only under the lock.
-    counted: AtomicU64,
+    counted: UsageCell,
 }
 
 impl Berth {
@@ -102,12 +97,11 @@ impl Node {
             leaders: Leaders::new(placement.groups().count()),
             availability: Availability::new(placement.shards.len() as u32),
             metrics: Metrics::default(),
-            memory: AtomicU64::new(0),
+            memory: Arc::new(Memory::new(options.allocator, placement.settings.max_memory)),
             stopping: AtomicBool::new(false),
             removed: Notify::new(),
             cluster_name: placement.name.clone(),
             shards: placement.shards.len() as u32,
-            max_memory: AtomicU64::new(placement.settings.max_memory.unwrap_or(u64::MAX)),
             placement: watch::Sender::new(Arc::new(placement)),
             security: options.security.clone(),
             linger: options.linger,
@@ -166,18 +160,13 @@ impl Node {
         let berth = self.berths.get(shard as usize)?;
         let mut held = berth.lock(self.linger);
         let shard = held.as_deref_mut()?;
-        let result = visit(shard);
-        self.count_memory(berth, shard.store().memory() as u64, uncounted);
-        Some(result)
-    }
-
-    /// Brings a shard's part of `memory` up to date, unless it is out by no more than `uncounted`.
-    fn count_memory(&self, berth: &Berth, memory: u64, uncounted: u64) {
-        let counted = berth.counted.load(Ordering::Relaxed);
-        if memory.abs_diff(counted) > uncounted {
-            berth.counted.store(memory, Ordering::Relaxed);
-            self.memory.fetch_add(memory.wrapping_sub(counted), Ordering::Relaxed);
+        // The registry is small, and must work on a full node: it is through the registry that `max_memory` is raised.
+        if shard.number() != self.registry_number() {
+            shard.set_budget(self.memory.budget());
         }
+        let result = visit(shard);
+        self.memory.charge(&berth.counted, shard.usage(), uncounted);
+        Some(result)
     }
 
     /// Runs `visit` on each of this node's replicas, one at a time.
@@ -190,9 +179,12 @@ impl Node {
         (0..=self.registry_number()).filter_map(move |group| self.with_shard(group, &mut visit))
     }
 
-    /// Whether writes may take more memory.
-    pub(crate) fn may_grow(&self) -> bool {
-        self.memory.load(Ordering::Relaxed) < self.max_memory.load(Ordering::Relaxed)
+    /// What this node's replica of `group` reports to its leader.
+    pub(crate) fn shortage(&self, group: u32) -> Shortage {
+        if group == self.registry_number() {
+            return Shortage::default();
+        }
+        Shortage { free_for_keys: Some(self.memory.budget().free_for_keys), ..Shortage::default() }
     }
 
     /// The Unix time according to the first of this node's groups that has a leader, or else its own clock.
@@ -254,8 +246,9 @@ impl Node {
             zone: self.me.zone.clone(),
             ready: self.is_ready(),
             draining: placement.node(self.me.number).is_some_and(|me| me.duty != Duty::Active),
-            memory_bytes: self.memory.load(Ordering::Relaxed),
-            max_memory_bytes: self.settings().max_memory.unwrap_or(0),
+            memory_bytes: self.memory.key_bytes(),
+            max_memory_bytes: self.memory.limit(),
+            memory: self.memory.status(),
             log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
             clock_skew_ms: self.clock_skew_ms(),
@@ -300,7 +293,7 @@ impl Host for Node {
         self.placement.send_if_modified(|known| {
             let is_later = placement.version > known.version;
             if is_later {
-                self.max_memory.store(placement.settings.max_memory.unwrap_or(u64::MAX), Ordering::Relaxed);
+                self.memory.set_limit(placement.settings.max_memory);
                 *known = Arc::new(placement);
             }
             is_later
@@ -309,7 +302,10 @@ impl Host for Node {
 
     fn adopt(&self, shard: Shard) {
         let number = shard.number();
-        *self.berths[number as usize].shard.lock() = Some(Box::new(shard));
+        let replaced = self.berths[number as usize].shard.lock().replace(Box::new(shard));
+        self.memory.count_replicas(replaced.is_none().into());
+        // A start must count each replica before it loads the next.
+        self.with_shard_quietly(number, |_| ());
         self.lanes.stir(number, Urgency::News);
     }
 
@@ -317,9 +313,10 @@ impl Host for Node {
         let berth = &self.berths[group as usize];
         let mut held = berth.shard.lock();
         let gone = held.take();
-        self.count_memory(berth, 0, 0);
+        self.memory.charge(&berth.counted, Usage::default(), 0);
+        self.memory.count_replicas(-i64::from(gone.is_some()));
         drop(held);
-        self.log.discard(vec![Box::new(gone)]);
+        self.memory.discard(vec![Box::new(gone)]);
         self.lanes.stir(group, Urgency::News);
     }
 }

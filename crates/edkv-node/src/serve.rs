@@ -20,6 +20,7 @@ use crate::crew::Crew;
 use crate::door::{PeerDoor, PeerDoors, admit_clients, admit_peers};
 use crate::express::{self, Express};
 use crate::lane::{Lane, Lanes};
+use crate::memory::{Allocator, monitor_for_ever};
 use crate::node::Node;
 use crate::peers::Executor;
 use crate::security::{Port, Security};
@@ -62,6 +63,8 @@ pub struct Options {
     pub linger: Duration,
     /// Who may connect.
     pub security: Security,
+    /// The process's allocator.
+    pub allocator: Allocator,
 }
 
 impl Options {
@@ -139,6 +142,7 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         let lanes = Lanes::new(lanes, placement.groups().count())?;
         let (express, express_queue) = Express::new();
         let node = Arc::new(Node::new(me, &options, placement, lanes, express));
+        start_memory_threads(&node)?;
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
         tokio::spawn(crate::audit::count_suppressed());
@@ -214,6 +218,12 @@ fn open(node: &Node, options: &Options) -> edkv_log::Result<(Log, Recovered)> {
     let disk = RealDisk::create(&options.data)?;
     let witness = Witness::find(&options.runtime_dir, &owner, &disk);
     edkv_log::open(Arc::new(disk), witness, &owner, edkv_log::Options::default(), clock::entropy())
+}
+
+fn start_memory_threads(node: &Arc<Node>) -> io::Result<()> {
+    let (for_monitor, for_garbage) = (node.clone(), node.clone());
+    threads::spawn("memory".into(), Slice::BACKGROUND, move || monitor_for_ever(&for_monitor.memory))?;
+    threads::spawn("garbage".into(), Slice::BACKGROUND, move || for_garbage.memory.free_for_ever())
 }
 
 /// Returns where a failure of the disk will be reported.

@@ -1,7 +1,7 @@
 //! The two threads that touch the disk.
 //!
 //! The **log thread** takes whatever the lanes have submitted since its last flush, and flushes it as one. The
-//! **checkpoint thread** does all that is slow and can wait: checkpoints, the log's chores, and freeing large things.
+//! **checkpoint thread** does all that is slow and can wait: checkpoints, and the log's chores.
 
 use std::sync::atomic::Ordering;
 use std::sync::mpsc;
@@ -26,7 +26,7 @@ pub(crate) struct LogQueue {
     in_the_way: Mutex<Vec<u32>>,
 }
 
-/// Bounded by the shards: a leader's window closes, and a follower's credit runs out, while the disk is behind.
+/// Bounded by the [budget](crate::shard::Budget): while the disk is behind, leaders hold writes and followers drop entries.
 #[derive(Default)]
 struct Pending {
     batch: Batch,
@@ -37,12 +37,10 @@ struct Pending {
     flushing_since: Option<Instant>,
 }
 
-/// Few can wait. There is one `Checkpoint` at a time, chores come only as segments fill and checkpoints finish, and
-/// each `Free` holds something that took far longer to build than it will to drop.
+/// Few can wait. There is one `Checkpoint` at a time, and chores come only as segments fill and checkpoints finish.
 enum Job {
     Checkpoint,
     Chores(Chores),
-    Free(Vec<Box<dyn Send>>),
 }
 
 impl Default for LogQueue {
@@ -63,13 +61,6 @@ impl LogQueue {
             pending.tokens.append(tokens);
             drop(pending);
             self.changed.notify_one();
-        }
-    }
-
-    /// Frees `garbage` on the checkpoint thread.
-    pub(crate) fn discard(&self, garbage: Vec<Box<dyn Send>>) {
-        if !garbage.is_empty() {
-            self.assign(Job::Free(garbage));
         }
     }
 
@@ -145,7 +136,6 @@ pub(crate) fn checkpoint_for_ever(node: &Node, checkpoints: &Checkpoints) -> edk
     for job in jobs.iter() {
         match job {
             Job::Chores(chores) => chores.run()?,
-            Job::Free(garbage) => drop(garbage),
             Job::Checkpoint => {
                 // The list may have been drawn up before the beginnings of the last few reached the log.
                 let mut shards = std::mem::take(&mut *node.log.in_the_way.lock());

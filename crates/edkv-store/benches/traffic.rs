@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use edkv_store::{Context, Effect, Store, lookup};
+use edkv_store::{Context, Effect, Growth, Store, lookup};
 use edkv_wire::resp::Writer;
 use hdrhistogram::Histogram;
 
@@ -27,7 +27,14 @@ impl Node {
     fn run(&mut self, driver: usize, args: &[&[u8]]) {
         let shard = driver % self.stores.len();
         self.out.clear();
-        let context = Context { now_ms: 0, uncertainty_ms: 0, index: self.index + 1, room: usize::MAX, may_grow: true };
+        let context = Context {
+            now_ms: 0,
+            uncertainty_ms: 0,
+            index: self.index + 1,
+            room: usize::MAX,
+            memory_room: usize::MAX,
+            growth: Growth::ANY,
+        };
         let outcome = self.stores[shard].execute(lookup(args[0]).unwrap(), args, context, &mut self.out).unwrap();
         if let Some(effect) = outcome.effect {
             self.index += 1;

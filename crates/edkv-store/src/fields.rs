@@ -42,8 +42,9 @@ impl<'a> Fields<'a> {
         }
     }
 
-    /// The hash that these fields become under `change`, unless no field is left.
-    pub(crate) fn edited(self, change: &Change<'a>, hasher: Hasher) -> Option<Record> {
+    /// The hash that these fields become under `change`, unless no field is left. Adds to `unshared` at least
+    /// the bytes of a large hash that the new hash does not share.
+    pub(crate) fn edited(self, change: &Change<'a>, hasher: Hasher, unshared: &mut usize) -> Option<Record> {
         let mut edits = decode::<Field>(change.body).map(|(field, _)| field);
         let mut table = match self {
             Self::Large(table) => table.clone(),
@@ -58,11 +59,11 @@ impl<'a> Fields<'a> {
                     return (!body.is_empty()).then(|| Record::pack(&Change { body: &body, ..*change }));
                 }
                 let mut table = Table::new(hasher);
-                list.into_iter().for_each(|field| edit_table(&mut table, field));
+                list.into_iter().for_each(|field| _ = edit_table(&mut table, field));
                 table
             }
         };
-        edits.for_each(|edit| edit_table(&mut table, edit));
+        *unshared += edits.map(|edit| edit_table(&mut table, edit)).sum::<usize>();
         (table.len() > 0).then(|| Record::large(change.key, change.expires_at, table))
     }
 }
@@ -96,7 +97,9 @@ fn edit_list<'a>(list: &mut Vec<Field<'a>>, edit: Field<'a>) {
     }
 }
 
-fn edit_table(table: &mut Table, edit: Field) {
+/// Returns the bytes that the table stops sharing with a clone.
+fn edit_table(table: &mut Table, edit: Field) -> usize {
     let record = edit.value.map(|value| Record::pack(&Change::string(edit.name, value, None)));
-    table.set(table.key(edit.name), record);
+    let key = table.key(edit.name);
+    table.path_memory(key) + table.set(key, record).as_ref().map_or(0, Record::memory)
 }

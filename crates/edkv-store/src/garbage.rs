@@ -4,6 +4,9 @@ use crate::keyspace::Undo;
 use crate::prefetch::PREFETCH_KEYS;
 use crate::record::Record;
 
+/// To free more of a hash than this may take a millisecond.
+const LARGE_BYTES: usize = 1 << 20;
+
 /// Memory that the store no longer needs. Drop it after letting go of the store's lock.
 #[derive(Default)]
 pub struct Garbage {
@@ -24,17 +27,22 @@ impl Garbage {
 
     pub(crate) fn keep(&mut self, undo: Undo) {
         match undo {
-            Undo::Displaced { record: record @ Record::Packed(_), .. } => self.small.push(record),
-            undo => self.keep_if_large(undo),
+            undo if is_large(&undo) => self.large.push(undo),
+            Undo::Displaced { record, .. } => self.small.push(record),
+            _ => {}
         }
     }
 
     /// For a record that has just been looked at, and so is cheapest to free now.
     pub(crate) fn keep_if_large(&mut self, undo: Undo) {
-        if matches!(undo, Undo::Cleared(_) | Undo::Displaced { record: Record::Large(_), .. }) {
+        if is_large(&undo) {
             self.large.push(undo);
         }
     }
+}
+
+fn is_large(undo: &Undo) -> bool {
+    matches!(undo, Undo::Cleared(_) | Undo::Displaced { record: Record::Large(_), bytes: LARGE_BYTES.., .. })
 }
 
 impl Drop for Garbage {

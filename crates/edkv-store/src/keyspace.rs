@@ -17,7 +17,7 @@ use crate::record::{Record, Value};
 use crate::table::{Hasher, Key, Table};
 
 /// The room that is kept once a burst of speculation has committed.
-const KEPT_LAST_WRITES: usize = 400;
+const KEPT_LAST_WRITES: usize = 200;
 
 pub(crate) struct Keyspace {
     pub table: Table,
@@ -28,8 +28,8 @@ pub(crate) struct Keyspace {
     last_writes: HashTable<(NonZeroU64, u64)>,
     /// The index of the last entry to clear the shard, if that is still speculative, or 0.
     last_clear: u64,
-    /// The bytes that the undo log keeps alive.
-    displaced_memory: usize,
+    /// The bytes that the undo log takes or keeps alive.
+    undo_memory: usize,
 }
 
 #[derive(Clone)]
@@ -45,8 +45,8 @@ pub(crate) enum Undo {
     Nothing,
     /// The key did not exist. The new record is here only to name it.
     Created { hash: NonZeroU64, record: Record },
-    /// The key held this record.
-    Displaced { hash: NonZeroU64, record: Record },
+    /// The key held this record. Nothing but the undo keeps `bytes` of it alive.
+    Displaced { hash: NonZeroU64, record: Record, bytes: usize },
     /// The shard held these keys.
     Cleared(Box<Table>),
 }
@@ -58,13 +58,13 @@ impl Keyspace {
             undo_log: SharedQueue::new(),
             last_writes: HashTable::new(),
             last_clear: 0,
-            displaced_memory: 0,
+            undo_memory: 0,
         }
     }
 
-    pub(crate) fn memory(&self) -> usize {
-        let bookkeeping = self.undo_log.memory() + self.last_writes.allocation_size();
-        self.table.memory() + self.displaced_memory + bookkeeping
+    /// The bytes that will be freed once all speculation has committed.
+    pub(crate) fn undo_memory(&self) -> usize {
+        self.undo_memory
     }
 
     /// The index of the last speculative change to `key`, or 0.
@@ -93,7 +93,7 @@ impl Keyspace {
             Undo::Cleared(_) => self.last_clear = index,
             Undo::Nothing => {}
         }
-        self.displaced_memory += undo.memory();
+        self.undo_memory += size_of::<Speculation>() + undo.memory();
         self.undo_log.push_back(Speculation { index, undo });
     }
 
@@ -105,7 +105,7 @@ impl Keyspace {
             {
                 write.remove();
             }
-            self.displaced_memory -= undo.memory();
+            self.undo_memory -= size_of::<Speculation>() + undo.memory();
             garbage.keep(undo);
         }
         if self.last_clear == index {
@@ -138,11 +138,12 @@ fn play_back(undo_log: SharedQueue<Speculation>, mut table: Table) -> Table {
 pub(crate) fn apply(table: &mut Table, change: &Change, encoded: impl FnOnce() -> Arc<[u8]>) -> Undo {
     let key = table.key(change.key);
     let relabel = |record: &Record| record.relabel(change.key, change.expires_at);
+    let mut unshared = 0;
     let new = match change.kind {
         Kind::String => Some(Record::Packed(encoded())),
         Kind::Fields => match table.get(key).map(Record::value) {
-            Some(Value::Hash(fields)) => fields.edited(change, table.hasher()),
-            _ => Fields::NONE.edited(change, table.hasher()),
+            Some(Value::Hash(fields)) => fields.edited(change, table.hasher(), &mut unshared),
+            _ => Fields::NONE.edited(change, table.hasher(), &mut 0),
         },
         Kind::Expiry => table.get(key).map(relabel),
         Kind::Copy => table.get(table.key(change.body)).map(relabel),
@@ -150,7 +151,13 @@ pub(crate) fn apply(table: &mut Table, change: &Change, encoded: impl FnOnce() -
         Kind::Clear => return Undo::Cleared(Box::new(std::mem::replace(table, Table::new(table.hasher())))),
     };
     match (table.set(key, new.clone()), new) {
-        (Some(record), _) => Undo::Displaced { hash: key.hash, record },
+        (Some(record), _) => {
+            let bytes = match change.kind {
+                Kind::Fields | Kind::Expiry => record.memory().min(record.memory_without_fields() + unshared),
+                _ => record.memory(),
+            };
+            Undo::Displaced { hash: key.hash, record, bytes }
+        }
         (None, Some(record)) => Undo::Created { hash: key.hash, record },
         (None, None) => Undo::Nothing,
     }
@@ -161,7 +168,9 @@ impl Undo {
         match self {
             Self::Nothing => {}
             Self::Created { hash, record } => _ = table.set(Key { hash, bytes: record.key() }, None),
-            Self::Displaced { hash, record } => _ = table.set(Key { hash, bytes: record.key() }, Some(record.clone())),
+            Self::Displaced { hash, record, .. } => {
+                _ = table.set(Key { hash, bytes: record.key() }, Some(record.clone()))
+            }
             Self::Cleared(old) => *table = *old,
         }
     }
@@ -171,7 +180,7 @@ impl Undo {
         match self {
             Self::Nothing => 0,
             Self::Created { record, .. } => record.weight() as isize,
-            Self::Displaced { hash, record } => {
+            Self::Displaced { hash, record, .. } => {
                 let new = table.get(Key { hash: *hash, bytes: record.key() });
                 new.map_or(0, Record::weight) as isize - record.weight() as isize
             }
@@ -179,12 +188,30 @@ impl Undo {
         }
     }
 
-    /// A large hash is not counted: it usually shares all but one leaf with the version that displaced it.
-    fn memory(&self) -> usize {
+    /// The bytes that nothing but this keeps alive.
+    pub(crate) fn memory(&self) -> usize {
         match self {
-            Self::Displaced { record: record @ Record::Packed(_), .. } => record.memory(),
+            Self::Displaced { bytes, .. } => *bytes,
             Self::Cleared(old) => old.memory(),
-            _ => 0,
+            Self::Nothing | Self::Created { .. } => 0,
+        }
+    }
+
+    /// Makes this take back the `next` change too, if that is to the same key. Otherwise gives `next` back.
+    pub(crate) fn absorb(&mut self, next: Self) -> Option<Self> {
+        if self.key().is_none() || self.key() != next.key() {
+            return Some(next);
+        }
+        if let Self::Displaced { record, bytes, .. } = self {
+            *bytes = record.memory().min(*bytes + next.memory());
+        }
+        None
+    }
+
+    fn key(&self) -> Option<&[u8]> {
+        match self {
+            Self::Created { record, .. } | Self::Displaced { record, .. } => Some(record.key()),
+            Self::Nothing | Self::Cleared(_) => None,
         }
     }
 }

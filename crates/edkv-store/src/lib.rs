@@ -5,12 +5,12 @@
 //! makes it permanent or [`Store::drop_speculation`] takes it back. A follower only ever calls `commit`.
 //!
 //! ```
-//! use edkv_store::{Context, Store, lookup};
+//! use edkv_store::{Context, Growth, Store, lookup};
 //! use edkv_wire::resp::Writer;
 //!
 //! let (mut leader, mut follower) = (Store::new(1), Store::new(2));
 //! let args: [&[u8]; 3] = [b"SET", b"driver:7", b"51.5,-0.1"];
-//! let context = Context { now_ms: 0, uncertainty_ms: 0, index: 1, room: usize::MAX, may_grow: true };
+//! let context = Context { now_ms: 0, uncertainty_ms: 0, index: 1, room: usize::MAX, memory_room: usize::MAX, growth: Growth::ANY };
 //! let outcome = leader.execute(lookup(args[0]).unwrap(), &args, context, &mut Writer::default()).unwrap();
 //!
 //! let effect = outcome.effect.unwrap();
@@ -47,5 +47,5 @@ pub use prefetch::{PREFETCH_KEYS, Prefetch};
 pub use scan::{CURSOR_BITS, Scan};
 pub use snapshot::Snapshot;
 pub use store::{CommitError, Store};
-pub use transaction::{Context, NeedsWindow, Outcome, Transaction};
+pub use transaction::{Context, Growth, NeedsWindow, OUT_OF_MEMORY, Outcome, Transaction};
 pub use watch::Watch;

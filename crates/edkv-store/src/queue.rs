@@ -18,10 +18,6 @@ impl<T: Clone> SharedQueue<T> {
         Self { older: VecDeque::new(), newest: VecDeque::new() }
     }
 
-    pub(crate) fn memory(&self) -> usize {
-        (self.older.len() * RUN_LEN + self.newest.capacity()) * size_of::<T>()
-    }
-
     pub(crate) fn front(&self) -> Option<&T> {
         self.older.front().map_or(self.newest.front(), |run| run.front())
     }

@@ -113,7 +113,15 @@ impl Record {
     pub(crate) fn memory(&self) -> usize {
         match self {
             Self::Packed(bytes) => allocation(bytes.len()),
-            Self::Large(hash) => allocation(size_of::<LargeHash>() + hash.key.len()) + hash.fields.memory(),
+            Self::Large(hash) => self.memory_without_fields() + hash.fields.memory(),
+        }
+    }
+
+    /// The same, leaving out the fields of a large hash, which its versions and its copies can share.
+    pub(crate) fn memory_without_fields(&self) -> usize {
+        match self {
+            Self::Packed(bytes) => allocation(bytes.len()),
+            Self::Large(hash) => allocation(size_of::<LargeHash>() + hash.key.len()),
         }
     }
 

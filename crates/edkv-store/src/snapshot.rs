@@ -1,6 +1,7 @@
 //! The committed state, written out as chunks. A chunk is encoded like an effect that creates some of the keys.
 
 use std::cell::LazyCell;
+use std::sync::Arc;
 
 use crate::effect::{Change, Field, encode};
 use crate::fields::as_pair;
@@ -15,12 +16,14 @@ pub struct Snapshot {
     records: LazyCell<Reader, Box<dyn FnOnce() -> Reader + Send>>,
     /// The large hash that the last chunk stopped in, and its remaining fields.
     unfinished: Option<(Record, Reader)>,
+    /// Held until the last chunk has been read, so that the store can count its snapshots.
+    token: Option<Arc<()>>,
 }
 
 impl Snapshot {
     /// `committed` is first called by [`Self::next_chunk`], away from the store's lock.
-    pub(crate) fn new(committed: impl FnOnce() -> Table + Send + 'static) -> Self {
-        Self { records: LazyCell::new(Box::new(|| committed().into_reader())), unfinished: None }
+    pub(crate) fn new(committed: impl FnOnce() -> Table + Send + 'static, token: Arc<()>) -> Self {
+        Self { records: LazyCell::new(Box::new(|| committed().into_reader())), unfinished: None, token: Some(token) }
     }
 
     /// Replaces the contents of `chunk` with about 256 KiB for [`Store::load_chunk`](crate::Store::load_chunk).
@@ -42,6 +45,7 @@ impl Snapshot {
                 None => break,
             }
         }
+        self.token.take_if(|_| chunk.is_empty());
         !chunk.is_empty()
     }
 }

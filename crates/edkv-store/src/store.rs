@@ -1,5 +1,7 @@
 //! The front door.
 
+use std::sync::Arc;
+
 use edkv_wire::resp::Writer;
 
 use crate::commands::Spec;
@@ -18,6 +20,8 @@ pub struct Store {
     keyspace: Keyspace,
     watches: Watches,
     workspace: Workspace,
+    /// Every unfinished [`Snapshot`] holds a clone.
+    snapshots: Arc<()>,
 }
 
 /// Why a committed entry could not be applied. It changed nothing.
@@ -43,7 +47,7 @@ impl Store {
         let hasher = Hasher { seed };
         // Clients see the random choices, so those must not lead back to the seed.
         let workspace = Workspace::new(hasher.hash(b"random choices"));
-        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), workspace }
+        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), workspace, snapshots: Arc::default() }
     }
 
     /// Runs one command, speculatively, and writes its reply to `out`. `args[0]` is the command's name, and is not
@@ -152,7 +156,12 @@ impl Store {
 
     /// The committed state as it is now, to be read at leisure on any thread.
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot::new(self.keyspace.committed())
+        Snapshot::new(self.keyspace.committed(), self.snapshots.clone())
+    }
+
+    /// Whether a snapshot is being read. If so, a write may free nothing of what it replaces.
+    pub fn has_snapshot(&self) -> bool {
+        Arc::strong_count(&self.snapshots) > 1
     }
 
     /// Adds one chunk of a snapshot, in any order, to a store that began empty and has done nothing else.
@@ -203,9 +212,14 @@ impl Store {
         self.len() == 0
     }
 
-    /// The bytes of heap that the keys and the speculation take, with an allowance for the allocator's rounding.
-    /// What only an unfinished [`Snapshot`] keeps alive is not counted.
+    /// The bytes of heap that the keys take, speculation included, with an allowance for the allocator's rounding. A
+    /// copy of a large hash counts in full, though it shares its fields until a restart.
     pub fn memory(&self) -> usize {
-        self.keyspace.memory()
+        self.keyspace.table.memory()
+    }
+
+    /// The further bytes that it takes to be able to undo the speculation.
+    pub fn undo_memory(&self) -> usize {
+        self.keyspace.undo_memory()
     }
 }

@@ -91,6 +91,18 @@ impl Table {
         self.leaf(key.hash.get()).0.get(key)
     }
 
+    /// The bytes of the nodes on the way to `key`. A write copies those nodes, if a clone shares them.
+    pub(crate) fn path_memory(&self, key: Key) -> usize {
+        let (mut node, mut depth) = (&self.root, 0);
+        loop {
+            match &node.below {
+                Below::Leaf(leaf) => return depth as usize * BRANCH_MEMORY + leaf.memory(),
+                Below::Branch(children) => node = &children[child(key.hash.get(), depth)],
+            }
+            depth += 1;
+        }
+    }
+
     /// Makes `key` hold `record`, or nothing. Returns what it held.
     pub(crate) fn set(&mut self, key: Key, record: Option<Record>) -> Option<Record> {
         let old = match record {

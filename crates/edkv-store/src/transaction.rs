@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use edkv_wire::resp::Writer;
+use edkv_wire::resp::{Overflow, Writer};
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::commands::{Error, Spec};
@@ -12,11 +12,11 @@ use crate::keyspace::{Keyspace, Undo, apply};
 use crate::record::Record;
 use crate::table::Key;
 
-/// Bounds what a short request, such as an `MGET` that names one large key many times, can make the node hold.
-const MAX_REPLY_BYTES: usize = 256 << 20;
-/// How much of each buffer is kept from one transaction to the next.
-const KEPT_EFFECT_BYTES: usize = 128 << 10;
-const KEPT_UNDOS: usize = 256;
+/// How much of each buffer is kept from one transaction to the next. A node may have a thousand stores.
+const KEPT_EFFECT_BYTES: usize = 4 << 10;
+const KEPT_UNDOS: usize = 64;
+/// By how much a write may pass [`Growth::UpTo`]. Even one that adds nothing may have to split a leaf of the table.
+const GROWTH_SLACK: usize = 16 << 10;
 
 /// What the store must be told for each command, because it knows neither the clock nor the log.
 #[derive(Clone, Copy, Debug)]
@@ -29,9 +29,29 @@ pub struct Context {
     pub index: u64,
     /// The largest effect that the window has room for.
     pub room: usize,
-    /// False at the memory limit: a write that would grow the data is answered with `OOM`.
-    pub may_grow: bool,
+    /// The most that a write may allocate now: its effect, and what it must copy. One that needs more is treated as if
+    /// the window were full. Deleting a key needs none.
+    pub memory_room: usize,
+    /// By how much the data may grow.
+    pub growth: Growth,
 }
+
+/// By how much a transaction may make the data grow. One that would pass this changes nothing, and gets an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Growth {
+    /// By so many bytes of memory. The error is [`OUT_OF_MEMORY`].
+    UpTo(usize),
+    /// Not at all, and this is the error. Deletes, new expiries, and overwrites that are no larger still work.
+    Refused(&'static str),
+}
+
+impl Growth {
+    /// No limit.
+    pub const ANY: Self = Self::UpTo(usize::MAX);
+}
+
+/// The error for a write whose keys there is no memory for, in Redis's words.
+pub const OUT_OF_MEMORY: &str = "OOM command not allowed when used memory > 'maxmemory'.";
 
 /// A command has run, and its reply is written.
 #[derive(Clone, Debug)]
@@ -52,16 +72,16 @@ pub struct NeedsWindow;
 pub(crate) enum Abort {
     #[error(transparent)]
     Window(NeedsWindow),
-    #[error("OOM command not allowed when used memory > 'maxmemory'.")]
-    Memory,
+    #[error("{0}")]
+    Growth(&'static str),
     #[error("ERR key or field name exceeds maximum allowed size ({MAX_KEY_BYTES} bytes)")]
     Key,
     #[error("ERR string exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
     Value,
     #[error("ERR the changes exceed what one log entry holds ({MAX_EFFECT_BYTES} bytes); nothing was changed")]
     Effect,
-    #[error("ERR the reply exceeds maximum allowed size ({MAX_REPLY_BYTES} bytes); nothing was changed")]
-    Reply,
+    #[error("{0}; nothing was changed")]
+    Reply(Overflow),
 }
 
 /// What one transaction leaves to the next, so that a put allocates nothing but its record.
@@ -87,7 +107,10 @@ pub struct Transaction<'a> {
     /// The bytes of values that were copied without being logged. They count towards the size of the effect, or a
     /// small `MULTI` could fill the memory of every replica.
     copied: usize,
-    /// Kept only at the memory limit.
+    /// The bytes of old versions that the undos of edits to hashes keep alive.
+    rewritten: usize,
+    memory_at_start: usize,
+    /// Kept only under [`Growth::Refused`].
     growth: isize,
     /// The record of the last string written. If that is all there is, it serves as the effect too.
     last_string: Option<Effect>,
@@ -101,7 +124,7 @@ impl<'a> Transaction<'a> {
         context: Context,
         out: &Writer,
     ) -> Self {
-        let reply_start = out.len();
+        let (reply_start, memory_at_start) = (out.len(), keyspace.table.memory());
         Self {
             keyspace,
             workspace,
@@ -109,6 +132,8 @@ impl<'a> Transaction<'a> {
             reply_start,
             depends_on: 0,
             copied: 0,
+            rewritten: 0,
+            memory_at_start,
             growth: 0,
             last_string: None,
             abort: None,
@@ -188,8 +213,14 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn write(&mut self, change: Change) -> Result<(), Abort> {
         check_sizes(change.key, if change.kind == Kind::String { change.body.len() } else { 0 })?;
-        if self.context.room == 0 {
+        let memory_room =
+            if matches!(change.kind, Kind::Delete | Kind::Clear) { usize::MAX } else { self.context.memory_room };
+        if self.context.room == 0 || change.body.len() > memory_room {
             return Err(Abort::Window(NeedsWindow));
+        }
+        // One edit keeps no more than its hash alive, but there can be many edits.
+        if self.rewritten > MAX_EFFECT_BYTES {
+            return Err(Abort::Effect);
         }
         self.append(change);
         if matches!(change.kind, Kind::Expiry | Kind::Copy)
@@ -200,6 +231,7 @@ impl<'a> Transaction<'a> {
         match self.workspace.effect.len() {
             size if size + self.copied > MAX_EFFECT_BYTES => Err(Abort::Effect),
             size if size > self.context.room => Err(Abort::Window(NeedsWindow)),
+            size if size + self.copied + self.rewritten > memory_room => Err(Abort::Window(NeedsWindow)),
             _ => Ok(()),
         }
     }
@@ -210,19 +242,35 @@ impl<'a> Transaction<'a> {
         encode(&change, effect);
         let encoded = || self.last_string.insert(Arc::from(&effect[start..])).clone();
         let undo = apply(&mut self.keyspace.table, &change, encoded);
-        if !self.context.may_grow {
+        if matches!(self.context.growth, Growth::Refused(_)) {
             self.growth += undo.growth(&self.keyspace.table);
         }
-        undos.push(undo);
+        let kept_before = undos.last().map_or(0, Undo::memory);
+        let undo = match undos.last_mut() {
+            Some(last) => last.absorb(undo),
+            None => Some(undo),
+        };
+        if change.kind == Kind::Fields {
+            self.rewritten += undo.as_ref().map_or_else(|| undos[undos.len() - 1].memory() - kept_before, Undo::memory);
+        }
+        undos.extend(undo);
     }
 
     /// Commands whose reply can be much larger than the data call this as they go.
     pub(crate) fn check_reply(&self, out: &Writer) -> Result<(), Abort> {
-        if out.len() - self.reply_start > MAX_REPLY_BYTES { Err(Abort::Reply) } else { Ok(()) }
+        out.overflow().map_or(Ok(()), |overflow| Err(Abort::Reply(overflow)))
+    }
+
+    fn excess_growth(&self) -> Option<Abort> {
+        let grown = self.keyspace.table.memory().saturating_sub(self.memory_at_start);
+        match self.context.growth {
+            Growth::UpTo(bytes) => (grown.saturating_sub(GROWTH_SLACK) > bytes).then_some(Abort::Growth(OUT_OF_MEMORY)),
+            Growth::Refused(error) => (self.growth > 0).then_some(Abort::Growth(error)),
+        }
     }
 
     pub(crate) fn finish(mut self, out: &mut Writer) -> Result<Outcome, NeedsWindow> {
-        let effect = match self.abort.or((self.growth > 0).then_some(Abort::Memory)) {
+        let effect = match self.abort.or_else(|| self.excess_growth()) {
             None => Ok(self.keep()),
             Some(abort) => self.take_back(abort, out).map(|()| None),
         };

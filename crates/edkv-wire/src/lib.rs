@@ -22,3 +22,5 @@ pub const MAX_KEY_BYTES: usize = 64 << 10;
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 /// The longest request that a node accepts, framing included.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+/// The longest reply that a node sends, however much memory it has.
+pub const MAX_REPLY_BYTES: usize = 256 << 20;

@@ -19,10 +19,12 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Whether it has been told to give up its replicas.
     pub draining: bool,
-    /// The memory that its data takes.
+    /// The memory that its keys take.
     pub memory_bytes: u64,
-    /// The limit on that, or 0 if there is none.
+    /// `max_memory`, or its default.
     pub max_memory_bytes: u64,
+    /// What else takes memory.
+    pub memory: MemoryStatus,
     /// The size of the log that a restart would replay.
     pub log_bytes: u64,
     /// The size of the checkpoints that a restart would load.
@@ -39,6 +41,28 @@ pub struct NodeStatus {
     pub registry: Option<ReplicaStatus>,
     /// How many replicas the cluster keeps of each shard.
     pub copies: usize,
+}
+
+/// How a node's memory is used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MemoryStatus {
+    /// The bound on the process: `max_memory`, or more if that is very small.
+    pub max_process_bytes: u64,
+    /// What the kernel says that the process holds.
+    pub resident_bytes: u64,
+    /// What the allocator has handed out.
+    pub heap_bytes: u64,
+    /// The most that the keys may take.
+    pub max_key_bytes: u64,
+    /// What clients' connections hold.
+    pub client_bytes: u64,
+    /// The windows of the shards that it leads, with their undo records.
+    pub window_bytes: u64,
+    /// The entries that it keeps for followers that lag.
+    pub retained_bytes: u64,
+    /// How many connections it has closed for want of memory.
+    pub clients_dropped: u64,
 }
 
 /// How often something has happened since the node started, and how long it took in all.

@@ -1,22 +1,35 @@
-//! The memory allocator, and when it gives memory back to the system.
+//! The memory allocator: mimalloc, with a count of what it has handed out.
 //!
-//! Left to itself, mimalloc does that a second after the memory was freed, on whichever thread next allocates. That is
-//! usually one with a put to answer, and it can take tens of milliseconds. So a node has a thread for it.
+//! Left to itself, mimalloc gives memory back to the system a second after it was freed, on whichever thread next
+//! allocates. That is usually one with a put to answer, and it can take tens of milliseconds. So a node has a thread for it.
 //!
 //! And it gives each page back to the thread that first filled it, as soon as that frees something there. But a node's
 //! threads go off duty, and nobody could then use the room in their pages. So a page goes to whoever next needs one.
 
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ffi::c_long;
-use std::time::Duration;
-use std::{io, thread};
+use std::sync::atomic::{AtomicI64, Ordering};
 
+use edkv_node::Allocator;
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use mimalloc::MiMalloc;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Counting = Counting;
 
-/// Seldom, because what is given back and then needed again costs a fault for every page.
-const RELEASE_EVERY: Duration = Duration::from_secs(10);
+/// Aligned so that no other variable shares its cache line.
+#[repr(align(64))]
+struct HeapBytes(AtomicI64);
+static HEAP_BYTES: HeapBytes = HeapBytes(AtomicI64::new(0));
+
+thread_local! {
+    /// What this thread has allocated, less what it has freed, since it last told [`HEAP_BYTES`].
+    static UNCOUNTED: Cell<i64> = const { Cell::new(0) };
+}
+
+/// All threads share the count, so none adds less than this to it.
+const MAX_UNCOUNTED: i64 = 128 << 10;
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
 /// `mi_option_page_reclaim_on_free`, likewise.
@@ -25,22 +38,55 @@ const NEVER: c_long = -1;
 /// A day. "Never" would stop [`mi_collect`] too.
 const LONG_DELAY_MS: c_long = 24 * 60 * 60 * 1000;
 
-/// Call this before any other thread is started.
+struct Counting;
+
+#[inline]
+fn count(bytes: i64) {
+    let mut uncounted = UNCOUNTED.get() + bytes;
+    if uncounted.abs() >= MAX_UNCOUNTED {
+        HEAP_BYTES.0.fetch_add(std::mem::take(&mut uncounted), Ordering::Relaxed);
+    }
+    UNCOUNTED.set(uncounted);
+}
+
+// SAFETY: every call is passed to mimalloc unchanged, and counting neither allocates nor panics.
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+unsafe impl GlobalAlloc for Counting {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as i64);
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as i64);
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        count(-(layout.size() as i64));
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        count(size as i64 - layout.size() as i64);
+        unsafe { MiMalloc.realloc(block, layout, size) }
+    }
+}
+
+/// Sets the allocator up for a node. Call this before any other thread is started.
 #[expect(unsafe_code, reason = "mimalloc has no safe wrapper of these")]
-pub(crate) fn tune() -> io::Result<()> {
+pub(crate) fn tune() -> Allocator {
     // SAFETY: no other thread is reading the options.
     unsafe {
         mi_option_set(PURGE_DELAY, LONG_DELAY_MS);
         mi_option_set(RECLAIM_ON_FREE, NEVER);
     }
-    let release = || {
-        loop {
-            thread::sleep(RELEASE_EVERY);
-            // SAFETY: it has no preconditions, and touches only memory that is free.
-            unsafe { mi_collect(true) };
-        }
-    };
-    thread::Builder::new().name("release".into()).spawn(release).map(drop)
+    // SAFETY: it has no preconditions, and touches only memory that is free.
+    Allocator { heap_bytes: &HEAP_BYTES.0, release: || unsafe { mi_collect(true) } }
 }
 
 #[cfg(test)]

@@ -74,7 +74,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         std::process::abort();
     }));
 
-    crate::allocator::tune()?;
+    let allocator = crate::allocator::tune();
     let executor = (!args.no_executor).then(|| executor_for(&args));
     let origin = match args.cluster {
         Some(path) => Origin::File(Box::new(ClusterFile::load(path)?)),
@@ -83,6 +83,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let cores = std::thread::available_parallelism()?.get();
     let options = edkv_node::Options {
         origin,
+        allocator,
         security: args.security.load(&args.node)?,
         node: args.node,
         data: args.data,

@@ -1,6 +1,6 @@
 //! What the store's fuzzers share.
 
-use edkv_store::{Context, Scan, Store, lookup};
+use edkv_store::{Context, Growth, Scan, Store, lookup};
 use edkv_wire::resp::{Reply, Writer};
 
 /// Every key with its expiry, its string and its fields, in an order that no seed affects.
@@ -35,7 +35,7 @@ fn contents(store: &mut Store) -> Contents {
 
 /// Reads at time zero, when nothing has expired.
 fn read(store: &mut Store, command: &[u8], key: &[u8]) -> Reply {
-    let (context, mut out) = (Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, may_grow: false }, Writer::default());
+    let (context, mut out) = (Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, memory_room: 0, growth: Growth::ANY }, Writer::default());
     store.execute(lookup(command).unwrap(), &[command, key], context, &mut out).unwrap();
     Reply::parse(out.as_bytes()).unwrap().unwrap().0
 }

@@ -163,6 +163,10 @@ impl Leader {
         Some(Offer { header: local.header(), ledger: local.log.ledger().clone() })
     }
 
+    pub(crate) fn has_transfer(&self) -> bool {
+        self.followers.values().any(|progress| progress.transfer.is_some())
+    }
+
     pub(crate) fn is_awaiting_snapshot(&self, id: NodeId) -> bool {
         self.followers.get(&id).is_some_and(Progress::is_awaiting_snapshot)
     }

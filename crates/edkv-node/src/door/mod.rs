@@ -23,6 +23,7 @@ pub(crate) use self::lobby::Lobby;
 use crate::audit::{self, Topic, Who};
 use crate::buffer::ReadBuffer;
 use crate::crew::Crew;
+use crate::memory::Account;
 use crate::node::Node;
 use crate::peers::{self, Caller};
 use crate::{clients, express};
@@ -74,17 +75,18 @@ pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, crew: 
             let admitted = async {
                 tcp.set_nodelay(true)?;
                 let mut stream = challenge(&node.security, tcp, &mut input).await?;
-                let Ok(seat) = seats.try_acquire_owned() else {
+                let account = Account::open(&node.memory, matches!(stream, Stream::Tls(_)));
+                let (Ok(seat), Some(account)) = (seats.try_acquire_owned(), account) else {
                     stream.write_all(NO_ROOM).await?;
                     return stream.shutdown().await.and(Err(io::ErrorKind::QuotaExceeded.into()));
                 };
-                Ok((stream, seat))
+                Ok((stream, seat, account))
             };
             match lobby.host(admitted).await {
-                Ok((stream, seat)) => {
+                Ok((stream, seat, account)) => {
                     let stay = async move {
                         let _seat = seat;
-                        clients::attend(node, stream, input).await
+                        clients::attend(node, stream, input, account).await
                     };
                     crew.take_on(Box::pin(stay)).await;
                 }

@@ -179,6 +179,7 @@ impl Lane {
             round.longest_wait = round.longest_wait.max(waited);
             shard.note_links(|peer| self.links.state(peer, now.time));
             shard.narrow_window(round.is_narrow);
+            shard.set_shortage(self.node.shortage(number));
             charge.due = shard.collect(now, may_transfer, &mut self.output);
             if shard.is_serving(now) {
                 // A leader that holds its lease but commits nothing has served only until its oldest speculative write.
@@ -217,6 +218,6 @@ impl Lane {
             false => self.links.queue(to, shard, letter),
         });
         self.tokens.extend(token.map(|token| (shard, token)));
-        self.node.log.discard(self.output.take_garbage());
+        self.node.memory.discard(self.output.take_garbage());
     }
 }

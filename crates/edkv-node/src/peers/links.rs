@@ -29,6 +29,8 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// With this much waiting for a peer, catching it up pauses. Nothing leaves during a round, so this also keeps a round
 /// short: one that encoded every shard's backlog would outlast the leases.
 const CONGESTED_BYTES: usize = 512 << 10;
+/// A link that has taken nothing from its queue for this long gets no more than it takes to congest it.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// The longest that a peer waits its turn: so much for each node of the cluster, up to a limit.
 const TURN_PER_NODE: Duration = Duration::from_millis(10);
 const LATEST_TURN: Duration = Duration::from_secs(10);
@@ -47,6 +49,8 @@ pub(crate) struct Links {
 #[derive(Default)]
 struct Link {
     queued: RefCell<Vec<u8>>,
+    /// When the queue was last emptied into a packet.
+    taken_at: Cell<Time>,
     bell: Notify,
     /// Whether it has been asked for since the last review.
     is_wanted: Cell<bool>,
@@ -62,8 +66,12 @@ impl Links {
 
     /// Queues a letter until the next [`Self::send_queued`].
     pub(crate) fn queue(&mut self, to: NodeId, shard: u32, letter: Letter) {
-        let mut queued = self.to(to).queued.borrow_mut();
-        if queued.len() < MAX_QUEUED_BYTES {
+        let link = self.to(to);
+        let mut queued = link.queued.borrow_mut();
+        // Entries are bounded by the windows, but heartbeats are not. A part of a snapshot is never sent again.
+        let is_stuck = || clock::now().time - link.taken_at.get() > STUCK_AFTER;
+        let is_futile = queued.len() >= CONGESTED_BYTES && !matches!(letter, Letter::Part { .. }) && is_stuck();
+        if queued.len() < MAX_QUEUED_BYTES && !is_futile {
             Frame::Letter { shard, letter }.encode(&mut queued);
         }
     }
@@ -126,6 +134,7 @@ impl Link {
         loop {
             std::mem::swap(&mut packet, &mut self.queued.borrow_mut());
             if !packet.is_empty() {
+                self.taken_at.set(clock::now().time);
                 send(&mut stream, &packet).await?;
                 node.metrics.peer_packets.inc();
                 packet.clear();

@@ -110,5 +110,5 @@ fn visit<T>(host: &impl Host, visit: impl FnOnce(&mut Shard) -> Result<T, Refusa
 
 fn run(registry: &mut Shard, now: Now, args: &[&[u8]], out: &mut Writer) -> Result<Receipt, Refusal> {
     let spec = edkv_store::lookup(args[0]).expect("the store has it");
-    registry.execute(now, true, out, |transaction, out| transaction.run(spec, args, out))
+    registry.execute(now, out, |transaction, out| transaction.run(spec, args, out))
 }

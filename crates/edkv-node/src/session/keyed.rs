@@ -9,18 +9,17 @@ use super::{Args, Session, Stop};
 impl Session<'_> {
     /// A plain command, such as `SET` or `GET`.
     pub(super) fn data(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
-        let may_grow = self.node.may_grow();
         self.on_shard(common_slot(spec.keys(args))?, spec.writes, |shard, now, out| {
-            shard.execute(now, may_grow, out, |transaction, out| transaction.run(spec, args, out)).map(drop)
+            shard.execute(now, out, |transaction, out| transaction.run(spec, args, out)).map(drop)
         })
     }
 
     /// `ED.SET`, `ED.GET` or `ED.DEL`: the reply of the plain command `spec`, and its receipt.
     pub(super) fn receipted(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
         let (args, durable) = without_durable(spec, args)?;
-        let (slot, may_grow, start) = (slot(args[1]), self.node.may_grow(), self.out().len());
+        let (slot, start) = (slot(args[1]), self.out().len());
         let receipt = self.on_shard(slot, spec.writes, |shard, now, out| {
-            shard.execute(now, may_grow, out, |transaction, out| {
+            shard.execute(now, out, |transaction, out| {
                 open_pair(out, |out| transaction.run(spec, args, out));
             })
         })?;

@@ -14,11 +14,8 @@ use crate::shard::{Now, Shard};
 
 /// How many keys `KEYS` looks at before it lets go of the shard, and lets its thread serve other clients.
 const KEYS_AT_ONCE: usize = 100;
-/// The most that its reply may hold.
-const MAX_KEYS_BYTES: usize = 256 << 20;
 
 /// The keys that a scan has found, as the elements of a reply.
-#[derive(Default)]
 struct Found {
     count: usize,
     keys: Writer,
@@ -34,21 +31,36 @@ pub(super) struct Listing {
     found: Found,
 }
 
+impl Listing {
+    pub(super) fn memory(&self) -> usize {
+        self.found.keys.memory()
+    }
+}
+
 impl Found {
+    /// Charged to the same connection as `out`.
+    fn for_reply_to(out: &Writer) -> Self {
+        Self { count: 0, keys: out.sibling() }
+    }
+
     fn add(&mut self, key: &[u8]) {
         self.count += 1;
         self.keys.bulk(key);
     }
 
-    fn write(&self, out: &mut Writer) {
+    /// Writes the reply of `KEYS`, or with a `cursor` that of `SCAN`.
+    fn write(&self, cursor: Option<u64>, out: &mut Writer) {
+        let start = out.len();
+        if let Some(cursor) = cursor {
+            out.array(2);
+            out.bulk(cursor.to_string());
+        }
         out.array(self.count);
-        out.raw(self.keys.as_bytes());
-    }
-
-    fn write_page(&self, cursor: u64, out: &mut Writer) {
-        out.array(2);
-        out.bulk(cursor.to_string());
-        self.write(out);
+        out.append(&self.keys);
+        if let Some(overflow) = out.overflow() {
+            out.truncate(start);
+            out.error(format_args!("{overflow}; use SCAN, with a smaller COUNT"));
+        }
     }
 }
 
@@ -57,9 +69,9 @@ impl Session<'_> {
     pub(super) fn scan_shard(&mut self, args: Args) -> Result<(), Stop> {
         let (cursor, scan) = cursor_and_options(&args[2..])?;
         self.on_shard(slot(args[1]), false, |shard, now, out| {
-            let mut found = Found::default();
+            let mut found = Found::for_reply_to(out);
             let (next, _) = shard.scan(now, cursor, &scan, |key| found.add(key))?;
-            found.write_page(next, out);
+            found.write(Some(next), out);
             Ok(())
         })
     }
@@ -78,7 +90,7 @@ impl Session<'_> {
             return Err(bad_input("a shard has changed leaders during this scan; start it again on every node"));
         }
 
-        let (mut place, mut found) = (upper % places, Found::default());
+        let (mut place, mut found) = (upper % places, Found::for_reply_to(self.out()));
         // Small shards go several to a step, so that a scan of a few keys takes one call.
         let mut looked_at = 0;
         while let Some(&shard) = shards.get(place as usize) {
@@ -93,16 +105,17 @@ impl Session<'_> {
             }
         }
         let is_over = place as usize >= shards.len();
-        found.write_page(if is_over { 0 } else { (digest * places + place) << CURSOR_BITS | within }, self.out());
+        found.write(Some(if is_over { 0 } else { (digest * places + place) << CURSOR_BITS | within }), self.out());
         Ok(())
     }
 
     /// `KEYS pattern`. It takes one step, and holds itself until it has taken the last.
     pub(super) fn keys(&mut self, args: Args) -> Result<(), Stop> {
-        let begin = |shards| Box::new(Listing { shards, cursor: 0, epoch: None, found: Found::default() });
+        let found = Found::for_reply_to(self.out());
+        let begin = |shards| Box::new(Listing { shards, cursor: 0, epoch: None, found });
         let mut listing = self.listing.take().unwrap_or_else(|| begin(self.shards_mastered()));
-        let Some(&shard) = listing.shards.last() else {
-            listing.found.write(self.out());
+        let Some(&shard) = listing.shards.last().filter(|_| listing.found.keys.overflow().is_none()) else {
+            listing.found.write(None, self.out());
             return Ok(());
         };
         match self.list_more(shard, args[1], &mut listing) {
@@ -120,9 +133,6 @@ impl Session<'_> {
         let (cursor, receipt) = self.on_mastered(shard, false, step)?;
         if *listing.epoch.get_or_insert(receipt.epoch) != receipt.epoch {
             return Err(moved_away(shard));
-        }
-        if listing.found.keys.len() > MAX_KEYS_BYTES {
-            return Err(bad_input(format!("the reply would be over {MAX_KEYS_BYTES} bytes; use SCAN")));
         }
         listing.cursor = cursor;
         if cursor == 0 {

@@ -19,6 +19,7 @@ mod server;
 mod transaction;
 mod waits;
 
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -36,6 +37,7 @@ use self::salvage::Salvage;
 use self::transaction::Transaction;
 use crate::audit::Who;
 use crate::clock;
+use crate::memory::Account;
 use crate::node::Node;
 use crate::shard::Now;
 
@@ -47,6 +49,7 @@ type Args<'a> = &'a [&'a [u8]];
 
 pub(crate) struct Session<'a> {
     node: &'a Node,
+    account: Arc<Account>,
     login: Login,
     /// What the administrative command that is running has said of itself.
     audit_detail: String,
@@ -93,13 +96,14 @@ fn number(word: &[u8]) -> Result<u64, Stop> {
 }
 
 impl<'a> Session<'a> {
-    pub(crate) fn new(node: &'a Node, who: Who) -> Self {
+    pub(crate) fn new(node: &'a Node, who: Who, account: Arc<Account>) -> Self {
         Self {
             node,
             login: Login::new(&node.security, who),
             audit_detail: String::new(),
             parser: Some(RequestParser::new(Limits::default())),
-            replies: Replies::default(),
+            replies: Replies::new(Writer::within(account.clone())),
+            account,
             bell: Bell::new(),
             now: clock::now(),
             batch: Batch::default(),
@@ -130,8 +134,10 @@ impl<'a> Session<'a> {
         }
         self.now = clock::now();
         self.batch.began.get_or_insert(self.now.time);
+        self.replies.limit_to_part_of(self.account.free_bytes());
 
         let (mut parser, mut consumed, mut seen) = (self.parser.take().unwrap_or_default(), 0, 0);
+        let is_new_request = parser.is_between_requests();
         while self.wants_input() {
             match parser.parse(&input[consumed..]) {
                 Ok(Some(request)) => {
@@ -150,11 +156,44 @@ impl<'a> Session<'a> {
             }
         }
         self.parser = Some(parser);
+        if consumed > 0 || is_new_request {
+            self.account.note_progress(self.now.time);
+        }
         consumed
     }
 
     pub(crate) fn wants_input(&self) -> bool {
-        !self.is_held && !self.is_closing && !self.is_backed_up()
+        !self.is_held && !self.is_closing && !self.is_backed_up() && !self.has_overflowed()
+    }
+
+    /// Whether a reply could be neither written nor refused, for want of memory. The connection must be closed.
+    pub(crate) fn has_overflowed(&self) -> bool {
+        self.replies.has_overflowed()
+    }
+
+    /// The bytes that it holds, besides its own.
+    pub(crate) fn memory(&self) -> usize {
+        let Self { parser, replies, transaction, listing, name, .. } = self;
+        let in_progress =
+            parser.as_ref().map_or(0, RequestParser::memory) + listing.as_ref().map_or(0, |it| it.memory());
+        replies.memory() + transaction.memory() + name.capacity() + in_progress
+    }
+
+    /// Whether it keeps a snapshot of a shard alive, for a backup.
+    pub(crate) fn holds_snapshot(&self) -> bool {
+        matches!(self.salvage.as_deref(), Some(Salvage::Backup(_)))
+    }
+
+    /// Gives back the memory that it keeps only to use again.
+    pub(crate) fn shrink(&mut self) {
+        self.replies.shrink();
+        self.parser.iter_mut().for_each(RequestParser::shrink);
+    }
+
+    /// Tells the client why it is being dropped, unless earlier replies would have to go first.
+    pub(crate) fn last_words(&self) -> &'static [u8] {
+        let is_next = self.unsent().is_empty() && !self.replies.has_waits() && !self.has_overflowed();
+        if is_next { b"-OOM closing the connection that holds the most memory; see max_memory\r\n" } else { b"" }
     }
 
     /// Whether [`Self::run`] stopped only to let others run.
@@ -225,5 +264,6 @@ impl<'a> Session<'a> {
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         self.forget_watches();
+        self.node.memory.discard(self.salvage.take().into_iter().map(|snapshot| snapshot as _).collect());
     }
 }

@@ -5,19 +5,22 @@
 //! ```
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use edkv_wire::resp::Writer;
 
 use super::waits::Waiter;
 
-/// With this much unsent, a session stops running requests until its client has read some.
-const MAX_UNSENT_BYTES: usize = 32 << 20;
+/// With so much unsent, a session stops running requests until its client has read some. The bound is high while memory
+/// is plentiful, because many clients send a whole pipeline before they read.
+const MAX_UNSENT_BYTES: RangeInclusive<usize> = 64 << 10..=32 << 20;
 /// The same for commands that are waiting for a verdict.
 const MAX_WAITS: usize = 16_384;
 /// A buffer that has grown beyond this is not kept for use again.
 const KEPT_BYTES: usize = 256 << 10;
+/// What a wait takes in its shard.
+const WAKER_BYTES: usize = 192;
 
-#[derive(Default)]
 pub(super) struct Replies {
     ready: Writer,
     /// How much of `ready` has gone.
@@ -25,8 +28,9 @@ pub(super) struct Replies {
     waits: VecDeque<Gap>,
     /// The number of the first of `waits`.
     first: u64,
-    /// The bytes that `waits` hold, apart from the replies behind the last.
+    /// The memory that `waits` hold, apart from the replies behind the last.
     held_back: usize,
+    max_unsent: usize,
 }
 
 struct Gap {
@@ -39,6 +43,34 @@ struct Gap {
 }
 
 impl Replies {
+    pub(super) fn new(ready: Writer) -> Self {
+        Self { ready, sent: 0, waits: VecDeque::new(), first: 0, held_back: 0, max_unsent: *MAX_UNSENT_BYTES.start() }
+    }
+
+    /// Lets the unsent replies take a small part of the memory that all connections have `free`.
+    pub(super) fn limit_to_part_of(&mut self, free: usize) {
+        self.max_unsent = (free / 4).clamp(*MAX_UNSENT_BYTES.start(), *MAX_UNSENT_BYTES.end());
+    }
+
+    pub(super) fn memory(&self) -> usize {
+        let behind_last = self.waits.back().map_or(0, |gap| gap.behind.memory());
+        let waits = self.waits.capacity() * size_of::<Gap>() + self.waits.len() * WAKER_BYTES;
+        self.ready.memory() + self.held_back + behind_last + waits
+    }
+
+    /// Whether some of a reply has been left out, so that nothing more can be sent.
+    pub(super) fn has_overflowed(&self) -> bool {
+        self.ready.overflow().is_some() || self.waits.back().is_some_and(|gap| gap.behind.overflow().is_some())
+    }
+
+    /// Gives back the memory that is not in use, if that is most of it.
+    pub(super) fn shrink(&mut self) {
+        if self.unsent().len() <= self.ready.memory() / 4 {
+            self.ready.drop_front(std::mem::take(&mut self.sent));
+        }
+        self.waits.shrink_to(2 * self.waits.len());
+    }
+
     pub(super) fn tail(&mut self) -> &mut Writer {
         self.waits.back_mut().map_or(&mut self.ready, |gap| &mut gap.behind)
     }
@@ -49,22 +81,19 @@ impl Replies {
 
     pub(super) fn is_full(&self) -> bool {
         let behind_last = self.waits.back().map_or(0, |gap| gap.behind.len());
-        self.unsent().len() + self.held_back + behind_last >= MAX_UNSENT_BYTES || self.waits.len() >= MAX_WAITS
+        self.unsent().len() + self.held_back + behind_last >= self.max_unsent || self.waits.len() >= MAX_WAITS
     }
 
     /// Leaves a gap for the reply to `waiter`, and returns its number. The tail's bytes from `draft` on are that reply
     /// if all goes well.
     pub(super) fn leave_gap(&mut self, waiter: Waiter, draft: usize) -> u64 {
-        let tail = self.tail();
-        let (mut reply, behind) = (Writer::new(tail.protocol()), Writer::new(tail.protocol()));
-        reply.raw(&tail.as_bytes()[draft..]);
-        tail.truncate(draft);
+        let (reply, behind) = (self.tail().split_off(draft), self.tail().sibling());
         if let Some(last) = self.waits.back_mut() {
-            last.counted += last.behind.len();
-            self.held_back += last.behind.len();
+            last.counted += last.behind.memory();
+            self.held_back += last.behind.memory();
         }
-        self.held_back += reply.len();
-        self.waits.push_back(Gap { waiter: Some(waiter), counted: reply.len(), reply, behind });
+        self.held_back += reply.memory();
+        self.waits.push_back(Gap { waiter: Some(waiter), counted: reply.memory(), reply, behind });
         self.first + self.waits.len() as u64 - 1
     }
 
@@ -86,8 +115,8 @@ impl Replies {
         while let Some(gap) = self.waits.pop_front_if(|gap| gap.waiter.is_none()) {
             self.first += 1;
             self.held_back -= gap.counted;
-            self.ready.raw(gap.reply.as_bytes());
-            self.ready.raw(gap.behind.as_bytes());
+            self.ready.append(&gap.reply);
+            self.ready.append(&gap.behind);
             self.ready.set_protocol(gap.behind.protocol());
         }
     }
@@ -98,13 +127,11 @@ impl Replies {
 
     pub(super) fn sent(&mut self, count: usize) {
         self.sent += count;
-        if self.sent > KEPT_BYTES && self.sent >= self.unsent().len() {
-            let mut rest = Writer::new(self.ready.protocol());
-            rest.raw(self.unsent());
-            (self.ready, self.sent) = (rest, 0);
-        } else if self.unsent().is_empty() {
+        if self.unsent().is_empty() && self.ready.memory() <= KEPT_BYTES {
             self.ready.clear();
             self.sent = 0;
+        } else if self.sent >= 3 * self.unsent().len() && self.ready.memory() > KEPT_BYTES {
+            self.ready.drop_front(std::mem::take(&mut self.sent));
         }
     }
 

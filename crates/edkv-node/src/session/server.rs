@@ -1,7 +1,8 @@
 //! The commands about this node and this session, most of which stock clients send when they connect.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
+
+use edkv_wire::status::MemoryStatus;
 
 use super::catalog::unknown_subcommand;
 use super::{Args, Session, Stop, bad_input, number};
@@ -91,7 +92,7 @@ impl Session<'_> {
             (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.accept(args),
             _ => return Err(bad_input("only CONFIG GET is supported; `edkv config set` changes a setting")),
         }
-        let limit = self.node.settings().max_memory.unwrap_or(0).to_string();
+        let limit = self.node.memory.limit().to_string();
         let settings = [("appendonly", "yes"), ("maxmemory", &limit), ("maxmemory-policy", "noeviction"), ("save", "")];
         let is_asked =
             |name: &str| args[2..].iter().any(|asked| *asked == b"*" || asked.eq_ignore_ascii_case(name.as_bytes()));
@@ -108,10 +109,15 @@ impl Session<'_> {
     /// `INFO`, whatever sections are asked for.
     pub(super) fn info(&mut self, _: Args) -> Result<(), Stop> {
         let (version, node) = (env!("CARGO_PKG_VERSION"), &self.node.me.id);
-        let (used, limit) = (self.node.memory.load(Ordering::Relaxed), self.node.settings().max_memory.unwrap_or(0));
+        let (used, limit, memory) = (self.node.memory.key_bytes(), self.node.memory.limit(), self.node.memory.status());
+        let MemoryStatus { resident_bytes, heap_bytes, max_key_bytes, client_bytes, clients_dropped, .. } = memory;
+        let log_bytes = memory.window_bytes + memory.retained_bytes;
         let text = format!(
             "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nedkv_version:{version}\r\n\
-             edkv_node:{node}\r\n\r\n# Memory\r\nused_memory:{used}\r\nmaxmemory:{limit}\r\n\r\n\
+             edkv_node:{node}\r\n\r\n# Memory\r\nused_memory:{heap_bytes}\r\nused_memory_rss:{resident_bytes}\r\n\
+             used_memory_dataset:{used}\r\nmaxmemory:{limit}\r\nmaxmemory_dataset:{max_key_bytes}\r\n\
+             mem_clients_normal:{client_bytes}\r\nmem_replication_backlog:{log_bytes}\r\n\r\n\
+             # Stats\r\nevicted_clients:{clients_dropped}\r\n\r\n\
              # Persistence\r\nloading:0\r\n\r\n# Replication\r\nrole:master\r\n\r\n# Cluster\r\ncluster_enabled:1\r\n"
         );
         self.out().verbatim(&text);

@@ -14,8 +14,10 @@ use crate::shard::{Now, Shard};
 
 /// The most that a session may have queued, or be watching, counting a little for each argument.
 const MAX_BYTES: usize = 2 * MAX_REQUEST_BYTES;
-/// The store bounds its own replies, but a short command such as `ED.NODES` can have a long one too.
+/// A short command such as `ED.NODES` can take long to answer.
 const MAX_KEYLESS: usize = 256;
+/// What an argument takes beyond that count: its allocation's rounding, and its part of a command or of a watch.
+const BYTES_PER_ARG: usize = 48;
 
 #[derive(Default)]
 pub(super) struct Transaction {
@@ -27,6 +29,7 @@ pub(super) struct Transaction {
     /// The slot of every key that is queued or watched.
     slot: Option<u16>,
     bytes: usize,
+    args: usize,
     keyless: usize,
 }
 
@@ -47,6 +50,10 @@ impl Transaction {
         self.queued.is_some()
     }
 
+    pub(super) fn memory(&self) -> usize {
+        self.bytes + self.args * BYTES_PER_ARG
+    }
+
     pub(super) fn spoil(&mut self) {
         self.spoilt = self.is_open();
     }
@@ -56,10 +63,11 @@ impl Transaction {
         if slot.is_some_and(|slot| *self.slot.get_or_insert(slot) != slot) {
             return Err(cross_slot());
         }
-        self.bytes += args.iter().map(|arg| arg.len() + size_of::<Vec<u8>>()).sum::<usize>();
-        if self.bytes > MAX_BYTES {
+        let bytes = self.bytes + args.iter().map(|arg| arg.len() + size_of::<Vec<u8>>()).sum::<usize>();
+        if bytes > MAX_BYTES {
             return Err(bad_input(format!("a transaction may hold {MAX_BYTES} bytes at most")));
         }
+        (self.bytes, self.args) = (bytes, self.args + args.len());
         Ok(())
     }
 }
@@ -172,7 +180,7 @@ impl Session<'_> {
     }
 
     fn run_queued(&mut self, queued: &[Queued]) -> Result<(), Stop> {
-        let (start, may_grow) = (self.out().len(), self.node.may_grow());
+        let start = self.out().len();
         let Some(slot) = self.transaction.slot else {
             self.out().array(queued.len());
             queued.iter().for_each(|local| self.run_late(&Late::Local(local), None));
@@ -186,15 +194,18 @@ impl Session<'_> {
                 out.nil_array();
                 return Ok(None);
             }
-            let receipt = shard.execute(now, may_grow, out, |keys, out| late = run_all(queued, keys, out))?;
+            let receipt = shard.execute(now, out, |keys, out| late = run_all(queued, keys, out))?;
             Ok(Some((receipt, shard.mark(now)?)))
         });
         self.transaction.watches = watches;
 
-        if let Some(receipts) = receipts?.filter(|_| !is_error(self.out(), start)) {
-            let draft = self.out().as_bytes()[start..].to_vec();
-            self.out().truncate(start);
-            let mut copied = 0;
+        if let Some(receipts) = receipts?.filter(|_| !late.is_empty() && !is_error(self.out(), start)) {
+            let draft = self.out().split_off(start);
+            if draft.overflow().is_some() {
+                self.out().append(&draft);
+                return Ok(());
+            }
+            let (draft, mut copied) = (draft.as_bytes(), 0);
             for (place, part) in late {
                 self.out().raw(&draft[copied..place - start]);
                 copied = place - start;

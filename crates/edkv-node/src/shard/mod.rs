@@ -5,6 +5,7 @@
 //! ([`Shard::receive`]) or news from the log ([`Shard::flushed`]). None of these waits for anything. Some time later it
 //! calls [`Shard::collect`], and then, with the shard's lock let go, [`Output::deliver`].
 
+mod budget;
 mod checkpoint;
 mod moving;
 mod output;
@@ -25,6 +26,7 @@ use ed_raft::{Body, Entry, LinkState, Message, NodeId, Payload, Refusal, Replica
 use edkv_store::{Store, validate};
 use serde::{Deserialize, Serialize};
 
+pub use self::budget::{Budget, Usage};
 pub use self::checkpoint::Checkpoint;
 use self::moving::Moving;
 pub use self::moving::{Dismissal, Target};
@@ -145,6 +147,9 @@ pub struct Shard {
     /// A write was too large for the room that was left. The window counts as full until it has emptied, or smaller
     /// writes could keep that one out for ever.
     is_making_room: bool,
+    budget: Budget,
+    /// The memory that there was room for when a write was last held. Held writes are woken once there is more.
+    refused_memory_room: Option<usize>,
     rng: fastrand::Rng,
 }
 
@@ -177,7 +182,8 @@ impl Shard {
             matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. }, _)) && self.is_serving(now);
         match letter {
             _ if self.is_halted() => return,
-            Letter::Raft(message, report) if message.header.from == from && can_apply(&message) => {
+            Letter::Raft(mut message, report) if message.header.from == from && can_apply(&message) => {
+                self.drop_excess_entries(&mut message);
                 self.notice_history(message.header);
                 self.replica.step(now.time, message);
                 report.into_iter().for_each(|report| self.hear_report(now, from, report));

@@ -11,7 +11,7 @@ use edkv_store::{Malformed, Store};
 use serde::{Deserialize, Serialize};
 
 use super::refounding::apply_all;
-use super::{Moving, Now, Output, Reports, Shard, Steering, Urgency};
+use super::{Budget, Moving, Now, Output, Reports, Shard, Steering, Urgency};
 
 /// The variants' order is the format on disk: add new ones at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
@@ -127,6 +127,8 @@ impl Shard {
             urgency: Urgency::Idle,
             backpressure: 0,
             is_making_room: false,
+            budget: Budget::default(),
+            refused_memory_room: None,
             rng,
         };
         shard.level_keys();

@@ -14,8 +14,8 @@ use super::{Letter, Now, Shard};
 /// What a node is short of. Its host tells each replica, with [`Shard::set_shortage`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shortage {
-    /// The node has no memory for more data.
-    pub memory: bool,
+    /// By how many bytes the node's keys may still grow, if it has said.
+    pub free_for_keys: Option<u64>,
     /// The node has no disk space for more data.
     pub disk: bool,
 }

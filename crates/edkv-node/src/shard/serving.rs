@@ -33,16 +33,15 @@ impl Shard {
     }
 
     /// Runs `commands` as one log entry, and returns the receipt for their replies, which are in `out` and may be sent
-    /// at once. On a refusal nothing was changed or written. Unless `may_grow`, writes that need more memory fail.
+    /// at once. On a refusal nothing was changed or written.
     pub fn execute(
         &mut self,
         now: Now,
-        may_grow: bool,
         out: &mut Writer,
         commands: impl FnOnce(&mut Transaction, &mut Writer),
     ) -> Result<Receipt, Refusal> {
         let committed = self.serving(now)?;
-        let context = self.context(now, may_grow);
+        let context = self.context(now);
         let outcome = self.store.execute_all(context, out, commands).map_err(|NeedsWindow| self.push_back(context))?;
         Ok(match outcome.effect {
             Some(effect) => self.propose(now, effect),
@@ -76,7 +75,7 @@ impl Shard {
     /// Deletes every key, as one log entry.
     pub fn clear(&mut self, now: Now) -> Result<(), Refusal> {
         self.serving(now)?;
-        let context = self.context(now, true);
+        let context = self.context(now);
         let outcome = self.store.clear(context).map_err(|NeedsWindow| self.push_back(context))?;
         if let Some(effect) = outcome.effect {
             self.propose(now, effect);
@@ -102,7 +101,7 @@ impl Shard {
         if !is_due(self) || self.writable(now).is_err() {
             return Time::NEVER;
         }
-        if let Some(effect) = self.store.expire(self.context(now, true), EXPIRE_AT_ONCE) {
+        if let Some(effect) = self.store.expire(self.context(now), EXPIRE_AT_ONCE) {
             self.propose(now, effect);
         }
         if is_due(self) { now.time + EXPIRE_PAUSE } else { Time::NEVER }
@@ -113,13 +112,20 @@ impl Shard {
         if self.is_making_room { 0 } else { self.replica.room(now.time) }
     }
 
+    /// Whether a write that was held may be taken now.
+    pub(super) fn has_new_room(&self, now: Now) -> bool {
+        self.room(now) > 0 && Some(self.memory_room()) > self.refused_memory_room
+    }
+
     fn push_back(&mut self, refused: Context) -> Refusal {
         self.backpressure += 1;
-        self.is_making_room |= refused.room > 0;
+        // Memory comes from other shards too, so it would not help to empty this window.
+        self.refused_memory_room = Some(refused.memory_room).filter(|&room| room < usize::MAX && refused.room > 0);
+        self.is_making_room |= refused.room > 0 && self.refused_memory_room.is_none();
         Refusal::WindowFull
     }
 
-    fn context(&self, now: Now, may_grow: bool) -> Context {
+    fn context(&self, now: Now) -> Context {
         let index = self.replica.last().index + 1;
         let WallTime { earliest_ms, latest_ms } = self.wall_time(now);
         Context {
@@ -127,7 +133,8 @@ impl Shard {
             uncertainty_ms: latest_ms.saturating_sub(earliest_ms),
             index: index.0,
             room: self.room(now),
-            may_grow,
+            memory_room: self.memory_room(),
+            growth: self.growth(now),
         }
     }
 

@@ -164,7 +164,8 @@ impl Shard {
 
     pub(super) fn receive_part(&mut self, now: Now, from: NodeId, transfer: TransferId, number: u64, part: Part) {
         let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
-        if number == 0 && !is_known && self.replica.leader() == Some(from) {
+        let has_room = self.budget.may_receive_snapshot || self.store.is_empty();
+        if number == 0 && !is_known && has_room && self.replica.leader() == Some(from) {
             self.expect_parts(now, from, transfer);
         }
         let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.progress() == (transfer, number)) else {

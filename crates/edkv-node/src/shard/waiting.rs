@@ -98,7 +98,7 @@ impl Shard {
                 barrier.is_some_and(|barrier| self.replica.passage(barrier) != Passage::Waiting)
                     || self.known(now, question).is_some()
             }
-            Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.room(now) > 0,
+            Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.has_new_room(now),
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
         }
     }

@@ -16,7 +16,7 @@ impl Group {
     fn call(&mut self, node: u32, line: &str) -> String {
         let args: Vec<&[u8]> = line.split(' ').map(str::as_bytes).collect();
         let (spec, now, mut out) = (edkv_store::lookup(args[0]).unwrap(), self.clocks_of(node), Writer::default());
-        self.shards[node as usize].execute(now, true, &mut out, |keys, out| keys.run(spec, &args, out)).unwrap();
+        self.shards[node as usize].execute(now, &mut out, |keys, out| keys.run(spec, &args, out)).unwrap();
         String::from_utf8_lossy(&out.as_bytes()[1..]).trim_end().to_owned()
     }
 

@@ -108,7 +108,7 @@ impl Group {
     pub(crate) fn set(&mut self, node: u32, key: &[u8], value: &[u8]) -> Result<(), Refusal> {
         let (set, args) = (edkv_store::lookup(b"set").unwrap(), [b"set", key, value]);
         let shard = &mut self.shards[node as usize];
-        shard.execute(self.now, true, &mut Writer::default(), |keys, out| keys.run(set, &args, out)).map(drop)
+        shard.execute(self.now, &mut Writer::default(), |keys, out| keys.run(set, &args, out)).map(drop)
     }
 
     /// How many [waits](Self::wait) it takes to move the replica on node 2 to node 3.

@@ -120,7 +120,7 @@ impl Cluster {
         let mut serving = self.awake().filter(serves);
         let (node, mut value) = (if from_the_end { serving.last() } else { serving.next() }?, None);
         let receipt = node.with_shard(group, |shard| {
-            shard.execute(node.now(), true, &mut Writer::default(), |keys, out| value = call(keys, command, out))
+            shard.execute(node.now(), &mut Writer::default(), |keys, out| value = call(keys, command, out))
         });
         Some((node.id(), value, receipt?.ok()?))
     }

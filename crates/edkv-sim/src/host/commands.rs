@@ -2,7 +2,7 @@
 
 use ed_raft::Refusal;
 use edkv_node::shard::{Now, Shard};
-use edkv_store::{Context, Scan, Snapshot, Store, Transaction, Watch, lookup};
+use edkv_store::{Context, Growth, Scan, Snapshot, Store, Transaction, Watch, lookup};
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
@@ -29,7 +29,7 @@ impl Connection {
         let steps = if matches!(steps[0], Step::IfUnchanged(_)) && !is_unchanged { &steps[..1] } else { steps };
 
         let mut results = Vec::new();
-        let receipt = shard.execute(now, true, &mut Writer::default(), |transaction, out| {
+        let receipt = shard.execute(now, &mut Writer::default(), |transaction, out| {
             let mut call = |command: &str| call(transaction, command, out);
             results = match as_mset(steps) {
                 Some(mset) => vec![call(&mset); steps.len()],
@@ -66,7 +66,7 @@ pub(crate) fn chunks_of(mut snapshot: Snapshot) -> Vec<Vec<u8>> {
 pub(crate) fn values_in(chunks: &[Vec<u8>]) -> Vec<Option<i64>> {
     let (mut store, mut values) = (Store::new(0), Vec::new());
     chunks.iter().for_each(|chunk| store.load_chunk(chunk).expect("a snapshot can be loaded"));
-    let context = Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, may_grow: false };
+    let context = Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, memory_room: 0, growth: Growth::ANY };
     let read = store.execute_all(context, &mut Writer::default(), |transaction, out| {
         values.extend((0..KEYS).map(|key| perform(Step::Get(key), false, |get| call(transaction, get, out))));
     });

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use edkv_store::{Context, Effect, NeedsWindow, Outcome, Scan, Snapshot, Store, lookup};
+use edkv_store::{Context, Effect, Growth, NeedsWindow, Outcome, Scan, Snapshot, Store, lookup};
 use edkv_wire::resp::{Reply, Writer};
 
 pub(crate) struct Leader {
@@ -17,7 +17,14 @@ pub(crate) struct Leader {
 
 impl Leader {
     pub(crate) fn new() -> Self {
-        let context = Context { now_ms: 1000, uncertainty_ms: 0, index: 1, room: usize::MAX, may_grow: true };
+        let context = Context {
+            now_ms: 1000,
+            uncertainty_ms: 0,
+            index: 1,
+            room: usize::MAX,
+            memory_room: usize::MAX,
+            growth: Growth::ANY,
+        };
         Self { store: Store::new(1), context, uncommitted: VecDeque::new(), depends_on: 0, out: Writer::default() }
     }
 
@@ -126,7 +133,7 @@ pub(crate) fn contents(store: &mut Store) -> Contents {
     assert_eq!(keys.len(), store.len());
     let mut read = |command: &str, key: &str| {
         let (args, mut out) = ([command.as_bytes(), key.as_bytes()], Writer::default());
-        let context = Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, may_grow: false };
+        let context = Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, memory_room: 0, growth: Growth::ANY };
         store.execute(lookup(args[0]).unwrap(), &args, context, &mut out).unwrap();
         parse(out.as_bytes())
     };

@@ -1,5 +1,6 @@
 //! A command that meets a limit gets one error, and changes nothing.
 
+use edkv_store::{Growth, OUT_OF_MEMORY};
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::leader::{Leader, contents};
@@ -61,7 +62,7 @@ fn a_write_that_would_overfill_the_window_is_taken_back_whole() {
 fn the_memory_limit_stops_only_growth() {
     let mut leader = Leader::new();
     leader.exec(&["SET a 12", "SET b 12", "HSET h f 12 g 12"]);
-    leader.context.may_grow = false;
+    leader.context.growth = Growth::Refused(OUT_OF_MEMORY);
     for line in ["SET c 1", "SET a 123", "APPEND a 3", "HSET h e 1", "COPY a c", "MSET a 1 c 1"] {
         assert_refused(&mut leader, "OOM", |leader| leader.run(line));
     }

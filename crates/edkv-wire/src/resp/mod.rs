@@ -11,7 +11,7 @@ mod writer;
 
 pub use reply::{Reply, Token, Tokens};
 pub use request::{Args, Limits, Request, RequestParser};
-pub use writer::{Protocol, Writer, encode_request};
+pub use writer::{Allowance, Overflow, Protocol, Writer, encode_request};
 
 /// The stream is not RESP, or exceeds a limit. There is no finding the next message after this: close the connection.
 ///

@@ -128,6 +128,25 @@ impl RequestParser {
         Ok(Some(Request { args: Args { bytes, spans: &self.spans }, wire }))
     }
 
+    /// The bytes of memory that it takes.
+    #[inline]
+    pub fn memory(&self) -> usize {
+        self.spans.capacity() * size_of::<Range<u32>>() + self.unquoted.capacity()
+    }
+
+    /// Whether no request is partly parsed.
+    #[inline]
+    pub fn is_between_requests(&self) -> bool {
+        self.parsed == 0
+    }
+
+    /// Gives back its memory, unless a request is still arriving.
+    pub fn shrink(&mut self) {
+        if self.is_between_requests() {
+            *self = Self::new(self.limits);
+        }
+    }
+
     #[inline]
     fn parse_array(&mut self, input: &[u8]) -> Result<(), Stop> {
         if self.parsed == 0 {

@@ -1,9 +1,34 @@
 //! Encoding replies and requests.
 
-use std::fmt::Display;
+use std::fmt::{Debug, Display};
 use std::io::Write;
+use std::sync::Arc;
 
-use crate::Receipt;
+use crate::{MAX_REPLY_BYTES, Receipt};
+
+/// A writer grows to this size without asking its [`Allowance`].
+const FREE_BYTES: usize = 16 << 10;
+/// No line that holds a number is longer.
+const NUMBER_LINE_BYTES: usize = 23;
+/// Few other lines are longer.
+const USUAL_LINE_BYTES: usize = 128;
+
+/// Whom a [`Writer`] asks before it takes more memory.
+pub trait Allowance: Debug + Send + Sync {
+    /// Whether the writer may take `bytes` more.
+    fn grant(&self, bytes: usize) -> bool;
+}
+
+/// Why a [`Writer`] left something out. The text is an error reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Overflow {
+    /// It would have held more than [`MAX_REPLY_BYTES`].
+    #[error("ERR the reply exceeds maximum allowed size ({MAX_REPLY_BYTES} bytes)")]
+    TooLong,
+    /// Its [`Allowance`] refused.
+    #[error("OOM the node has no memory for a reply of this size")]
+    NoMemory,
+}
 
 /// The version of RESP that a connection speaks. It is 2 until `HELLO 3`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,16 +41,63 @@ pub enum Protocol {
 }
 
 /// A buffer of replies. Callers say what they mean, and it picks the encoding that the connection speaks.
+///
+/// It leaves out what it has no room for, so look at [`Self::overflow`] before sending what it holds.
 #[derive(Clone, Debug, Default)]
 pub struct Writer {
     bytes: Vec<u8>,
     protocol: Protocol,
+    allowance: Option<Arc<dyn Allowance>>,
+    /// Where something was first left out, and why.
+    overflow: Option<(usize, Overflow)>,
 }
 
 impl Writer {
     /// An empty buffer.
     pub fn new(protocol: Protocol) -> Self {
-        Self { bytes: Vec::new(), protocol }
+        Self { protocol, ..Self::default() }
+    }
+
+    /// An empty buffer that grows only as far as `allowance` lets it.
+    pub fn within(allowance: Arc<dyn Allowance>) -> Self {
+        Self { allowance: Some(allowance), ..Self::default() }
+    }
+
+    /// An empty buffer with the same protocol and the same allowance.
+    pub fn sibling(&self) -> Self {
+        Self { protocol: self.protocol, allowance: self.allowance.clone(), ..Self::default() }
+    }
+
+    /// Why something has been left out, if it has. [`Self::truncate`] can go back to before that.
+    #[inline]
+    pub fn overflow(&self) -> Option<Overflow> {
+        self.overflow.map(|(_, why)| why)
+    }
+
+    /// The bytes of memory that it takes.
+    #[inline]
+    pub fn memory(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// Adds what `other` holds, or failed to hold.
+    pub fn append(&mut self, other: &Self) {
+        self.overflow = self.overflow.or(other.overflow().map(|why| (self.len(), why)));
+        self.raw(&other.bytes);
+    }
+
+    /// Moves what was written since the length was `len` to a [sibling](Self::sibling).
+    pub fn split_off(&mut self, len: usize) -> Self {
+        let mut rest = self.sibling();
+        rest.raw(&self.bytes[len..]);
+        rest.overflow = rest.overflow.or(self.overflow.map(|(_, why)| (0, why)));
+        self.truncate(len);
+        rest
+    }
+
+    /// Drops the first `count` bytes, and gives back all the memory that the rest does not need.
+    pub fn drop_front(&mut self, count: usize) {
+        self.bytes = self.bytes[count..].to_vec();
     }
 
     /// The protocol of the replies written from now on.
@@ -59,13 +131,15 @@ impl Writer {
     /// An integer.
     #[inline]
     pub fn int(&mut self, number: i64) {
-        number_line(&mut self.bytes, b':', number);
+        if self.make_room(NUMBER_LINE_BYTES) {
+            number_line(&mut self.bytes, b':', number);
+        }
     }
 
     /// A string of any bytes.
     #[inline]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
-        bulk(&mut self.bytes, b'$', bytes.as_ref());
+        self.string(b'$', bytes.as_ref());
     }
 
     /// A receipt, as a string.
@@ -78,7 +152,7 @@ impl Writer {
     pub fn verbatim(&mut self, text: &str) {
         match self.protocol {
             Protocol::Resp2 => self.bulk(text),
-            Protocol::Resp3 => bulk(&mut self.bytes, b'=', format!("txt:{text}").as_bytes()),
+            Protocol::Resp3 => self.string(b'=', format!("txt:{text}").as_bytes()),
         }
     }
 
@@ -96,25 +170,27 @@ impl Writer {
     /// The start of an array. Write `len` replies next.
     #[inline]
     pub fn array(&mut self, len: usize) {
-        length_line(&mut self.bytes, b'*', len);
+        self.header(b'*', len);
     }
 
     /// The start of a map. Write `len` pairs of key and value next.
     pub fn map(&mut self, len: usize) {
         let (kind, len) = self.choose((b'*', 2 * len), (b'%', len));
-        length_line(&mut self.bytes, kind, len);
+        self.header(kind, len);
     }
 
     /// The start of a set. Write `len` replies next.
     pub fn set(&mut self, len: usize) {
         let kind = self.choose(b'*', b'~');
-        length_line(&mut self.bytes, kind, len);
+        self.header(kind, len);
     }
 
     /// Bytes that are already RESP.
     #[inline]
     pub fn raw(&mut self, encoded: &[u8]) {
-        self.bytes.extend_from_slice(encoded);
+        if self.make_room(encoded.len()) {
+            self.bytes.extend_from_slice(encoded);
+        }
     }
 
     /// How many bytes are written.
@@ -133,12 +209,13 @@ impl Writer {
     #[inline]
     pub fn truncate(&mut self, len: usize) {
         self.bytes.truncate(len);
+        self.overflow.take_if(|(at, _)| *at >= len);
     }
 
     /// Takes back everything, and keeps the memory.
     #[inline]
     pub fn clear(&mut self) {
-        self.bytes.clear();
+        self.truncate(0);
     }
 
     /// What is written.
@@ -153,6 +230,41 @@ impl Writer {
     }
 
     #[inline]
+    fn header(&mut self, kind: u8, len: usize) {
+        if self.make_room(NUMBER_LINE_BYTES) {
+            length_line(&mut self.bytes, kind, len);
+        }
+    }
+
+    #[inline]
+    fn string(&mut self, kind: u8, bytes: &[u8]) {
+        if self.make_room(NUMBER_LINE_BYTES + bytes.len() + 2) {
+            bulk(&mut self.bytes, kind, bytes);
+        }
+    }
+
+    #[inline]
+    fn make_room(&mut self, more: usize) -> bool {
+        more <= self.bytes.capacity() - self.bytes.len() || self.grow(more)
+    }
+
+    /// Grows by half at least. Beyond a large string it leaves room for the short replies that usually follow.
+    #[cold]
+    fn grow(&mut self, more: usize) -> bool {
+        let (len, capacity) = (self.bytes.len(), self.bytes.capacity());
+        let wanted = (len + more + USUAL_LINE_BYTES).max(capacity + capacity / 2).min(MAX_REPLY_BYTES);
+        let is_refused = |allowance: &Arc<dyn Allowance>| wanted > FREE_BYTES && !allowance.grant(wanted - capacity);
+        if len + more > MAX_REPLY_BYTES {
+            self.overflow.get_or_insert((len, Overflow::TooLong));
+        } else if self.overflow.is_some() || self.allowance.as_ref().is_some_and(is_refused) {
+            self.overflow.get_or_insert((len, Overflow::NoMemory));
+        } else {
+            self.bytes.reserve_exact(wanted - len);
+        }
+        self.overflow.is_none()
+    }
+
+    #[inline]
     fn choose<T>(&self, resp2: T, resp3: T) -> T {
         match self.protocol {
             Protocol::Resp2 => resp2,
@@ -162,11 +274,14 @@ impl Writer {
 
     /// Errors quote what clients sent, so a line break in one must not be able to forge a reply.
     fn line(&mut self, kind: u8, text: impl Display) {
+        if !self.make_room(USUAL_LINE_BYTES) {
+            return;
+        }
         self.bytes.push(kind);
         let start = self.bytes.len();
         write!(self.bytes, "{text}").expect("a Vec takes every byte");
         self.bytes[start..].iter_mut().filter(|byte| matches!(byte, b'\r' | b'\n')).for_each(|byte| *byte = b' ');
-        self.raw(b"\r\n");
+        self.bytes.extend_from_slice(b"\r\n");
     }
 }
 

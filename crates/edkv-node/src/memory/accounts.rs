@@ -1,0 +1,270 @@
+//! The memory of clients' connections, which all come out of one share.
+//!
+//! A connection asks before it grows a large buffer, and after each poll it reports all that it holds. When the share is
+//! used up, the greediest connection is *evicted*: it is woken, gives back what it can, and is closed if that is not
+//! enough. Greed is bytes times the time without progress, so a client that has stopped reading, or stopped in the middle
+//! of a request, goes before a busy one that holds more.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Waker;
+use std::time::Duration;
+
+use ed_raft::Time;
+use edkv_wire::resp::Allowance;
+use parking_lot::Mutex;
+
+use super::Memory;
+use crate::clock;
+
+/// What any connection is charged: its task, and buffers of [`INCLUDED_BYTES`]. One that holds no more is never evicted.
+const BASE_BYTES: u64 = 5 << 10;
+const INCLUDED_BYTES: u64 = 3 << 10;
+/// The same for the buffers of TLS.
+const TLS_BYTES: u64 = 16 << 10;
+/// Times without progress count as no less than the first of these, and no more than the second.
+const STALLS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
+
+#[derive(Default)]
+#[repr(align(64))]
+pub(super) struct Accounts {
+    total: AtomicU64,
+    dropped: AtomicU64,
+    open: Mutex<Open>,
+}
+
+#[derive(Default)]
+struct Open {
+    charges: BTreeMap<u64, Arc<Charge>>,
+    next_id: u64,
+    /// The part of the total that no eviction can free.
+    base_bytes: u64,
+}
+
+/// What other threads see of one connection.
+struct Charge {
+    /// Beyond its base.
+    bytes: AtomicU64,
+    progressed_at: AtomicU64,
+    holds_snapshot: AtomicBool,
+    is_evicted: AtomicBool,
+    task: Mutex<Waker>,
+}
+
+/// One connection's part of the share, until this is dropped.
+pub(crate) struct Account {
+    memory: Arc<Memory>,
+    id: u64,
+    base_bytes: u64,
+    charge: Arc<Charge>,
+}
+
+impl Accounts {
+    pub(super) fn total(&self) -> u64 {
+        self.total.load(Relaxed)
+    }
+
+    pub(super) fn dropped(&self) -> u64 {
+        self.dropped.load(Relaxed)
+    }
+}
+
+impl Charge {
+    fn greed(&self, now: Time) -> u128 {
+        let stall = (now - Time(self.progressed_at.load(Relaxed))).clamp(STALLS.0, STALLS.1);
+        u128::from(self.bytes.load(Relaxed)) * stall.as_millis()
+    }
+
+    fn evict(&self) {
+        if !self.is_evicted.swap(true, Relaxed) {
+            self.task.lock().wake_by_ref();
+        }
+    }
+}
+
+impl Memory {
+    /// Evicts whoever no longer fits, though no connection has grown.
+    pub(super) fn review_accounts(&self) {
+        self.make_room(None);
+        if self.budget().is_exceeded {
+            let open = self.accounts.open.lock();
+            open.charges.values().filter(|it| it.holds_snapshot.load(Relaxed)).for_each(|it| it.evict());
+        }
+    }
+
+    fn limit_for_clients(&self) -> u64 {
+        self.shares().for_clients(self.key_bytes())
+    }
+
+    /// Evicts the greediest connections until the others fit. Returns false if `asker` cannot keep what it is charged.
+    fn make_room(&self, asker: Option<&Arc<Charge>>) -> bool {
+        let limit = self.limit_for_clients();
+        if self.accounts.total() <= limit {
+            return true;
+        }
+        let (open, now) = (self.accounts.open.lock(), clock::now().time);
+        let is_asker = |charge: &Arc<Charge>| asker.is_some_and(|asker| Arc::ptr_eq(asker, charge));
+        let (mut staying, mut candidates) = (open.base_bytes, std::collections::BinaryHeap::new());
+        for (&id, charge) in &open.charges {
+            let bytes = charge.bytes.load(Relaxed);
+            if bytes > 0 && (is_asker(charge) || !charge.is_evicted.load(Relaxed)) {
+                staying += bytes;
+                candidates.push((charge.greed(now), bytes, id));
+            }
+        }
+        let mut victims = Vec::new();
+        while staying > limit
+            && let Some((_, bytes, id)) = candidates.pop()
+        {
+            staying -= bytes;
+            victims.push(&open.charges[&id]);
+        }
+        if victims.iter().any(|victim| is_asker(victim)) {
+            return false;
+        }
+        victims.into_iter().for_each(|victim| victim.evict());
+        // An evicted connection frees nothing until its thread gets to it, so only so much is lent against that.
+        self.accounts.total() <= limit + self.shares().clients / 2
+    }
+}
+
+impl Account {
+    /// Opens an account, unless there are so many that their bases would leave too little for any request.
+    pub(crate) fn open(memory: &Arc<Memory>, has_tls: bool) -> Option<Arc<Self>> {
+        let base_bytes = BASE_BYTES + if has_tls { TLS_BYTES } else { 0 };
+        let mut open = memory.accounts.open.lock();
+        if open.base_bytes + base_bytes > memory.limit_for_clients() / 4 * 3 {
+            return None;
+        }
+        let charge = Arc::new(Charge {
+            bytes: AtomicU64::new(0),
+            progressed_at: AtomicU64::new(clock::now().time.0),
+            holds_snapshot: AtomicBool::new(false),
+            is_evicted: AtomicBool::new(false),
+            task: Mutex::new(Waker::noop().clone()),
+        });
+        let id = open.next_id;
+        (open.next_id, open.base_bytes) = (id + 1, open.base_bytes + base_bytes);
+        open.charges.insert(id, charge.clone());
+        memory.accounts.total.fetch_add(base_bytes, Relaxed);
+        Some(Arc::new(Self { memory: memory.clone(), id, base_bytes, charge }))
+    }
+
+    /// Has `task` woken if the connection is evicted.
+    pub(crate) fn wake_through(&self, task: Waker) {
+        *self.charge.task.lock() = task;
+    }
+
+    /// Notes that the client has begun or finished a request, or has taken some of a reply.
+    pub(crate) fn note_progress(&self, now: Time) {
+        self.charge.progressed_at.store(now.0, Relaxed);
+    }
+
+    /// What all connections together may still take.
+    pub(crate) fn free_bytes(&self) -> usize {
+        self.memory.limit_for_clients().saturating_sub(self.memory.accounts.total()) as usize
+    }
+
+    /// Charges the connection for `bytes`, in place of all that it was charged before. Returns whether it may keep them.
+    /// Nobody can count the old versions that a snapshot keeps alive, so one may be kept only within the budget.
+    pub(crate) fn report(&self, bytes: usize, holds_snapshot: bool) -> bool {
+        let (bytes, before) = ((bytes as u64).saturating_sub(INCLUDED_BYTES), self.charge.bytes.load(Relaxed));
+        if bytes != before {
+            self.add(bytes.wrapping_sub(before));
+        }
+        self.charge.holds_snapshot.store(holds_snapshot, Relaxed);
+        let fits = bytes <= before || self.memory.make_room(Some(&self.charge));
+        fits && !self.charge.is_evicted.load(Relaxed)
+    }
+
+    /// Like [`Self::report`], once a connection that could not keep its memory has given back what it can. If the answer
+    /// is no again, close it.
+    pub(crate) fn appeal(&self, bytes: usize, holds_snapshot: bool) -> bool {
+        self.charge.is_evicted.store(false, Relaxed);
+        self.report(bytes, holds_snapshot);
+        let fits = self.charge.bytes.load(Relaxed) == 0 || self.memory.make_room(Some(&self.charge));
+        fits && !(holds_snapshot && self.memory.budget().is_exceeded)
+    }
+
+    /// Notes that the connection is being closed for want of memory.
+    pub(crate) fn count_as_dropped(&self) {
+        self.memory.accounts.dropped.fetch_add(1, Relaxed);
+    }
+
+    fn add(&self, bytes: u64) {
+        self.charge.bytes.fetch_add(bytes, Relaxed);
+        self.memory.accounts.total.fetch_add(bytes, Relaxed);
+    }
+}
+
+impl Allowance for Account {
+    fn grant(&self, bytes: usize) -> bool {
+        self.add(bytes as u64);
+        let fits = self.memory.make_room(Some(&self.charge));
+        if !fits {
+            self.add((bytes as u64).wrapping_neg());
+        }
+        fits
+    }
+}
+
+impl fmt::Debug for Account {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "an account of {} bytes", self.charge.bytes.load(Relaxed))
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        let mut open = self.memory.accounts.open.lock();
+        open.charges.remove(&self.id);
+        open.base_bytes -= self.base_bytes;
+        self.memory.accounts.total.fetch_sub(self.base_bytes + self.charge.bytes.load(Relaxed), Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicI64;
+
+    use super::*;
+    use crate::Allocator;
+
+    const MIB: usize = 1 << 20;
+
+    /// Accounts that have 24 MiB between them.
+    fn accounts<const N: usize>() -> [Arc<Account>; N] {
+        static HEAP: AtomicI64 = AtomicI64::new(0);
+        let memory = Arc::new(Memory::new(Allocator { heap_bytes: &HEAP, release: || () }, Some(1)));
+        std::array::from_fn(|_| Account::open(&memory, false).unwrap())
+    }
+
+    /// Progress that stays recent, however slowly the test runs.
+    fn keep_busy(accounts: &[&Arc<Account>]) {
+        accounts.iter().for_each(|account| account.note_progress(Time::NEVER));
+    }
+
+    #[test]
+    fn the_largest_holder_makes_way_and_is_refused_when_it_asks() {
+        let [large, middling, small] = accounts();
+        keep_busy(&[&large, &middling, &small]);
+        assert!(large.grant(15 * MIB) && middling.grant(7 * MIB));
+        assert!(!large.grant(4 * MIB) && middling.report(7 * MIB, false));
+        assert!(small.grant(4 * MIB) && middling.report(7 * MIB, false));
+        assert!(!large.report(15 * MIB, false) && !large.appeal(15 * MIB, false));
+    }
+
+    #[test]
+    fn a_stalled_connection_goes_before_a_larger_one_that_is_busy() {
+        let [stalled, busy] = accounts();
+        keep_busy(&[&busy]);
+        assert!(stalled.grant(10 * MIB));
+        std::thread::sleep(5 * STALLS.0);
+        assert!(busy.grant(20 * MIB));
+        assert!(!stalled.report(10 * MIB, false));
+        assert!(stalled.appeal(0, false), "an idle connection only loses its buffers");
+    }
+}
