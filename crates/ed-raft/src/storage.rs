@@ -114,4 +114,18 @@ impl Stored {
         self.commit = self.commit.max(write.commit);
         Ok(())
     }
+
+    /// Takes out the oldest committed entries, leaving `kept_bytes` of them for followers that lag, and returns the index
+    /// that they follow. The host must apply them: its state is always at [`Self::ledger`].
+    pub fn take_committed(&mut self, kept_bytes: u64) -> (Index, Vec<Entry>) {
+        let base = self.ledger.last().index;
+        let (mut count, mut kept) = (self.commit.since(base) as usize, 0);
+        while count > 0 && kept + self.entries[count - 1].size() <= kept_bytes {
+            count -= 1;
+            kept += self.entries[count].size();
+        }
+        let taken: Vec<_> = self.entries.drain(..count).collect();
+        taken.iter().for_each(|entry| self.ledger.commit(entry));
+        (base, taken)
+    }
 }

@@ -119,7 +119,7 @@ fn run_jobs(
 fn replay(recovered: &Recovered) {
     let check = |group| {
         assert!(recovered.chunks(group).all(|chunk| chunk.is_ok_and(|chunk| chunk == [1; CHUNK_BYTES])));
-        assert!(recovered.records(group).all(|record| record == [record[0]; RECORD_BYTES]));
+        assert!(recovered.records(group).map(Result::unwrap).all(|record| record == [record[0]; RECORD_BYTES]));
     };
     thread::scope(|scope| {
         for first in 0..REPLAY_THREADS {

@@ -131,6 +131,10 @@ impl<'a> Entries<'a> {
         Entries { rest: bytes, position }
     }
 
+    pub(crate) fn bytes_left(&self) -> usize {
+        self.rest.len()
+    }
+
     pub(crate) fn are_well_formed(mut self) -> bool {
         self.by_ref().for_each(drop);
         self.rest.is_empty()

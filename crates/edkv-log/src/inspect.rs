@@ -73,15 +73,15 @@ pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
 fn report(survey: &Survey) -> Report {
     let segments = survey.segments.iter().map(|segment| SegmentReport {
         name: Name::Segment(segment.number).to_string(),
-        bytes: segment.bytes.len() as u64,
-        frames: segment.frames.len(),
-        used_bytes: segment.frames.last().map_or(0, |frame| frame.extent.end as u64),
+        bytes: segment.size,
+        frames: segment.frame_count,
+        used_bytes: segment.spans.last().map_or(0, |frame| frame.extent.end as u64),
     });
     let groups = survey.groups().map(|group| GroupReport {
         group,
         checkpoint_bytes: survey.catalog.groups[&group].checkpoint.map(|checkpoint| checkpoint.size),
-        records: survey.records(group).count(),
-        record_bytes: survey.records(group).map(|record| record.len() as u64).sum(),
+        records: survey.records.get(&group).map_or(0, |index| index.count),
+        record_bytes: survey.records.get(&group).map_or(0, |index| index.bytes),
     });
     let file = survey.owner_file.as_ref();
     Report {

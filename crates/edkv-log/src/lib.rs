@@ -34,7 +34,7 @@
 //! let (_log, second) = start(2)?;
 //! assert_eq!(second.incarnation, first.incarnation);
 //! assert_eq!(second.chunks(7).collect::<Result<Vec<_>, _>>()?, [b"all that came before"]);
-//! assert_eq!(second.records(7).collect::<Vec<_>>(), [b"late"]);
+//! assert_eq!(second.records(7).collect::<Result<Vec<_>, _>>()?, [b"late"]);
 //! # Ok::<(), edkv_log::Error>(())
 //! ```
 //!
@@ -50,6 +50,7 @@ mod disk;
 mod draft;
 mod envelope;
 mod error;
+mod index;
 mod inspect;
 mod log;
 mod name;

@@ -43,7 +43,7 @@ pub fn open(
     entropy: u64,
 ) -> Result<(Log, Recovered)> {
     let lock = disk.lock()?.ok_or(Error::Locked)?;
-    let survey = Survey::take(&*disk, Some(owner))?;
+    let mut survey = Survey::take(&*disk, Some(owner))?;
     let verdict = Verdict::reach(&survey, witness.testimony());
     let mut rng = Rng::with_seed(entropy);
     let run = rng.u64(..);
@@ -57,7 +57,7 @@ pub fn open(
     let head = publish_head(&*disk, &survey, &owner_file, run, rng.u64(..))?;
     let closed = clear_out(&*disk, &survey, &head, owner_file.repairing)?;
     owner_file.end = head.end.position;
-    owner_file.repairing = None;
+    survey.set_aside = owner_file.repairing.take();
     owner_file.write(&*disk)?;
     witness.raise(head.testimony())?;
 
@@ -146,12 +146,12 @@ impl Verdict {
 }
 
 /// Step 1: makes all that was found durable, and deletes the drafts that a crash left.
-fn flush_all(disk: &dyn Disk, survey: &Survey) -> io::Result<()> {
+fn flush_all(disk: &dyn Disk, survey: &Survey) -> Result<()> {
     // After a failed flush, Linux may still show bytes that it will never save, unless they are written again. Only
     // the last frame can be like that, because a failed flush is the last thing that a log does.
     if let Some((segment, frame)) = survey.last_frame() {
         let file = disk.edit(&Name::Segment(segment.number).to_string())?;
-        file.write_at(frame.extent.start as u64, &segment.bytes[frame.extent.clone()])?;
+        file.write_at(frame.extent.start as u64, &frame.read(disk, segment.number, |_, _, _| ())?)?;
     }
     for name in &survey.names {
         match name {
@@ -160,11 +160,11 @@ fn flush_all(disk: &dyn Disk, survey: &Survey) -> io::Result<()> {
             Name::Owner | Name::Aside { .. } => {}
         }
     }
-    disk.sync()
+    Ok(disk.sync()?)
 }
 
 /// Step 3: begins a new segment, with a copy of every record that is kept if this is a repair.
-fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, stamp: u64) -> io::Result<Head> {
+fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, stamp: u64) -> Result<Head> {
     let number = survey.segments.last().map_or(0, |segment| segment.number) + 1;
     let (draft, segment) = Writer::create(disk, &file.owner, number, stamp, &UsedFiles::default())?;
     let mut head = Head { segment, end: survey.end, catalog: survey.catalog.clone(), frame: FrameBuffer::default() };
@@ -180,7 +180,8 @@ fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, st
         head.append_frame(false)
     };
     for group in survey.groups().filter(|_| file.repairing.is_some()) {
-        for record in survey.records(group) {
+        for record in survey.read_records(disk, group) {
+            let record = record?;
             if batch.len() >= REPAIR_FRAME_BYTES {
                 append(&mut batch)?;
             }
@@ -196,7 +197,7 @@ fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, st
 fn clear_out(disk: &dyn Disk, survey: &Survey, head: &Head, set: Option<u32>) -> io::Result<VecDeque<Closed>> {
     let first_record = head.catalog.first_record().filter(|_| set.is_none());
     let closed: VecDeque<_> = (survey.segments.iter())
-        .filter_map(|segment| Some(Closed { number: segment.number, end: segment.frames.last()?.end.position }))
+        .filter_map(|segment| Some(Closed { number: segment.number, end: segment.spans.last()?.end.position }))
         .skip_while(|segment| first_record.is_none_or(|first| segment.end <= first))
         .collect();
     let checkpoints = head.catalog.checkpoints().map(|(group, checkpoint)| checkpoint.name(group));

@@ -9,8 +9,8 @@ use crate::survey::Survey;
 use crate::{Group, Result};
 
 /// What [`open`](crate::open()) found. To rebuild a group, take its [`chunks`](Recovered::chunks) and then its
-/// [`records`](Recovered::records); any number of threads may do so at once. It holds the whole log in memory, so drop
-/// it when they are done.
+/// [`records`](Recovered::records); any number of threads may do so at once. They are read from the disk as they are
+/// taken, so finish before the log's first chores.
 pub struct Recovered {
     /// The same as in the last run only if the witness shows that the directory has lost nothing since. Never zero.
     pub incarnation: u64,
@@ -46,8 +46,8 @@ impl Recovered {
         iter::from_fn(move || next().transpose())
     }
 
-    /// The records that follow `group`'s checkpoint, in order.
-    pub fn records(&self, group: Group) -> impl Iterator<Item = &[u8]> {
-        self.survey.records(group)
+    /// The records that follow `group`'s checkpoint, in order. An error means the same, and spoils those before it too.
+    pub fn records(&self, group: Group) -> impl Iterator<Item = Result<Vec<u8>>> {
+        self.survey.read_records(&*self.disk, group)
     }
 }

@@ -14,13 +14,13 @@ use std::ops::Range;
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
-use crate::batch::Entries;
+use crate::batch::{Entries, Entry};
 use crate::disk::{Disk, File};
 use crate::draft::Draft;
 use crate::envelope::{self, Magic, take_u32, take_u64};
 use crate::name::Name;
 use crate::used::UsedFiles;
-use crate::{Owner, Position, Result};
+use crate::{Error, Owner, Position, Result};
 
 const MAGIC: &Magic = b"edkv-log";
 
@@ -116,24 +116,27 @@ impl Writer {
     }
 }
 
-/// A segment that was read back.
+/// What a segment was found to hold. Its bytes are not kept.
 pub(crate) struct Segment {
     pub(crate) number: u64,
-    pub(crate) bytes: Vec<u8>,
+    pub(crate) size: u64,
     /// Whether the envelope verifies, and names this owner and this number. If not, no frame is believed.
     pub(crate) is_ours: bool,
-    /// The frames that verify.
-    pub(crate) frames: Vec<Frame>,
+    /// The frames that verify. A healthy segment has one span.
+    pub(crate) spans: Vec<Span>,
+    pub(crate) frame_count: usize,
+    pub(crate) last_frame: Option<Span>,
     /// How many frames that do not verify start after the last one that does. A crash can leave one.
     pub(crate) bad_frames_at_end: usize,
 }
 
-/// A frame that verifies.
+/// One frame that verifies, or several that lie side by side and join. A copy of the catalog begins a new span.
 #[derive(Clone, Debug)]
-pub(crate) struct Frame {
+pub(crate) struct Span {
     pub(crate) start: Link,
     pub(crate) end: Link,
     pub(crate) sealed: bool,
+    pub(crate) starts_with_catalog: bool,
     /// Where it lies in its segment.
     pub(crate) extent: Range<usize>,
 }
@@ -144,25 +147,22 @@ impl Segment {
         let bytes = disk.open(&Name::Segment(number).to_string())?.read_all()?;
         let header = envelope::unwrap::<Header>(MAGIC, &bytes)?
             .filter(|(header, _)| header.number == number && owner.is_none_or(|owner| header.owner == *owner));
-        let mut segment = Segment { number, bytes, is_ours: header.is_some(), frames: vec![], bad_frames_at_end: 0 };
+        let (size, is_ours, (spans, frame_count, last_frame)) =
+            (bytes.len() as u64, header.is_some(), Default::default());
+        let mut segment = Segment { number, size, is_ours, spans, frame_count, last_frame, bad_frames_at_end: 0 };
         if let Some((header, length)) = header {
-            segment.find_frames(header.stamp, length);
+            segment.find_frames(&bytes, header.stamp, length);
         }
         Ok(segment)
     }
 
-    pub(crate) fn entries(&self, frame: &Frame) -> Entries<'_> {
-        Entries::new(&self.bytes[frame.extent.clone()][FRAME_HEADER..], frame.start.position)
-    }
-
-    fn find_frames(&mut self, stamp: u64, mut offset: usize) {
+    fn find_frames(&mut self, bytes: &[u8], stamp: u64, mut offset: usize) {
         let stamp = stamp.to_le_bytes();
         let finder = memmem::Finder::new(&stamp);
-        while let Some(skipped) = finder.find(&self.bytes[offset..]) {
-            if let Some(frame) = self.frame_at(offset + skipped) {
+        while let Some(skipped) = finder.find(&bytes[offset..]) {
+            if let Some(frame) = frame_at(bytes, offset + skipped) {
                 offset = frame.extent.end;
-                self.frames.push(frame);
-                self.bad_frames_at_end = 0;
+                self.add(frame);
             } else {
                 offset += skipped + stamp.len();
                 self.bad_frames_at_end += 1;
@@ -170,17 +170,57 @@ impl Segment {
         }
     }
 
-    fn frame_at(&self, offset: usize) -> Option<Frame> {
-        let mut rest = &self.bytes[offset + CHECKSUM.start..];
-        let checksum = take_u32(&mut rest)?;
-        let start = Link { checksum: take_u32(&mut rest)?, position: take_u64(&mut rest)? };
-        let length = take_u64(&mut rest)?;
-        let sealed = *rest.split_off_first()? != 0;
-        let entries = rest.get(..usize::try_from(length).ok()?)?;
-        let extent = offset..offset + FRAME_HEADER + entries.len();
-        let verifies = checksum == crc32fast::hash(&self.bytes[extent.clone()][CHECKSUM.end..])
-            && start.position < MAX_POSITION
-            && Entries::new(entries, start.position).are_well_formed();
-        verifies.then(|| Frame { start, end: Link { position: start.position + length, checksum }, sealed, extent })
+    fn add(&mut self, frame: Span) {
+        match self.spans.last_mut() {
+            Some(span)
+                if (span.end, span.extent.end) == (frame.start, frame.extent.start) && !frame.starts_with_catalog =>
+            {
+                (span.end, span.sealed, span.extent.end) = (frame.end, frame.sealed, frame.extent.end);
+            }
+            _ => self.spans.push(frame.clone()),
+        }
+        (self.frame_count, self.last_frame, self.bad_frames_at_end) = (self.frame_count + 1, Some(frame), 0);
     }
+}
+
+impl Span {
+    /// Reads it again, from segment `number`, and gives `visit` each entry with its position and the offset of its end.
+    /// Returns its bytes. They verified a moment ago, so an error means that the disk is failing now.
+    pub(crate) fn read(
+        &self,
+        disk: &dyn Disk,
+        number: u64,
+        mut visit: impl FnMut(Position, Entry, usize),
+    ) -> Result<Vec<u8>> {
+        let (name, mut bytes) = (Name::Segment(number).to_string(), vec![0; self.extent.len()]);
+        disk.open(&name)?.read_at(self.extent.start as u64, &mut bytes)?;
+        let (mut offset, mut link) = (0, self.start);
+        while offset < bytes.len() {
+            let frame = frame_at(&bytes, offset).filter(|frame| frame.start == link);
+            let frame = frame.ok_or_else(|| Error::Damaged(name.clone()))?;
+            let mut entries = Entries::new(&bytes[frame.extent.clone()][FRAME_HEADER..], link.position);
+            while let Some((position, entry)) = entries.next() {
+                visit(position, entry, self.extent.start + frame.extent.end - entries.bytes_left());
+            }
+            (offset, link) = (frame.extent.end, frame.end);
+        }
+        Ok(bytes)
+    }
+}
+
+fn frame_at(bytes: &[u8], offset: usize) -> Option<Span> {
+    let mut rest = bytes.get(offset + CHECKSUM.start..)?;
+    let checksum = take_u32(&mut rest)?;
+    let start = Link { checksum: take_u32(&mut rest)?, position: take_u64(&mut rest)? };
+    let length = take_u64(&mut rest)?;
+    let sealed = *rest.split_off_first()? != 0;
+    let entries = rest.get(..usize::try_from(length).ok()?)?;
+    let extent = offset..offset + FRAME_HEADER + entries.len();
+    let verifies = checksum == crc32fast::hash(&bytes[extent.clone()][CHECKSUM.end..])
+        && start.position < MAX_POSITION
+        && Entries::new(entries, start.position).are_well_formed();
+    verifies.then(|| {
+        let starts_with_catalog = matches!(Entries::new(entries, 0).next(), Some((_, Entry::Catalog(_))));
+        Span { start, end: Link { position: start.position + length, checksum }, sealed, starts_with_catalog, extent }
+    })
 }

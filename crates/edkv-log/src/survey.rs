@@ -3,6 +3,8 @@
 //! Frames that join make a *chain*, and a healthy log is one chain. The last copy of the catalog, with the entries
 //! after it, says what each group should have. A group keeps its checkpoint if all of it verifies, and then its records
 //! from the first one to the end of the chain that holds it. So whatever a group keeps is a state that it once had.
+//!
+//! Only one segment is in memory at a time, so each is read more than once.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,9 +12,10 @@ use std::ops::Range;
 use crate::batch::Entry;
 use crate::catalog::{Catalog, Holdings};
 use crate::disk::Disk;
+use crate::index::RecordIndex;
 use crate::name::Name;
 use crate::owner::OwnerFile;
-use crate::segment::{Frame, Link, Segment};
+use crate::segment::{Link, Segment, Span};
 use crate::{Error, Group, Owner, Position, Result, checkpoint};
 
 /// All that a directory was found to hold.
@@ -25,27 +28,15 @@ pub(crate) struct Survey {
     pub(crate) end: Link,
     /// Lists only checkpoints that verify.
     pub(crate) catalog: Catalog,
-    records: BTreeMap<Group, Vec<Record>>,
+    pub(crate) records: BTreeMap<Group, RecordIndex>,
+    /// The set that the segments have since been moved to, by a repair.
+    pub(crate) set_aside: Option<u32>,
     /// What is wrong, in words. A torn tail is not wrong: it was never confirmed.
     pub(crate) damage: Vec<String>,
 }
 
-/// Where a record lies among the segments. There can be millions, so it is small.
-struct Record {
-    segment: u32,
-    length: u32,
-    offset: usize,
-}
-
-/// One or more frames that join.
-struct Chain(Vec<Located>);
-
-#[derive(Clone)]
-struct Located {
-    /// The index of the frame's segment in [`Survey::segments`].
-    segment: usize,
-    frame: Frame,
-}
+/// Frames that join: one or more spans, each with its segment's number.
+struct Chain(Vec<(u64, Span)>);
 
 impl Survey {
     /// Reads the directory, which must belong to `expected` if that is given.
@@ -62,14 +53,15 @@ impl Survey {
             numbers.map(|number| Segment::read(disk, number, expected.or(found))).collect::<Result<Vec<_>>>()?;
 
         let chains = chains(&segments);
-        let end = segments.iter().rev().find_map(|segment| segment.frames.last()).map(|frame| frame.end);
-        let (catalog, records, damage) = Default::default();
-        let mut survey = Survey { names, owner_file, segments, end: end.unwrap_or_default(), catalog, records, damage };
+        let end = segments.iter().rev().find_map(|segment| segment.spans.last()).map(|frame| frame.end);
+        let (catalog, records, set_aside, damage) = Default::default();
+        let mut survey =
+            Survey { names, owner_file, segments, end: end.unwrap_or_default(), catalog, records, set_aside, damage };
         survey.check_owner_file();
         survey.check_tail();
-        survey.rebuild_catalog(&chains);
+        survey.rebuild_catalog(disk, &chains)?;
         survey.check_checkpoints(disk)?;
-        survey.find_records(&chains);
+        survey.find_records(disk, &chains)?;
         Ok(survey)
     }
 
@@ -83,15 +75,18 @@ impl Survey {
         self.catalog.groups.iter().filter(|(_, holdings)| !holdings.is_empty()).map(|(&group, _)| group)
     }
 
-    /// The records of `group` that follow its checkpoint, in order.
-    pub(crate) fn records(&self, group: Group) -> impl Iterator<Item = &[u8]> {
-        let records = self.records.get(&group).into_iter().flatten();
-        records.map(|at| &self.segments[at.segment as usize].bytes[at.offset..][..at.length as usize])
+    /// Reads the records of `group` that follow its checkpoint, in order.
+    pub(crate) fn read_records(&self, disk: &dyn Disk, group: Group) -> impl Iterator<Item = Result<Vec<u8>>> {
+        let name_of = |number| match self.set_aside {
+            Some(set) => Name::Aside { set, name: Name::Segment(number).to_string() },
+            None => Name::Segment(number),
+        };
+        self.records.get(&group).into_iter().flat_map(move |index| index.read(disk, name_of))
     }
 
     /// The last frame that verifies, and its segment.
-    pub(crate) fn last_frame(&self) -> Option<(&Segment, &Frame)> {
-        self.segments.iter().rev().find_map(|segment| Some((segment, segment.frames.last()?)))
+    pub(crate) fn last_frame(&self) -> Option<(&Segment, &Span)> {
+        self.segments.iter().rev().find_map(|segment| Some((segment, segment.last_frame.as_ref()?)))
     }
 
     fn check_owner_file(&mut self) {
@@ -120,16 +115,18 @@ impl Survey {
     }
 
     /// Starts from the last copy of the catalog. A later chain has no copy, and so cannot be read.
-    fn rebuild_catalog(&mut self, chains: &[Chain]) {
-        let latest = chains.iter().enumerate().rev().find_map(|(index, chain)| {
-            let catalog = (0..chain.0.len()).rev().find_map(|frame| chain.catalog_from(frame, &self.segments))?;
-            Some((index, catalog))
-        });
+    fn rebuild_catalog(&mut self, disk: &dyn Disk, chains: &[Chain]) -> Result<()> {
+        let starts =
+            chains.iter().enumerate().flat_map(|(index, chain)| (0..chain.0.len()).map(move |span| (index, span)));
+        let catalog_from =
+            |(index, span): (usize, usize)| chains[index].catalog_from(span, disk).map(|it| Some(index).zip(it));
+        let latest = starts.rev().map(catalog_from).find_map(Result::transpose).transpose()?;
         let first_unread = latest.as_ref().map_or(0, |(index, _)| index + 1);
         if let Some(unread) = chains.get(first_unread) {
-            self.damage.push(format!("the log is broken before a frame in {}", unread.first_segment(&self.segments)));
+            self.damage.push(format!("the log is broken before a frame in {}", Name::Segment(unread.0[0].0)));
         }
         self.catalog = latest.map(|(_, catalog)| catalog).unwrap_or_default();
+        Ok(())
     }
 
     fn check_checkpoints(&mut self, disk: &dyn Disk) -> Result<()> {
@@ -144,14 +141,14 @@ impl Survey {
     }
 
     /// Gives each group its records, from its first to the end of the chain that holds that one.
-    fn find_records(&mut self, chains: &[Chain]) {
+    fn find_records(&mut self, disk: &dyn Disk, chains: &[Chain]) -> Result<()> {
         let chain_at = |first| chains.iter().rposition(|chain| chain.positions().contains(&first));
         for (index, chain) in chains.iter().enumerate() {
             let begins_here = |(&group, holdings): (&Group, &Holdings)| {
                 Some((group, holdings.first_record.filter(|&first| chain_at(first) == Some(index))?))
             };
             let firsts = self.catalog.groups.iter().filter_map(begins_here).collect();
-            self.records.extend(chain.records(firsts, &self.segments));
+            self.records.extend(chain.records(firsts, disk)?);
         }
         let mut incomplete = Vec::new();
         for (group, holdings) in &mut self.catalog.groups {
@@ -166,52 +163,52 @@ impl Survey {
         if !incomplete.is_empty() {
             self.damage.push(format!("a part of the log that groups {incomplete:?} need is missing or damaged"));
         }
+        Ok(())
     }
 }
 
 fn chains(segments: &[Segment]) -> Vec<Chain> {
-    let mut frames = Vec::new();
-    for (index, segment) in segments.iter().enumerate() {
-        frames.extend(segment.frames.iter().map(|frame| Located { segment: index, frame: frame.clone() }));
-    }
-    frames.chunk_by(|before, after| before.frame.end == after.frame.start).map(|chain| Chain(chain.to_vec())).collect()
+    let spans = segments.iter().flat_map(|segment| segment.spans.iter().map(|span| (segment.number, span.clone())));
+    let spans: Vec<_> = spans.collect();
+    spans.chunk_by(|(_, before), (_, after)| before.end == after.start).map(|chain| Chain(chain.to_vec())).collect()
 }
 
 impl Chain {
     fn positions(&self) -> Range<Position> {
-        self.0[0].frame.start.position..self.0[self.0.len() - 1].frame.end.position
+        self.0[0].1.start.position..self.0[self.0.len() - 1].1.end.position
     }
 
-    fn first_segment(&self, segments: &[Segment]) -> Name {
-        Name::Segment(segments[self.0[0].segment].number)
-    }
-
-    /// The catalog as of the chain's end, if the frame at `start` begins with a copy.
-    fn catalog_from(&self, start: usize, segments: &[Segment]) -> Option<Catalog> {
-        let mut entries = self.0[start..].iter().flat_map(|at| segments[at.segment].entries(&at.frame));
-        let (_, Entry::Catalog(encoded)) = entries.next()? else { return None };
-        let mut catalog = Catalog::decode(encoded)?;
-        for (position, entry) in entries {
-            catalog.apply(position, entry);
+    /// The catalog as of the chain's end, if the span at `start` begins with a copy.
+    fn catalog_from(&self, start: usize, disk: &dyn Disk) -> Result<Option<Catalog>> {
+        if !self.0[start].1.starts_with_catalog {
+            return Ok(None);
         }
-        Some(catalog)
+        let (mut catalog, mut is_first) = (None::<Catalog>, true);
+        for (segment, span) in &self.0[start..] {
+            span.read(disk, *segment, |position, entry, _| {
+                match (std::mem::take(&mut is_first), entry, &mut catalog) {
+                    (true, Entry::Catalog(encoded), _) => catalog = Catalog::decode(encoded),
+                    (_, _, Some(catalog)) => drop(catalog.apply(position, entry)),
+                    (_, _, None) => {}
+                }
+            })?;
+        }
+        Ok(catalog)
     }
 
     /// The records of each group in `firsts`, from the position given there.
-    fn records(&self, firsts: BTreeMap<Group, Position>, segments: &[Segment]) -> BTreeMap<Group, Vec<Record>> {
-        let mut found: BTreeMap<_, _> = firsts.into_iter().map(|(group, first)| (group, (first, Vec::new()))).collect();
-        for Located { segment: index, frame } in &self.0 {
-            let segment = &segments[*index];
-            for (position, entry) in segment.entries(frame) {
+    fn records(&self, firsts: BTreeMap<Group, Position>, disk: &dyn Disk) -> Result<BTreeMap<Group, RecordIndex>> {
+        let mut found = BTreeMap::<_, RecordIndex>::new();
+        let earliest = firsts.values().copied().min().unwrap_or(Position::MAX);
+        for (segment, span) in self.0.iter().filter(|(_, span)| span.end.position > earliest) {
+            span.read(disk, *segment, |position, entry, end| {
                 if let Entry::Record { group, bytes } = entry
-                    && let Some((first, records)) = found.get_mut(&group)
-                    && position >= *first
+                    && firsts.get(&group).is_some_and(|&first| position >= first)
                 {
-                    let offset = bytes.as_ptr().addr() - segment.bytes.as_ptr().addr();
-                    records.push(Record { segment: *index as u32, length: bytes.len() as u32, offset });
+                    found.entry(group).or_default().push(*segment, (end - bytes.len()) as u64, bytes);
                 }
-            }
+            })?;
         }
-        found.into_iter().map(|(group, (_, records))| (group, records)).filter(|(_, found)| !found.is_empty()).collect()
+        Ok(found)
     }
 }

@@ -204,7 +204,8 @@ fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error>
         Ok(())
     };
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..options.threads.get()).map(|_| scope.spawn(work)).collect();
+        let threads: Vec<_> =
+            (0..node.memory.threads_for_replay().min(options.threads.get())).map(|_| scope.spawn(work)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })?;
     Ok((log, steward))

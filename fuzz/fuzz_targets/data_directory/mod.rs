@@ -92,6 +92,6 @@ fn start(disk: &MemDisk, tmpfs: &MemDisk, entropy: u64) -> Result<(Log, Recovere
 }
 
 fn replay(recovered: &Recovered) -> State {
-    let items = |group| recovered.chunks(group).map(Result::unwrap).chain(recovered.records(group).map(Vec::from));
+    let items = |group| recovered.chunks(group).chain(recovered.records(group)).map(Result::unwrap);
     recovered.groups().map(|group| (group, items(group).collect())).collect()
 }

@@ -18,7 +18,7 @@ pub(crate) fn owner() -> Owner {
 }
 
 pub(crate) fn replay(recovered: &Recovered) -> State {
-    let items = |group| recovered.chunks(group).map(Result::unwrap).chain(recovered.records(group).map(Vec::from));
+    let items = |group| recovered.chunks(group).chain(recovered.records(group)).map(Result::unwrap);
     let groups = recovered.groups().map(|group| (group, items(group).collect::<Vec<_>>()));
     groups.filter(|(_, items)| !items.is_empty()).collect()
 }

@@ -25,6 +25,8 @@ use crate::shard::{Budget, Usage};
 
 /// How far a replica's usage may drift before a client's thread, and not only its replication worker, updates the totals.
 pub(crate) const UNCOUNTED_BYTES: u64 = 16 << 10;
+/// What loading one replica takes beyond its keys: a record, and the entries that are not yet applied.
+const BYTES_PER_REPLAY: u64 = 12 << 20;
 
 /// What a node needs of the process's allocator.
 #[derive(Clone, Copy)]
@@ -96,6 +98,11 @@ impl Memory {
     #[inline]
     pub(crate) fn budget(&self) -> Budget {
         self.shares().budget(self.replicas.get(), self.replica_count.load(Relaxed), self.heap_bytes())
+    }
+
+    /// How many replicas a start may load side by side. It has the clients' share to do that in.
+    pub(crate) fn threads_for_replay(&self) -> usize {
+        (self.shares().clients / BYTES_PER_REPLAY) as usize
     }
 
     /// Frees `garbage` on a thread that waits for no disk, and that no client waits for.

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use ed_raft::{Boot, Config, Gap, NodeId, Replica, Stored, Write, WriteId};
+use ed_raft::{Boot, Config, Entry, Gap, NodeId, Replica, Stored, Write, WriteId};
 use edkv_log::Recovered;
 use edkv_store::{Malformed, Store};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ pub struct Start {
 /// What is on disk passed its checksums, and yet makes no sense.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
-    /// The checkpoint could not be read.
+    /// The checkpoint or the log could not be read.
     #[error(transparent)]
     Disk(#[from] edkv_log::Error),
     /// A record is not in any format that this version knows.
@@ -72,6 +72,10 @@ struct Replay {
     store: Store,
     unfinished: Option<Store>,
     seed: u64,
+    /// How much of what is committed stays in the log in memory. The rest is applied as it is read.
+    kept_bytes: u64,
+    /// The size of the entries read since some were last applied.
+    recent_bytes: u64,
 }
 
 impl Replay {
@@ -83,7 +87,13 @@ impl Replay {
                 if write.snapshot.is_some() {
                     self.store = self.unfinished.take().ok_or(RecoveryError::Headless)?;
                 }
+                self.recent_bytes += write.entries.iter().map(Entry::size).sum::<u64>();
                 self.stored.apply(write)?;
+                if self.recent_bytes > self.kept_bytes / 4 {
+                    let (base, entries) = self.stored.take_committed(self.kept_bytes);
+                    apply_all(&mut self.store, base, &entries);
+                    self.recent_bytes = 0;
+                }
             }
             Record::Refounded(write) => {
                 apply_all(&mut self.store, self.stored.ledger.last().index, &self.stored.entries);
@@ -100,11 +110,16 @@ impl Shard {
     pub fn recover(start: Start, log: Option<&Recovered>, now: impl FnOnce() -> Now) -> Result<Self, RecoveryError> {
         let mut rng = fastrand::Rng::with_seed(start.boot.seed);
         let seed = rng.u64(..);
-        let mut replay =
-            Replay { stored: Stored::founding(start.founders), store: Store::new(seed), unfinished: None, seed };
+        let mut replay = Replay {
+            stored: Stored::founding(start.founders),
+            store: Store::new(seed),
+            unfinished: None,
+            seed,
+            kept_bytes: start.config.buffer_bytes,
+            recent_bytes: 0,
+        };
         if let Some(log) = log {
-            log.chunks(start.shard).try_for_each(|chunk| replay.take(&chunk?))?;
-            log.records(start.shard).try_for_each(|record| replay.take(record))?;
+            log.chunks(start.shard).chain(log.records(start.shard)).try_for_each(|record| replay.take(&record?))?;
         }
         let boot = Boot { seed: rng.u64(..), ..start.boot };
         let now = now();

@@ -140,9 +140,9 @@ impl Shard {
 
 /// Applies `entries`, which follow `base`, whether or not they have committed.
 pub(super) fn apply_all(store: &mut Store, base: Index, entries: &[Entry]) {
-    for (index, entry) in (base.0 + 1..).zip(entries) {
-        if let Payload::Data(effect) = &entry.payload {
-            store.commit(index, effect).unwrap_or_else(|error| panic!("cannot apply entry {index}: {error}"));
-        }
-    }
+    let effects = (base.0 + 1..).zip(entries).filter_map(|(index, entry)| match &entry.payload {
+        Payload::Data(effect) => Some((index, effect)),
+        _ => None,
+    });
+    store.commit_all(effects).unwrap_or_else(|error| panic!("cannot apply an entry after {base}: {error}"));
 }

@@ -1,0 +1,55 @@
+//! Where one group's records lie among the segments, so that a replay can read them without holding the log in memory.
+
+use std::iter;
+
+use crate::disk::{Disk, File};
+use crate::name::Name;
+use crate::{Error, Result};
+
+/// The places of a group's records, in order.
+#[derive(Default)]
+pub(crate) struct RecordIndex {
+    /// For each record, in postcard: how many segments further on it is, how far beyond the last record or else the start
+    /// of its segment, and its length. There can be millions, and this takes about five bytes for each.
+    steps: Vec<u8>,
+    /// The segment's number, and the offset, at which the last record ends.
+    end: (u64, u64),
+    /// Of all the records, which are read a second time without their frames.
+    checksum: crc32fast::Hasher,
+    pub(crate) count: usize,
+    pub(crate) bytes: u64,
+}
+
+impl RecordIndex {
+    pub(crate) fn push(&mut self, segment: u64, offset: u64, record: &[u8]) {
+        let (further, length) = (segment - self.end.0, record.len() as u64);
+        let gap = if further == 0 { offset - self.end.1 } else { offset };
+        postcard::to_io(&(further, gap, length), &mut self.steps).expect("a Vec takes every byte");
+        self.checksum.update(record);
+        (self.end, self.count, self.bytes) = ((segment, offset + length), self.count + 1, self.bytes + length);
+    }
+
+    /// Reads the records, from the segments that `name_of` names. If any has changed, the last item is an error.
+    pub(crate) fn read(&self, disk: &dyn Disk, name_of: impl Fn(u64) -> Name) -> impl Iterator<Item = Result<Vec<u8>>> {
+        let (mut steps, mut segment, mut offset) = (self.steps.as_slice(), 0, 0);
+        let (mut open, mut checksum) = (None::<Box<dyn File>>, crc32fast::Hasher::new());
+        let mut next = move || {
+            let Ok(((further, gap, length), rest)) = postcard::take_from_bytes::<(u64, u64, usize)>(steps) else {
+                return Ok(None);
+            };
+            if further > 0 {
+                (segment, offset, open) = (segment + further, 0, None);
+            }
+            let (start, mut record) = (offset + gap, vec![0; length]);
+            (steps, offset) = (rest, start + length as u64);
+            let file = open.take().map_or_else(|| disk.open(&name_of(segment).to_string()), Ok)?;
+            open.insert(file).read_at(start, &mut record)?;
+            checksum.update(&record);
+            if steps.is_empty() && checksum.clone().finalize() != self.checksum.clone().finalize() {
+                return Err(Error::Damaged(format!("{} or an earlier segment", name_of(segment))));
+            }
+            Ok(Some(record))
+        };
+        iter::from_fn(move || next().transpose())
+    }
+}
