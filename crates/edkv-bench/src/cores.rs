@@ -28,11 +28,7 @@ impl Reservation {
         let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed_before.is_set(core)).collect();
         let disk_core = disk_core();
         others.sort_by_key(|&core| Some(core) != disk_core);
-        ensure!(
-            count < others.len(),
-            "cannot pin {count} generators and leave a core over: there are {}",
-            others.len()
-        );
+        ensure!(count < others.len(), "cannot reserve {count} cores and leave one over: there are {}", others.len());
         let cores = others.split_off(others.len() - count);
         confine_to(&others)?;
         Ok(Self { cores, allowed_before })

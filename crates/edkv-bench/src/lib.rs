@@ -7,6 +7,7 @@
 //! - `servers` starts the target on this machine, if asked to, and meters it. `floor` is the simplest target.
 //! - `layout` says where its shards are, and `cores` keeps it out of the generators' way.
 //! - `load` decides what is sent when, and judges the answers.
+//! - `flood` adds a second client, which sends more than the target can carry.
 //! - `driver` puts it on the wire, through edkv's client or through plain Redis connections.
 //! - `report` keeps the count.
 //!
@@ -14,6 +15,7 @@
 
 mod cores;
 mod driver;
+mod flood;
 mod floor;
 mod layout;
 mod load;
@@ -25,6 +27,7 @@ mod servers;
 mod sweep;
 
 pub use driver::DriverKind;
+pub use flood::FloodReport;
 pub use floor::Floor;
 pub use load::{Clients, Hot, Op, Part, Workload};
 pub use options::{Options, Target};

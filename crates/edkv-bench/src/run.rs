@@ -13,7 +13,7 @@ use crate::layout::Layout;
 use crate::load::Load;
 use crate::report::Tally;
 use crate::servers::{Meter, Servers};
-use crate::{Event, Options, Report, Target};
+use crate::{Event, FloodReport, Options, Report, Target};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -31,7 +31,8 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     // To answer a request costs the floor about as much as to send it costs a generator.
     let floor_threads = options.driver_for(target).generators_for(options.workload.steady_rate(), &options.workload);
     // The order matters: the servers get their threads, the generators their cores, and the servers start on the rest.
-    let lab = options.setup.start.then(|| options.setup.lab_options(target, floor_threads)).transpose()?;
+    let mut lab = options.setup.start.then(|| options.setup.lab_options(target, floor_threads)).transpose()?;
+    let _nodes_cores = lab.as_mut().map(|lab| options.setup.reserve_cores(lab)).transpose()?;
     let reservation = options.clients.generators.filter(|_| options.clients.pin).map(Reservation::new).transpose()?;
     let servers = lab.map(|lab| Servers::start(lab, target, options.setup.redis_masters)).transpose()?;
     let cluster = servers.as_ref().map(|servers| &servers.cluster);
@@ -39,11 +40,13 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
         Some(servers) => servers.layout_from(options.clients.zone.as_deref())?,
         None => Layout::discover(options.address_of(target)?, options.credentials.clone())?,
     };
-    let load = Load::new(options, target, layout, reservation.as_ref().map_or(&[], |reserved| &reserved.cores))?;
+    let (measured, flood) = options.split_off_flood();
+    let flood = flood.map(|flood| Load::new(&flood, target, layout.clone(), &[])).transpose()?;
+    let load = Load::new(&measured, target, layout, reservation.as_ref().map_or(&[], |reserved| &reserved.cores))?;
     progress.set_message("writing every key once");
-    load.preload()?;
+    flood.iter().chain([&load]).try_for_each(Load::preload)?;
 
-    let report = measure(options, &load, cluster, &progress)?;
+    let report = measure(options, &load, flood.as_ref(), cluster, &progress)?;
     progress.finish_and_clear();
     if let Some(cluster) = cluster.filter(|_| report.event != Some(Event::Kill)) {
         cluster.check_none_exited()?;
@@ -55,6 +58,7 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
 fn measure(
     options: &Options,
     load: &Arc<Load>,
+    flood: Option<&Arc<Load>>,
     cluster: Option<&Cluster>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Report> {
@@ -62,8 +66,9 @@ fn measure(
     let start = Instant::now() + options.clients.begin_at.map_or(Ok(HEAD_START), time_until)?;
     let began = start + options.workload.warm_up_time();
     let mut report = Report::new(options, load);
-    thread::scope(|scope| {
+    let flood_ended = thread::scope(|scope| {
         let sending = scope.spawn(|| load.send(start));
+        let flooding = flood.map(|flood| scope.spawn(move || flood.send(start).map(|()| began.elapsed())));
         let event = report.event.zip(cluster).map(|(event, cluster)| {
             let at = began + SECOND * options.workload.duration / 3;
             scope.spawn(move || {
@@ -75,9 +80,15 @@ fn measure(
         if let Some(event) = event {
             report.ready_after = event.join().expect("the event panicked")?;
         }
-        sending.join().expect("the load panicked")
+        sending.join().expect("the load panicked")?;
+        flooding.map(|flooding| flooding.join().expect("the flood panicked")).transpose()
     })?;
     load.collect(&mut report.tally);
+    if let Some((flood, ended)) = flood.zip(flood_ended) {
+        let mut tally = Tally::default();
+        flood.collect(&mut tally);
+        report.flood = Some(FloodReport::new(&mut report.tally, tally, options.workload.duration, ended));
+    }
     report.longest_gaps = load.longest_gaps().collect();
     Ok(report)
 }

@@ -49,6 +49,8 @@ pub struct Options {
     /// Whether the nodes run at the lowest priority. A busy machine shares its cores out by threads, so hundreds of
     /// nodes would otherwise starve the relay, and get a network that takes longer than a lease.
     pub low_priority: bool,
+    /// The cores that each node may run on, in the order of the nodes. Without, they all share every core.
+    pub cores: Vec<Vec<usize>>,
     /// Environment variables for the nodes.
     pub env: Vec<(String, String)>,
 }
@@ -84,6 +86,7 @@ impl Options {
             dir: None,
             secure: false,
             low_priority: false,
+            cores: Vec::new(),
             env: Vec::new(),
         }
     }

@@ -97,13 +97,15 @@ impl Keys {
         let node_of = |key: &Key| &layout.shards[usize::from(key.shard)].address;
         let nodes: BTreeMap<_, _> = BTreeSet::from_iter(all.iter().map(node_of)).into_iter().zip(0..).collect();
         all.retain(|key| if clients.by_node { nodes[node_of(key)] } else { key.number } % count == index - 1);
+        let share = all.len() as f64 / everyones as f64;
+        all.retain(|key| clients.half.is_none_or(|half| key.number / count % 2 == half));
         let small = all.len();
         ensure!(small > 0, "no key is left for this process: check --zone, --part and --keys");
         if workload.large > 0 {
             let large: Vec<_> = all.iter().step_by(KEYS_PER_LARGE_KEY).map(|small| key(small.number, true)).collect();
             all.extend(large);
         }
-        Ok(Self { all, small, share: small as f64 / everyones as f64 })
+        Ok(Self { all, small, share })
     }
 
     /// The position in [`Keys::all`] of the next request's key.

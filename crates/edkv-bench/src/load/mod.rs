@@ -73,6 +73,12 @@ pub struct Clients {
     /// Leaders will be failed from outside: count a get of an older value as rolled back, not as wrong
     #[arg(long)]
     pub expect_losses: bool,
+    /// Have a second client offer this many puts a second to half of the keys. Only the first client is timed
+    #[arg(long, value_name = "RATE", conflicts_with_all = ["hot", "begin_at"])]
+    pub flood: Option<u32>,
+    /// Beside a flood, which half of the keys takes all of this client's traffic.
+    #[arg(skip)]
+    pub(crate) half: Option<u32>,
 }
 
 fn unix_time(text: &str) -> anyhow::Result<SystemTime> {

@@ -14,7 +14,7 @@ pub use self::latencies::{Latencies, Latency};
 pub use self::tally::{Row, Series, Tally};
 pub use self::text::{comparison, result_line};
 use crate::load::Load;
-use crate::{DriverKind, Event, Options, Target, Workload};
+use crate::{DriverKind, Event, FloodReport, Options, Target, Workload};
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -34,6 +34,8 @@ pub struct Report {
     pub event: Option<Event>,
     /// How long that took to be over: for a node to be ready again, or for a drain or a backup to end.
     pub ready_after: Option<Duration>,
+    /// What became of the flood beside the workload.
+    pub flood: Option<FloodReport>,
     /// How many threads sent the load.
     pub generators: usize,
     /// The cores that the benchmark's own process used, for the load and for any delay between zones.
@@ -77,6 +79,7 @@ impl Report {
             workload: options.workload.clone(),
             event: options.event_for(load.target),
             ready_after: None,
+            flood: None,
             generators: load.generators(),
             bench_cores: 0.0,
             stolen_cores: 0.0,
@@ -154,6 +157,7 @@ impl Report {
             ("stolen_cores", Some(self.stolen_cores)),
         ];
         figures.extend(rest.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
+        figures.extend(self.flood.iter().flat_map(FloodReport::figures));
         figures.extend(self.cost());
         figures
     }
@@ -174,6 +178,7 @@ impl Report {
         let [first, .., last] = self.usage.as_slice() else { return Figures::new() };
         let cores = (last.cpu_seconds - first.cpu_seconds) / (last.at - first.at);
         let rate: f64 = self.tally.rows().iter().map(|row| self.answers_per_second(row)).sum();
+        let rate = rate + self.flood.as_ref().map_or(0.0, |flood| flood.carried_per_second);
         let mut figures = vec![("cores", cores), ("cores_per_node", cores / first.processes as f64)];
         figures.extend((rate > 0.0).then(|| ("cpu_us_per_request", cores / rate * 1e6)));
         figures.extend([("rss_mib", last.rss_bytes as f64 / MIB), ("disk_mib", last.disk_bytes as f64 / MIB)]);

@@ -17,6 +17,7 @@ use edkv_lab::{Cluster, Relay, Rtt, Threads, wait_for};
 pub use self::event::Event;
 pub(crate) use self::meter::Meter;
 use crate::Target;
+use crate::cores::Reservation;
 use crate::layout::Layout;
 
 /// The shape of the cluster to start.
@@ -49,6 +50,9 @@ pub struct Setup {
     /// zone has one node, and otherwise the nodes share half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
+    /// Give each of edkv's nodes so many cores of its own, as a small machine has
+    #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u16).range(1..))]
+    pub node_cores: Option<u16>,
     /// Give edkv's nodes passwords, TLS for clients, and mutual TLS among themselves
     #[arg(long)]
     pub secure: bool,
@@ -102,8 +106,8 @@ impl Servers {
 impl Setup {
     /// The cluster for `target`. If that is the floor, its leading nodes have `floor_threads` between them.
     pub(crate) fn lab_options(&self, target: Target, floor_threads: usize) -> anyhow::Result<edkv_lab::Options> {
-        let is_alone_in_zone = target == Target::Edkv && self.nodes_per_zone == 1;
-        let default_threads = if is_alone_in_zone { Threads::NodesChoice } else { Threads::FairShare };
+        let has_own_cores = target == Target::Edkv && (self.nodes_per_zone == 1 || self.node_cores.is_some());
+        let default_threads = if has_own_cores { Threads::NodesChoice } else { Threads::FairShare };
         let mut options = edkv_lab::Options {
             shards: self.shards,
             replicas: self.replicas,
@@ -133,6 +137,15 @@ impl Setup {
             options.dir = (1..).map(|run| parent.join(format!("{target}-{run}"))).find(|dir| !dir.exists());
         }
         Ok(options)
+    }
+
+    /// Sets cores aside for each node of `lab`, if the nodes are to have their own.
+    pub(crate) fn reserve_cores(&self, lab: &mut edkv_lab::Options) -> anyhow::Result<Option<Reservation>> {
+        let Some(each) = self.node_cores else { return Ok(None) };
+        let nodes = lab.zones().len() * (lab.nodes_per_zone + lab.spares_per_zone);
+        let reservation = Reservation::new(each.saturating_mul(nodes.try_into()?))?;
+        lab.cores = reservation.cores.chunks(each.into()).map(<[_]>::to_vec).collect();
+        Ok(Some(reservation))
     }
 }
 

@@ -262,6 +262,11 @@ impl Node {
         let mut command = Command::new("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]);
         self.preload_into(&mut command)?;
+        if let Some((_, cores)) = self.rig.addresses.nodes.iter().zip(&options.cores).find(|it| *it.0 == self.addresses)
+        {
+            let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
+            command.args(["taskset", "--cpu-list", &cores.join(",")]);
+        }
         if options.low_priority {
             command.args(["nice", "-n", "19"]);
         }

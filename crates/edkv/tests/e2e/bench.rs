@@ -43,6 +43,14 @@ fn a_restart_costs_requests_and_clients_elsewhere_pay_the_round_trip() {
 }
 
 #[test]
+fn a_flood_is_counted_apart_from_the_client_that_is_timed() {
+    let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --flood 5000")));
+    assert!((900.0..1100.0).contains(&figures["edkv.put_per_s"]), "{figures:?}");
+    assert!((4700.0..5300.0).contains(&figures["edkv.flood_per_s"]), "{figures:?}");
+    assert_eq!(figures["edkv.wrong"], 0.0);
+}
+
+#[test]
 fn parts_of_a_run_add_up_to_the_whole() {
     let cluster = start(small()).unwrap();
     let address = cluster.node("a0").addresses().client;

@@ -1,0 +1,67 @@
+//! A flood: a second client that offers puts as fast as it likes, beside the workload that is being measured.
+//!
+//! The two clients share every shard, and each has half of the keys. The measured client goes on after the flood has
+//! ended, to show how soon the cluster is quick again.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::report::{Figures, Latencies, Tally};
+use crate::{Clients, Op, Options, Workload};
+
+/// For how many seconds the measured client goes on. The flood's own backlog takes some of them to drain.
+const SECONDS_AFTER: u32 = 5;
+/// The flood makes one get, which is checked, for so many puts.
+const PUTS_PER_GET: u32 = 100;
+/// A put of the flood counts as carried however long it waited at its client.
+const FLOOD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What became of a flood.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FloodReport {
+    /// The puts a second that were acknowledged.
+    pub carried_per_second: f64,
+    /// The measured client's puts in the first whole second after the flood's last answer.
+    pub puts_after: Option<Latencies>,
+}
+
+impl Options {
+    /// The options of the measured client, and of the flood if there is one.
+    pub(crate) fn split_off_flood(&self) -> (Self, Option<Self>) {
+        let Some(rate) = self.clients.flood else { return (self.clone(), None) };
+        let measured = Self {
+            workload: Workload { duration: self.workload.duration + SECONDS_AFTER, ..self.workload.clone() },
+            clients: Clients { half: Some(0), ..self.clients.clone() },
+            ..self.clone()
+        };
+        let (puts, gets, syncs, timeout) = (rate, Some(rate / PUTS_PER_GET), Some(0), FLOOD_TIMEOUT);
+        let flood = Self {
+            workload: Workload { puts, gets, syncs, timeout, large: 0, burst: 0, ..self.workload.clone() },
+            clients: Clients { half: Some(1), generators: None, ..self.clients.clone() },
+            ..self.clone()
+        };
+        (measured, Some(flood))
+    }
+}
+
+impl FloodReport {
+    /// Takes the seconds after `duration` out of `measured`, and adds the flood's wrong answers to it. The flood had its
+    /// last answer `ended` after the measurement began.
+    pub(crate) fn new(measured: &mut Tally, flood: Tally, duration: u32, ended: Duration) -> Self {
+        let second_after = (ended.as_secs_f64().ceil() as u32).max(duration);
+        let puts_after = measured.same_zone.get(&Op::Put).and_then(|seconds| seconds.get(&second_after)).cloned();
+        for seconds in measured.same_zone.values_mut().chain(measured.cross_zone.values_mut()) {
+            seconds.split_off(&duration);
+        }
+        let puts = flood.rows().into_iter().filter(|row| row.op == Op::Put);
+        let carried: u64 = puts.map(|row| row.latencies.count() - row.latencies.misses()).sum();
+        measured.add(&Tally { wrong: flood.wrong, first_wrong: flood.first_wrong, ..Tally::default() });
+        Self { carried_per_second: carried as f64 / f64::from(duration), puts_after }
+    }
+
+    pub(crate) fn figures(&self) -> Figures {
+        let after = self.puts_after.as_ref().map_or(f64::INFINITY, |puts| puts.quantile(0.99).millis());
+        vec![("flood_per_s".to_owned(), self.carried_per_second), ("after_flood_put_p99_ms".to_owned(), after)]
+    }
+}
