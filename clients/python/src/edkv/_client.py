@@ -4,16 +4,21 @@ import functools
 import itertools
 import math
 from collections.abc import Callable
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
 
 from ._errors import Lost, Rejected
+from ._map import Map
 from ._pool import Args, Pool
-from ._router import Router
+from ._router import Call, Router
 from ._scope import Scope
 from ._types import Answer, Data, Receipt, encode
 
+T = TypeVar("T")
+
+LONGEST_WAIT = 1e6
+"""Any longer time, such as `math.inf`, is taken for this. Sockets take none of over 24 days."""
 MAX_REQUEST_BYTES = 8 << 20
 FRAMING_BYTES = 16
 """The most that RESP adds to an argument."""
@@ -42,8 +47,10 @@ class Client:
         for seed in seeds:
             if not seed.rpartition(":")[2].isdigit():
                 raise ValueError(f"{seed!r} is not host:port")
-        pool = Pool(reply_timeout, suspect_after, password, tls_ca)
-        self._router = Router(seeds or ("127.0.0.1:7000",), pool, timeout, suspect_after, dial)
+        reply_timeout, suspect_after = min(reply_timeout, LONGEST_WAIT), min(suspect_after, LONGEST_WAIT)
+        self._pool = Pool(reply_timeout, suspect_after, password, tls_ca)
+        self._map = Map(seeds or ("127.0.0.1:7000",), self._pool, suspect_after, dial)
+        self._router = Router(self._map, self._pool, timeout, dial)
         # Short enough that a healthy node never seems silent.
         self._verdict_timeout = ("TIMEOUT", math.ceil(1000 * min(timeout, reply_timeout / 2)))
 
@@ -55,7 +62,7 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections that are not in use."""
-        self._router.pool.close()
+        self._pool.close()
 
     def scope(self) -> Scope:
         """A new scope, for one piece of work."""
@@ -77,56 +84,83 @@ class Client:
 
     def mark(self, key: Data) -> Receipt:
         """A receipt for the shard of `key` as it is now. Take it before the work that a later sync is to cover."""
-        return Receipt.parse(self._call("ED.MARK", key, (), writes=False))
+        return self._run(self._mark_call(key))
 
     def sync(self, start: Receipt) -> Receipt:
         """Waits until all that the receipt's shard has acknowledged is durable, and returns the next start.
 
         Raises `Lost` if an epoch has ended cut since that of `start` began.
         """
-        return Receipt.parse(self._ask_about("ED.SYNC", start))
+        return self._run(self._sync_call(start))
 
     def survived(self, receipt: Receipt) -> bool:
         """The fate of one receipt: durable, or lost. It waits only while the receipt is speculative."""
         try:
-            self._ask_about("ED.FATE", receipt)
+            return self._run(self._fate_call(receipt))
         except Lost:
             return False
-        return True
 
     def command(self, name: str, key: Data, *rest: Data | int) -> Any:
         """Any other command whose first argument is a key. It is taken for a write."""
-        return self._call(name, key, rest, writes=True)
+        return self._run(self._call(name, key, rest, lambda reply: reply, writes=True))
 
     @property
     def shard_count(self) -> int:
-        return self._router.shard_count
+        return len(self._map.shards)
 
     def shard_of(self, key: Data) -> int:
-        return self._router.shard_of(encode(key))
+        return key_slot(encode(key)) * self.shard_count // REDIS_CLUSTER_HASH_SLOTS
 
     def key_for_shard(self, shard: int) -> bytes:
         """Some key of `shard`."""
         if not 0 <= shard < self.shard_count:
             raise Rejected(f"this cluster has no shard {shard}")
-        return _key_for_shard(shard, self.shard_count)
+        return _keys_for_shards(self.shard_count)[shard]
 
-    def _ask_about(self, name: str, receipt: Receipt) -> Any:
-        return self._call(name, self.key_for_shard(receipt.shard), (str(receipt), *self._verdict_timeout), writes=False)
+    def _mark_call(self, key: Data) -> Call[Receipt]:
+        return self._call("ED.MARK", key, (), Receipt.parse)
+
+    def _sync_call(self, start: Receipt) -> Call[Receipt]:
+        return self._call_about("ED.SYNC", start, Receipt.parse)
+
+    def _fate_call(self, receipt: Receipt) -> Call[bool]:
+        return self._call_about("ED.FATE", receipt, _decode_durable)
+
+    def _call_about(self, name: str, receipt: Receipt, decode: Callable[[Any], T]) -> Call[T]:
+        return self._call(name, self.key_for_shard(receipt.shard), (str(receipt), *self._verdict_timeout), decode)
 
     def _answer(self, name: str, key: Data, rest: Args, durable: bool, writes: bool) -> Answer[Any]:
-        value, receipt = self._call(name, key, (*rest, "DURABLE") if durable else rest, writes)
-        return Answer(value, Receipt.parse(receipt))
+        return self._run(self._call(name, key, (*rest, "DURABLE") if durable else rest, _decode_answer, writes))
 
-    def _call(self, name: str, key: Data, rest: Args, writes: bool) -> Any:
-        key, *encoded = (encode(str(arg) if isinstance(arg, int) else arg) for arg in (key, *rest))
+    def _call(self, name: str, key: Data, rest: Args, decode: Callable[[Any], T], writes: bool = False) -> Call[T]:
+        args = [encode(str(arg) if isinstance(arg, int) else arg) for arg in (name, key, *rest)]
         # The node would close the connection, which would leave the write in doubt.
-        if sum(len(arg) + FRAMING_BYTES for arg in (name, key, *encoded)) > MAX_REQUEST_BYTES:
+        if sum(len(arg) + FRAMING_BYTES for arg in args) > MAX_REQUEST_BYTES:
             raise Rejected(f"a request may take at most {MAX_REQUEST_BYTES} bytes")
-        return self._router.call(name, key, encoded, writes)
+        return Call(self.shard_of(args[1]), args, decode, writes)
+
+    def _run(self, call: Call[T]) -> T:
+        self._router.run([call])
+        return call.result()
 
 
-@functools.lru_cache(maxsize=REDIS_CLUSTER_HASH_SLOTS)
-def _key_for_shard(shard: int, shards: int) -> bytes:
-    keys = (b"%d" % number for number in itertools.count())
-    return next(key for key in keys if key_slot(key) * shards // REDIS_CLUSTER_HASH_SLOTS == shard)
+def _decode_answer(reply: Any) -> Answer[Any]:
+    value, receipt = reply
+    return Answer(value, Receipt.parse(receipt))
+
+
+def _decode_durable(reply: Any) -> bool:
+    if reply != b"DURABLE":
+        raise ValueError(reply)
+    return True
+
+
+@functools.cache
+def _keys_for_shards(shards: int) -> dict[int, bytes]:
+    """For each shard, the least number that is a key of it."""
+    keys: dict[int, bytes] = {}
+    numbers = (b"%d" % number for number in itertools.count())
+    while len(keys) < shards:
+        key = next(numbers)
+        keys.setdefault(key_slot(key) * shards // REDIS_CLUSTER_HASH_SLOTS, key)
+    return keys

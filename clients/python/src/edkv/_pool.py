@@ -7,7 +7,7 @@ connection to itself, so a sync that waits holds up nobody.
 import os
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import redis
@@ -32,28 +32,29 @@ class Pool:
         self._lock = threading.Lock()
         self._idle: dict[str, list[redis.Connection]] = {}
 
-    def call(self, address: str, args: Args, give_up: Callable[[float], bool]) -> Any:
-        """Sends a request once. An error reply is returned, not raised.
+    def call(self, address: str, requests: Sequence[Args], give_up: Callable[[float], bool]) -> list[Any]:
+        """Sends requests once, in one pipeline, and returns a reply for each.
 
-        While the node is silent, `give_up` is asked now and then, with the length of the silence.
+        An error reply is returned, not raised, and so is `NotApplied` or `Unanswered`. While the node is silent,
+        `give_up` is asked now and then, with the length of the silence.
         """
         try:
             connection = self._reuse(address) or self._dial(address, give_up)
         except redis.RedisError as error:
-            raise NotApplied(f"{address}: {error}") from error
+            return [NotApplied(f"{address}: {error}")] * len(requests)
+        replies: list[Any] = []
         try:
-            reply = self._exchange(connection, args, give_up)
-        except redis.ResponseError as error:
-            reply = error
+            for reply in self._exchange(connection, requests, give_up):
+                replies.append(reply)  # noqa: PERF402 (those that come before an error count)
         except redis.RedisError as error:
-            raise Unanswered(f"{address}: {error}") from error
+            return replies + [Unanswered(f"{address}: {error}")] * (len(requests) - len(replies))
         with self._lock:
             idle = self._idle.setdefault(address, [])
             if len(idle) < MAX_IDLE_PER_NODE:
                 idle.append(connection)
-                return reply
+                return replies
         connection.disconnect()
-        return reply
+        return replies
 
     def close(self) -> None:
         with self._lock:
@@ -88,23 +89,29 @@ class Pool:
             socket_connect_timeout=min(self._reply_timeout, 10 * self._suspect_after),
             **tls,
         )
-        if self._password is not None:
-            self._exchange(connection, ("AUTH", self._password), give_up)
-        # No call is sent before this reply, so a node that accepts but is paused leaves no write in doubt.
-        self._exchange(connection, ("ED.HOLD", 0), give_up)
+        login: list[Args] = [] if self._password is None else [("AUTH", self._password)]
+        # No call is sent before these replies, so a node that accepts but is paused leaves no write in doubt.
+        for reply in self._exchange(connection, [*login, ("ED.HOLD", 0)], give_up):
+            if isinstance(reply, redis.ResponseError):
+                connection.disconnect()
+                raise reply
         return connection
 
-    def _exchange(self, connection: redis.Connection, args: Args, give_up: Callable[[float], bool]) -> Any:
+    def _exchange(
+        self, connection: redis.Connection, requests: Sequence[Args], give_up: Callable[[float], bool]
+    ) -> Iterator[Any]:
         try:
-            connection.send_command(*args)
-            sent_at = time.monotonic()
-            while not connection.can_read(self._suspect_after):
-                silence = time.monotonic() - sent_at
-                if silence > self._reply_timeout or (give_up(silence) and not connection.can_read()):
-                    raise redis.TimeoutError("the node fell silent")
-            return connection.read_response()
-        except redis.ResponseError:
-            raise
+            connection.send_packed_command(connection.pack_commands(requests))
+            for _ in requests:
+                heard_at = time.monotonic()
+                while not connection.can_read(min(self._suspect_after, self._reply_timeout)):
+                    silence = time.monotonic() - heard_at
+                    if silence > self._reply_timeout or (give_up(silence) and not connection.can_read()):
+                        raise redis.TimeoutError("the node fell silent")
+                try:
+                    yield connection.read_response()
+                except redis.ResponseError as error:
+                    yield error
         except BaseException:
             connection.disconnect()
             raise

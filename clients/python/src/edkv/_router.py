@@ -1,148 +1,118 @@
 """Where a call goes, and whether it is sent again."""
 
-import random
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
 
 import redis
-from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
 from redis.exceptions import MovedError
 
 from ._errors import Error, Lost, Rejected, Unavailable, Unknown
+from ._map import Map
 from ._pool import Args, NotApplied, Pool, Unanswered
+from ._threads import side_by_side
 from ._types import Loss, Receipt
 
-RETRY_PAUSE = 0.005
-DEPOSED_PATIENCE = 4
-"""A deposed leader is given up after this many times `suspect_after`. One that is merely slow would answer."""
-NODE_LIST_INTERVAL = 1.0
-"""The list of nodes is long and rarely changes, so a survey asks for it at most this often."""
-REFRESH_INTERVAL = 60.0
-"""It is asked for this often in any case. Followers are replaced without a word to any client, and one that knew of
-none of the new ones would have nobody to ask when the leader died."""
+T = TypeVar("T")
+
+PAUSES = 0.005, 0.1
+"""The pause before a call is sent again is an eighth of the time already lost, within these bounds."""
+MAX_PIPELINE = 1024
+"""The most calls on one connection. All are sent before any reply is read, so the replies must fit its buffers."""
+NOT_SENT = NotApplied("no leader could be reached in time")
 
 
-@dataclass(frozen=True)
-class Shard:
-    """What the client believes about a shard. It is replaced whole, so threads can share it without a lock."""
+@dataclass(eq=False)
+class Call(Generic[T]):
+    """One request, from its making until its caller has the outcome."""
 
-    epoch: int
-    leader: str | None
-    replicas: tuple[str, ...]
+    shard: int
+    args: Args
+    decode: Callable[[Any], T]
+    """Raises `TypeError` or `ValueError` for a reply of the wrong shape."""
+    writes: bool = False
+    outcome: T | Exception = NOT_SENT
+
+    def is_pending(self) -> bool:
+        """The one place that decides whether a call is sent again."""
+        return isinstance(self.outcome, NotApplied) or (isinstance(self.outcome, Unanswered) and not self.writes)
+
+    def result(self) -> T:
+        if isinstance(self.outcome, Error):
+            raise self.outcome
+        if not isinstance(self.outcome, Exception):
+            return self.outcome
+        if self.is_pending():
+            raise Unavailable(f"shard {self.shard} is unavailable, and nothing was changed: {self.outcome}")
+        raise Unknown(f"a write to shard {self.shard} may or may not have been applied: {self.outcome}")
 
 
 class Router:
-    def __init__(
-        self,
-        seeds: Sequence[str],
-        pool: Pool,
-        timeout: float,
-        suspect_after: float,
-        dial: Callable[[str], str],
-    ) -> None:
-        self.pool = pool
-        self._timeout, self._suspect_after, self._dial = timeout, suspect_after, dial
-        self._addresses: dict[bytes, str] = {}
-        self._nodes_asked_at = float("-inf")
-        failures = []
-        for seed in seeds:
-            try:
-                self._shards = self._describe(seed, give_up=lambda _: False)
+    def __init__(self, map_: Map, pool: Pool, timeout: float, dial: Callable[[str], str]) -> None:
+        self._map, self._pool, self._timeout, self._dial = map_, pool, timeout, dial
+
+    def run(self, calls: Sequence[Call[Any]]) -> None:
+        """Sends calls to their shards' leaders until each has its outcome. They share one `timeout`, however many.
+
+        They are sent in rounds, in which each leader gets its calls in one pipeline. So their order is not kept.
+        """
+        began, is_first_round = time.monotonic(), True
+        deadline = began + self._timeout
+        while calls:
+            leaders = {call.shard: self._map.shards[call.shard].leader for call in calls}
+            by_leader: dict[str, list[Call[Any]]] = {}
+            for call in calls:
+                if leader := leaders[call.shard]:
+                    by_leader.setdefault(leader, []).append(call)
+            pipelines = [
+                (leader, its_calls[start : start + MAX_PIPELINE])
+                for leader, its_calls in by_leader.items()
+                for start in range(0, len(its_calls), MAX_PIPELINE)
+            ]
+            side_by_side(lambda pipeline: self._attempt(*pipeline, deadline), pipelines)
+
+            calls = [call for call in calls if call.is_pending()]
+            if not calls:
                 return
-            except (NotApplied, Unanswered) as error:
-                failures.append(str(error))
-        raise Unavailable(f"cannot reach the cluster: {'; '.join(failures)}")
-
-    @property
-    def shard_count(self) -> int:
-        return len(self._shards)
-
-    def shard_of(self, key: bytes) -> int:
-        return key_slot(key) * self.shard_count // REDIS_CLUSTER_HASH_SLOTS
-
-    def call(self, name: str, key: bytes, rest: Args, writes: bool) -> Any:
-        """Sends a command to the leader of its key. A write is sent again only if it was certainly not applied."""
-        shard, deadline = self.shard_of(key), time.monotonic() + self._timeout
-        first = True
-        while True:
-            leader = self._shards[shard].leader
-            try:
-                return self._attempt(shard, leader, (name, key, *rest))
-            except Unanswered as error:
-                if writes:
-                    raise Unknown(f"a write to shard {shard} may or may not have been applied: {error}") from error
-                trouble: Exception = error
-            except NotApplied as error:
-                trouble = error
+            doubted = {call.shard: leaders[call.shard] for call in calls}
             # The first redirection is followed at once. Otherwise, wait a little and ask another node who leads.
-            if not first or self._shards[shard].leader == leader:
-                time.sleep(RETRY_PAUSE)
-                self._survey(shard, leader)
-            first = False
+            if not (is_first_round and self._have_moved(doubted)):
+                time.sleep(min(max(PAUSES[0], (time.monotonic() - began) / 8), PAUSES[1]))
+                self._map.survey(doubted)
             if time.monotonic() >= deadline:
-                raise Unavailable(f"shard {shard} is unavailable, and nothing was changed: {trouble}") from trouble
-
-    def _attempt(self, shard: int, leader: str | None, args: Args) -> Any:
-        """Sends the command once."""
-        if leader is None:
-            raise NotApplied("it has no leader")
-
-        def deposed(silence: float) -> bool:
-            self._survey(shard, leader)
-            taken_over = self._shards[shard].leader not in (leader, None)
-            return taken_over and silence > DEPOSED_PATIENCE * self._suspect_after
-
-        reply = self.pool.call(self._dial(leader), args, deposed)
-        if not isinstance(reply, redis.ResponseError):
-            if time.monotonic() - self._nodes_asked_at > REFRESH_INTERVAL:
-                self._learn_from(leader, shard, doubted=None)
-            return reply
-        if isinstance(reply, MovedError):
-            self._shards[shard] = replace(self._shards[shard], leader=str(reply).partition(" ")[2])
-        raise _classify(reply)
-
-    def _survey(self, shard: int, doubted: str | None) -> None:
-        """Asks another of the shard's replicas who leads it, and failing that any node: it may have left them all."""
-        for nodes in (self._shards[shard].replicas, self._addresses.values()):
-            others = [node for node in nodes if node != doubted]
-            if others and self._learn_from(random.choice(others), shard, doubted):
                 return
+            is_first_round = False
 
-    def _learn_from(self, node: str, shard: int, doubted: str | None) -> bool:
-        """Returns whether `node` answered. A wrong answer costs a refusal, nothing more."""
-        patience = DEPOSED_PATIENCE * self._suspect_after
-        try:
-            described = self._describe(self._dial(node), give_up=lambda silence: silence > patience)
-        except (NotApplied, Unanswered):
-            return False
-        for number, (known, heard) in enumerate(zip(self._shards, described)):
-            names_another = number == shard and known.leader == doubted and heard.leader not in (doubted, None)
-            if heard.epoch > known.epoch or names_another:
-                self._shards[number] = heard
-            elif heard.epoch == known.epoch and heard.replicas != known.replicas:
-                self._shards[number] = replace(known, replicas=heard.replicas)
-        return True
+    def _have_moved(self, doubted: dict[int, str | None]) -> bool:
+        return all(self._map.shards[shard].leader not in (leader, None) for shard, leader in doubted.items())
 
-    def _describe(self, address: str, give_up: Callable[[float], bool]) -> list[Shard]:
-        def ask(command: str) -> Any:
-            rows = self.pool.call(address, (command,), give_up)
-            if not isinstance(rows, list) or not rows:
-                raise Unanswered(f"{address} answered {command} with {rows!r}")
-            return rows
+    def _attempt(self, leader: str, calls: Sequence[Call[Any]], deadline: float) -> None:
+        """Sends the calls once."""
+        if time.monotonic() >= deadline:
+            return
 
-        if time.monotonic() - self._nodes_asked_at > NODE_LIST_INTERVAL or not self._addresses:
-            self._addresses = {row[0]: row[2].decode() for row in ask("ED.NODES")}
-            self._nodes_asked_at = time.monotonic()
-        known = self._addresses
-        return [
-            Shard(epoch, known.get(leader), tuple(known[replica] for replica in replicas if replica in known))
-            for _, _, _, epoch, leader, _, replicas, *_ in ask("ED.SHARDS")
-        ]
+        def is_deposed(silence: float) -> bool:
+            doubted: dict[int, str | None] = {call.shard: leader for call in calls}
+            self._map.survey(doubted)
+            # Reads can all be sent again, so one shard that has left a silent node is reason enough.
+            return silence > self._map.patience and any(self._have_moved({shard: leader}) for shard in doubted)
+
+        replies = self._pool.call(self._dial(leader), [call.args for call in calls], is_deposed)
+        for call, reply in zip(calls, replies):
+            if isinstance(reply, MovedError):
+                self._map.redirect(call.shard, str(reply).partition(" ")[2])
+            try:
+                call.outcome = _classify(reply) if isinstance(reply, Exception) else call.decode(reply)
+            except (TypeError, ValueError):
+                call.outcome = Unanswered(f"{leader} gave a malformed reply")
+        if not isinstance(replies[-1], Exception):
+            self._map.refresh(leader)
 
 
-def _classify(error: redis.ResponseError) -> NotApplied | Unanswered | Error:
+def _classify(error: Exception) -> Exception:
+    if not isinstance(error, redis.ResponseError):
+        return error
     match error.status_code:
         case "MOVED" | "TRYAGAIN" | "CLUSTERDOWN":
             return NotApplied(f"the node said {error.status_code} {error}")

@@ -1,22 +1,16 @@
 """Scopes: the reads and writes of one piece of work, and the sync that makes them permanent."""
 
 import threading
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from typing import TYPE_CHECKING, TypeVar
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import TYPE_CHECKING
 
-from ._errors import Error, Lost, Rejected, Unavailable, Unknown
+from ._errors import Lost, Rejected, Unavailable, Unknown
 from ._ledger import Ledger, UnderWay
 from ._types import Answer, Data, Receipt, encode
 
 if TYPE_CHECKING:
     from ._client import Client
-
-T = TypeVar("T")
-
-MAX_THREADS = 64
-"""How many shards one sync asks at the same time."""
 
 
 class Scope:
@@ -53,14 +47,11 @@ class Scope:
 
     def mark(self, key: Data) -> None:
         """Marks the shard of `key`. From now on every sync covers all that anyone does there, through any client."""
-        with self._operation(writes=False, marks=True):
-            receipt = self._client.mark(key)
-            with self._lock:
-                self._ledger.note_mark(receipt)
+        self._mark([key])
 
     def mark_all(self) -> None:
         """Marks every shard."""
-        _at_once(self.mark, [self._client.key_for_shard(shard) for shard in range(self._client.shard_count)])
+        self._mark([self._client.key_for_shard(shard) for shard in range(self._client.shard_count)])
 
     def adopt(self, receipt: Receipt) -> None:
         """Takes on a receipt from elsewhere, so that the next sync covers it."""
@@ -84,37 +75,42 @@ class Scope:
                 # Not `Unavailable`, which says to sync again. No sync will make that write.
                 raise Rejected(f"a write or mark that this sync waited for failed: {failed}") from failed
             origins, planned_at = [start.receipt for start in self._ledger.starts.values()], self._ledger.now
-        failure = None
-        try:
-            _at_once(lambda origin: self._sync_shard(origin, planned_at), origins)
-        except Error as error:
-            failure = error
+        syncs = {origin: self._client._sync_call(origin) for origin in origins}
+        self._client._router.run(list(syncs.values()))
         with self._lock:
-            undecided = list(self._ledger.undecided_after_cuts())
-        _at_once(self._judge, undecided)
+            for origin, sync in syncs.items():
+                if isinstance(sync.outcome, Receipt):
+                    self._ledger.synced(origin, planned_at, sync.outcome)
+                elif isinstance(sync.outcome, Lost):
+                    self._ledger.cut(origin, sync.outcome.losses[0])
+        self._judge_operations_after_cuts()
         with self._lock:
             # The ledger has the last word: another thread's sync may have met a loss in the meantime.
             self._ledger.check_health()
-            if failure:
-                raise failure
+            for sync in syncs.values():
+                sync.result()
             self._ledger.forget_through(planned_at)
 
-    def _sync_shard(self, origin: Receipt, planned_at: int) -> None:
-        try:
-            following = self._client.sync(origin)
-        except Lost as lost:
-            with self._lock:
-                self._ledger.cut(origin, lost.losses[0])
-        else:
-            with self._lock:
-                self._ledger.synced(origin, planned_at, following)
-
-    def _judge(self, receipt: Receipt) -> None:
+    def _judge_operations_after_cuts(self) -> None:
         """A sync reports only the first cut, which says nothing of the epochs after it."""
-        with suppress(Error):
-            survived = self._client.survived(receipt)
+        with self._lock:
+            fates = {receipt: self._client._fate_call(receipt) for receipt in self._ledger.undecided_after_cuts()}
+        self._client._router.run(list(fates.values()))
+        with self._lock:
+            for receipt, fate in fates.items():
+                if fate.outcome is True or isinstance(fate.outcome, Lost):
+                    self._ledger.judged(receipt, fate.outcome is True)
+
+    def _mark(self, keys: Sequence[Data]) -> None:
+        with self._operation(writes=False, marks=True):
+            marks = [self._client._mark_call(key) for key in keys]
+            self._client._router.run(marks)
             with self._lock:
-                self._ledger.judged(receipt, survived)
+                for mark in marks:
+                    if isinstance(mark.outcome, Receipt):
+                        self._ledger.note_mark(mark.outcome)
+            for mark in marks:
+                mark.result()
 
     def _note(self, key: Data, receipt: Receipt) -> None:
         with self._lock:
@@ -138,14 +134,3 @@ class Scope:
             with self._lock:
                 self._ledger.under_way.remove(operation)
                 self._lock.notify_all()
-
-
-def _at_once(work: Callable[[T], None], items: Sequence[T]) -> None:
-    """Does all the work side by side, and then raises the first error, if any."""
-    if len(items) == 1:
-        work(items[0])
-    elif items:
-        with ThreadPoolExecutor(min(len(items), MAX_THREADS)) as threads:
-            results = [threads.submit(work, item) for item in items]
-        for result in results:
-            result.result()

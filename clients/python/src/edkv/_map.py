@@ -1,0 +1,128 @@
+"""Who leads each shard, as far as the client knows, and how it finds out."""
+
+import math
+import random
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+from ._errors import Unavailable
+from ._pool import Args, Pool, Unanswered
+from ._threads import side_by_side
+
+DEPOSED_PATIENCE = 4
+"""A silent node is given up after this many times `suspect_after`, if there is another. A slow one would answer."""
+SURVEY_INTERVAL = 0.015
+"""The least time between two questions about one shard, however many threads wait for it."""
+FULL_SURVEY_INTERVAL = 1.0
+"""The lists of all nodes and shards are long, so a survey asks for them at most this often."""
+REFRESH_INTERVAL = 60.0
+"""They are asked for this often in any case. Followers are replaced without a word to any client, and one that knew
+of none of the new ones would have nobody to ask when the leader died."""
+
+
+@dataclass(frozen=True)
+class Shard:
+    """What the client believes about a shard. It is replaced whole, so threads can read it without a lock."""
+
+    epoch: int
+    leader: str | None
+    replicas: tuple[str, ...]
+
+
+class Map:
+    def __init__(self, seeds: Sequence[str], pool: Pool, suspect_after: float, dial: Callable[[str], str]) -> None:
+        """Asks all seeds at once, so that a silent one costs no time."""
+        self._pool, self._dial = pool, dial
+        self.patience = DEPOSED_PATIENCE * suspect_after
+        self.shards: list[Shard] = []
+        self._addresses: dict[bytes, str] = {}
+        self._lock = threading.Lock()
+        self._next_survey: dict[int, float] = {}
+        self._fully_surveyed_at = time.monotonic()
+        failures = []
+
+        def ask(seed: str) -> None:
+            try:
+                described = list(self._describe(seed, None, give_up=lambda _: bool(self.shards)).values())
+                self.shards = self.shards or described
+            except Unanswered as error:
+                failures.append(str(error))
+
+        side_by_side(ask, seeds)
+        if not self.shards:
+            raise Unavailable(f"cannot reach the cluster: {'; '.join(failures)}")
+
+    def redirect(self, shard: int, leader: str) -> None:
+        with self._lock:
+            self.shards[shard] = replace(self.shards[shard], leader=leader)
+
+    def refresh(self, node: str) -> None:
+        """Asks a node that is known to be up for the whole map, if nobody has for long."""
+        if self._claim_full_survey(REFRESH_INTERVAL):
+            self._learn_from(node, None, {})
+
+    def survey(self, doubted: Mapping[int, str | None]) -> None:
+        """Asks who leads these shards, each given with the leader that has failed it.
+
+        A shard that another thread is asking about, or has just asked about, is left out.
+        """
+        with self._lock:
+            now = time.monotonic()
+            shards = [shard for shard in doubted if now >= self._next_survey.get(shard, now)]
+            self._next_survey.update(dict.fromkeys(shards, math.inf))
+        if not shards:
+            return
+        try:
+            asked, shard = None if self._claim_full_survey(FULL_SURVEY_INTERVAL) else shards, random.choice(shards)
+            # Its replicas know first. Failing them, any node: the shard may have left them all.
+            for nodes in (self.shards[shard].replicas, self._addresses.values()):
+                others = [node for node in nodes if node != doubted[shard]]
+                if others and self._learn_from(random.choice(others), asked, doubted):
+                    return
+        finally:
+            with self._lock:
+                self._next_survey.update(dict.fromkeys(shards, time.monotonic() + SURVEY_INTERVAL))
+
+    def _claim_full_survey(self, interval: float) -> bool:
+        with self._lock:
+            now = time.monotonic()
+            is_due = now - self._fully_surveyed_at > interval
+            if is_due:
+                self._fully_surveyed_at = now
+            return is_due
+
+    def _learn_from(self, node: str, shards: Sequence[int] | None, doubted: Mapping[int, str | None]) -> bool:
+        """Returns whether `node` answered. A wrong answer costs a refusal, nothing more."""
+        try:
+            described = self._describe(self._dial(node), shards, give_up=lambda silence: silence > self.patience)
+        except Unanswered:
+            return False
+        with self._lock:
+            for number in described.keys() & range(len(self.shards)):
+                known, heard = self.shards[number], described[number]
+                is_doubted = number in doubted and known.leader == doubted[number]
+                if heard.epoch > known.epoch or (is_doubted and heard.leader not in (known.leader, None)):
+                    self.shards[number] = heard
+                elif heard.epoch == known.epoch and heard.replicas != known.replicas:
+                    self.shards[number] = replace(known, replicas=heard.replicas)
+        return True
+
+    def _describe(
+        self, address: str, shards: Sequence[int] | None, give_up: Callable[[float], bool]
+    ) -> dict[int, Shard]:
+        """What a node knows of `shards`. Without any, it is asked for all, and for the nodes too."""
+        questions: list[Args] = [("ED.NODES",), ("ED.SHARDS",)] if shards is None else [("ED.SHARDS", *shards)]
+        replies: list[Any] = self._pool.call(address, questions, give_up)
+        for question, rows in zip(questions, replies):
+            if not isinstance(rows, list) or not rows:
+                raise Unanswered(f"no answer to {question[0]!s} from {address}: {rows}")
+        if shards is None:
+            self._addresses = {row[0]: row[2].decode() for row in replies[0]}
+        known = self._addresses
+        return {
+            number: Shard(epoch, known.get(leader), tuple(known[replica] for replica in replicas if replica in known))
+            for number, _, _, epoch, leader, _, replicas, *_ in replies[-1]
+        }
