@@ -52,7 +52,7 @@ pub struct Floor {
     #[arg(long)]
     pub threads: NonZeroUsize,
     /// How long a thread polls for the next request before it sleeps
-    #[arg(long, value_name = "TIME", env = "EDKV_LINGER", default_value = "200us", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", env = "EDKV_LINGER", default_value = "200us", value_parser = edkv_cluster::parse_duration)]
     pub linger: Duration,
 }
 

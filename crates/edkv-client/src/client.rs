@@ -58,6 +58,7 @@ impl Client {
         seeds: impl IntoIterator<Item = impl Into<String>>,
         options: Options,
     ) -> Result<Self, Error> {
+        let options = options.capped();
         let map = first_map(seeds.into_iter().map(Into::into).collect(), &options).await?;
         let shared = Shared {
             shard_keys: vec![OnceLock::new(); map.shard_count()].into(),

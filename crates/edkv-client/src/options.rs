@@ -5,9 +5,13 @@ use std::time::Duration;
 
 use edkv_secure::Credentials;
 
+/// Any longer time, such as [`Duration::MAX`], is taken for this. An `Instant` cannot be arbitrarily far ahead.
+const LONGEST_WAIT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
 type AddressMap = dyn Fn(&str) -> String + Send + Sync;
 
 /// How a [`Client`](crate::Client) behaves. The defaults suit a cluster with the default lease, in one region.
+/// [`Duration::MAX`] means for ever.
 #[derive(Clone)]
 pub struct Options {
     /// How long a call may wait for a leader, for room in the window or for a verdict. After that it is not sent
@@ -26,6 +30,15 @@ pub struct Options {
     pub dial: Arc<AddressMap>,
     /// The password, and whose certificates to trust. Default: no password, and no TLS.
     pub credentials: Credentials,
+}
+
+impl Options {
+    pub(crate) fn capped(mut self) -> Self {
+        for wait in [&mut self.timeout, &mut self.reply_timeout, &mut self.suspect_after] {
+            *wait = LONGEST_WAIT.min(*wait);
+        }
+        self
+    }
 }
 
 impl Default for Options {

@@ -27,6 +27,7 @@
 //! ```
 
 mod drift;
+mod duration;
 mod file;
 mod founding;
 mod homes;
@@ -38,6 +39,7 @@ mod size;
 mod update;
 mod validate;
 
+pub use duration::parse_duration;
 pub use file::{ClusterFile, Error, NodeEntry};
 pub use homes::Homes;
 pub use order::{BadOrder, Order};

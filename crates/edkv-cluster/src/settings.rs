@@ -43,7 +43,7 @@ impl Default for Settings {
 #[serde(default, deny_unknown_fields)]
 pub struct Window {
     /// The age of the oldest entry, and so the longest span of acknowledgements that one failure can erase.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub age: Duration,
     /// The number of entries.
     pub entries: u64,
@@ -63,10 +63,10 @@ impl Default for Window {
 #[serde(default, deny_unknown_fields)]
 pub struct Timing {
     /// How long a leader may serve on one answer from a quorum, and so how long a failover has to wait.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub lease: Duration,
     /// The longest that a leader with nothing else to send waits before it renews its lease.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub heartbeat: Duration,
 }
 

@@ -149,8 +149,8 @@ impl FromStr for Rtt {
         let (first, last) = text.split_once('-').unwrap_or((text, text));
         let is_bare_number = !first.contains(char::is_alphabetic);
         let unit = if is_bare_number { last.trim_start_matches(|c: char| !c.is_alphabetic()) } else { "" };
-        let shortest = humantime::parse_duration(&format!("{first}{unit}"))?;
-        let longest = humantime::parse_duration(last)?;
+        let shortest = edkv_cluster::parse_duration(&format!("{first}{unit}"))?;
+        let longest = edkv_cluster::parse_duration(last)?;
         ensure!(shortest <= longest, "a range goes from the shorter to the longer, as in 4-8ms");
         Ok(Self { shortest, longest })
     }

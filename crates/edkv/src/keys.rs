@@ -26,7 +26,7 @@ pub(crate) struct Args {
 #[derive(clap::Args)]
 pub(crate) struct PutArgs {
     /// Delete the key after this long, such as 30s
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = edkv_cluster::parse_duration)]
     ttl: Option<Duration>,
     #[command(flatten)]
     common: Args,

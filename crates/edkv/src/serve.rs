@@ -46,7 +46,7 @@ pub(crate) struct Args {
     threads: Option<NonZeroUsize>,
     /// How long a thread polls before it sleeps: for a lock, or under heavy traffic for the next request. It buys latency
     /// with CPU [default: 200us, or 0s with fewer than four cores]
-    #[arg(long, value_name = "TIME", env = "EDKV_LINGER", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", env = "EDKV_LINGER", value_parser = edkv_cluster::parse_duration)]
     linger: Option<Duration>,
     /// Start no executor, the small second process that tells the other nodes at once if this one dies
     #[arg(long, env = "EDKV_NO_EXECUTOR")]

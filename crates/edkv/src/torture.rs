@@ -79,10 +79,12 @@ struct LoadArgs {
     shards: Option<RangeInclusive<u32>>,
     /// How long to go on. Ctrl-C or SIGTERM ends the load sooner; either way every key is then read back
     #[arg(long, default_value = "60s")]
-    duration: humantime::Duration,
+    #[arg(value_parser = edkv_cluster::parse_duration)]
+    duration: Duration,
     /// How long to wait for a cluster that is down at the start, or while keys are read back
     #[arg(long, default_value = "5m")]
-    patience: humantime::Duration,
+    #[arg(value_parser = edkv_cluster::parse_duration)]
+    patience: Duration,
     #[command(flatten)]
     rates: Rates,
     #[command(flatten)]
@@ -174,10 +176,10 @@ fn load(args: &LoadArgs) -> Result<()> {
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
 
-    let workload = Workload { patience: *args.patience, ..args.rates.applied_to(Workload::FULL) };
+    let workload = Workload { patience: args.patience, ..args.rates.applied_to(Workload::FULL) };
     let (load, end) =
-        (Load::start(&file, shards, Detours::new(), credentials, workload), Instant::now() + *args.duration);
-    eprintln!("loading {} for {}", file.name, args.duration);
+        (Load::start(&file, shards, Detours::new(), credentials, workload), Instant::now() + args.duration);
+    eprintln!("loading {} for {}", file.name, humantime::format_duration(args.duration));
     while Instant::now() < end && !interrupted.load(Ordering::Relaxed) {
         thread::sleep(Duration::from_millis(50));
     }

@@ -53,7 +53,7 @@ pub struct Clients {
     #[arg(long, requires = "generators")]
     pub pin: bool,
     /// The least time between two turns of a generator. What falls due in between waits, and the wait is counted
-    #[arg(long, default_value = "100us", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "100us", value_parser = edkv_cluster::parse_duration)]
     pub turn: Duration,
     /// The zone that the clients are in [default: each in its shard's home zone]
     #[arg(long)]

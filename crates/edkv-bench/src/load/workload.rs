@@ -45,7 +45,7 @@ pub struct Workload {
     #[arg(long, default_value = "3s", value_parser = whole_seconds)]
     pub warm_up: u32,
     /// An answer that takes longer than this is a miss
-    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2s", value_parser = edkv_cluster::parse_duration)]
     pub timeout: Duration,
     /// Fixes the times, kinds and keys of the requests
     #[arg(long, default_value_t = 1)]
@@ -127,7 +127,7 @@ impl Workload {
 }
 
 fn whole_seconds(text: &str) -> anyhow::Result<u32> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = edkv_cluster::parse_duration(text)?;
     anyhow::ensure!(duration.subsec_nanos() == 0, "results are kept by the second: give whole seconds");
     Ok(duration.as_secs().try_into()?)
 }

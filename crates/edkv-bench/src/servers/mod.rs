@@ -44,7 +44,7 @@ pub struct Setup {
     #[arg(long, default_value = "4-8ms")]
     pub rtt: Rtt,
     /// edkv's lease, with eight heartbeats to it [default: that of a cluster file]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = edkv_cluster::parse_duration)]
     pub lease: Option<Duration>,
     /// Threads in each node of edkv and of the floor [default: for the floor, by the rate; for edkv, its own choice if a
     /// zone has one node, and otherwise the nodes share half of the cores]

@@ -43,7 +43,7 @@ pub(crate) struct Args {
     #[arg(long, default_value = "6ms")]
     rtt: Rtt,
     /// How long a leader that is cut off goes on serving. A longer lease leaves time to lose a put by hand
-    #[arg(long, value_name = "TIME", default_value = "200ms", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "200ms", value_parser = edkv_cluster::parse_duration)]
     lease: Duration,
     /// The zones that shards are at home in, such as a,b [default: all]
     #[arg(long, value_delimiter = ',', value_name = "ZONES")]

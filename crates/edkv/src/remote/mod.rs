@@ -46,7 +46,7 @@ pub(crate) struct Remote {
     #[arg(value_parser = address)]
     addr: Vec<String>,
     /// How long to wait for a leader or a verdict
-    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = edkv_cluster::parse_duration)]
     pub(crate) timeout: Duration,
     /// Print one JSON object on stdout, for failures too
     #[arg(long)]

@@ -33,7 +33,7 @@ struct Refounding {
     #[arg(long)]
     yes: bool,
     /// How long to wait for the shards to be copied to their other nodes, and to serve
-    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = edkv_cluster::parse_duration)]
     wait: Duration,
 }
 

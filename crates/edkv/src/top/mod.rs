@@ -25,7 +25,7 @@ const FRAME: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// How often to ask the nodes
-    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = edkv_cluster::parse_duration)]
     every: Duration,
     #[command(flatten)]
     remote: Remote,

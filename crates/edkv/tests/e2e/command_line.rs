@@ -3,7 +3,7 @@
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Cluster, wait_for};
+use edkv_lab::{Cluster, Options, wait_for};
 use serde_json::Value;
 
 use crate::support::{EDKV, address, complaint, ready_to_lose, small, start};
@@ -46,6 +46,17 @@ fn a_key_is_put_synced_read_and_deleted() -> Result<()> {
     assert!(edkv(&cluster, "sync trip", 2)?.stderr.contains("malformed receipt"));
     assert_eq!(json(&cluster, "fate 1-0-1-1", 2)?["error"], "rejected");
     Ok(())
+}
+
+#[test]
+fn the_longest_time_that_can_be_written_means_for_ever() -> Result<()> {
+    let for_ever = format!("{}s", u64::MAX);
+    let cluster = start(Options { env: vec![("EDKV_LINGER".into(), for_ever.clone())], ..small() })?;
+    for line in [format!("config set window.age {for_ever}"), "put k v --durable".into(), "status".into()] {
+        edkv(&cluster, &format!("{line} --timeout {for_ever}"), 0)?;
+    }
+    edkv(&cluster, &format!("put k v --ttl {for_ever}"), 0)?;
+    cluster.check_none_exited()
 }
 
 #[test]
