@@ -109,6 +109,13 @@ impl Node {
         Usage::of(self.pid().with_context(|| format!("{} is not running", self.id))?)
     }
 
+    /// The most resident memory that its process has had, in bytes.
+    pub fn peak_memory(&self) -> Result<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid().context("it is not running")?))?;
+        let kib = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next());
+        Ok(kib.context("/proc's status has no peak")?.parse::<u64>()? << 10)
+    }
+
     /// All that it has printed, over all its runs.
     pub fn log(&self) -> String {
         String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into_owned()
