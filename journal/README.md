@@ -94,6 +94,7 @@ Each page begins where the one before fell short.
 - [One role for a node](one-role-for-a-node.md): why a true `CLUSTER SLOTS` hid two thirds of the keys.
 - [What `CLUSTER INFO` says](what-cluster-info-says.md): silence means failure, and a third state keeps ioredis connecting.
 - [An audit log that cannot be flooded](audit-log.md): an allowance for each kind of line, and one guess for each connection.
+- [One list of scenarios for both clients](one-list-for-both-clients.md): and a Python sync that pipelines, with one timeout for all its shards.
 - [Where strangers wait](where-strangers-wait.md): passwords and TLS are dealt with off the path of a put.
 
 ## Measuring

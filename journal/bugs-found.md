@@ -516,3 +516,10 @@ Found by trying an operator's slips on real nodes. Held by the tests in `e2e/set
 ## Node: one `MULTI` had 256 guesses at the administrator's password
 
 See [An audit log that cannot be flooded](audit-log.md#one-guess-for-each-connection). Found by review. Held by `a_connection_gets_one_guess_however_it_batches_them`.
+
+## Clients: slow syncs and herds in Python, and panics on the longest times
+
+See [One list of scenarios for both clients](one-list-for-both-clients.md). The command line panicked too, on `--timeout 18446744073709551615s`. Every flag and setting that is a time
+now passes through one parser, which takes anything over a century for a century.
+
+Found by review. Held by `clients/scenarios.txt` and `the_longest_time_that_can_be_written_means_for_ever`.

@@ -1,9 +1,8 @@
-//! What a client sends, and when it sends it again.
+//! The order of pipelined calls, and what they may cost.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_client::{Cause, Client, Error, ErrorReply, Fate, Options, Put, Reply};
+use edkv_client::{Cause, Client, Error, ErrorReply, Options, Put, Reply};
 
 use crate::fake::{Fake, X, Y, Z, patient, receipt};
 
@@ -112,34 +111,6 @@ async fn after_a_broken_connection_reads_are_sent_again_and_writes_are_unknown()
 }
 
 #[tokio::test]
-async fn a_durable_write_in_doubt_is_not_sent_again_but_a_durable_read_is() {
-    let (mut fake, client) = Fake::with_client(patient()).await;
-    let (del, get) = (client.del_durable(X), client.get_durable(X));
-    fake.expect("a", &["ED.DEL", X, "DURABLE"]).await.fail("UNKNOWN stepped down");
-    fake.expect("a", &["ED.GET", X, "DURABLE"]).await.fail("UNKNOWN stepped down");
-    fake.expect("a", &["ED.GET", X, "DURABLE"]).await.succeed("0-2-1");
-    assert!(matches!(del.await, Err(Error::Unknown { .. })));
-    get.await.unwrap();
-}
-
-#[tokio::test]
-async fn a_sync_without_a_verdict_is_asked_again_from_the_same_receipt() {
-    let (mut fake, client) = Fake::with_client(patient()).await;
-    let sync = client.sync(receipt("1-1-5"));
-    fake.expect_about("ED.SYNC", "1-1-5").await.fail("TIMEOUT no verdict");
-    drop(fake.expect_about("ED.SYNC", "1-1-5").await);
-    fake.expect_about("ED.SYNC", "1-1-5").await.fail("LOST 1 4 f-1-2-5 words");
-    let Err(Error::Lost(lost)) = sync.await else { panic!("it was lost") };
-    assert_eq!((lost.losses[0].last_index, lost.losses[0].resume), (4, receipt("1-2-5")));
-
-    let fates = (client.fate(receipt("1-1-4")), client.fate(receipt("1-1-5")));
-    fake.expect_about("ED.FATE", "1-1-4").await.raw(b"+DURABLE\r\n");
-    fake.expect_about("ED.FATE", "1-1-5").await.fail("LOST 1 4 f-1-2-5 words");
-    assert_eq!(fates.0.await.unwrap().value, Fate::Durable);
-    assert_eq!(fates.1.await.unwrap().value, Fate::Lost(lost.losses[0]));
-}
-
-#[tokio::test]
 async fn a_waiting_call_holds_up_neither_puts_nor_other_shards_syncs() {
     let (mut fake, client) = Fake::with_client(patient()).await;
     let _stuck_sync = client.sync(receipt("0-1-1"));
@@ -193,22 +164,10 @@ async fn each_shard_has_its_own_bounded_backlog() {
 }
 
 #[tokio::test]
-async fn hopeless_calls_are_rejected_without_being_sent() {
-    let (fake, client) = Fake::with_client(patient()).await;
-    assert!(matches!(client.put(X, vec![0; 8 << 20]).await, Err(Error::Rejected(_))));
-    assert!(matches!(client.sync(receipt("2-1-1")).await, Err(Error::Rejected(_))));
-    assert_eq!(fake.dialled(), ["c"]);
-}
-
-#[tokio::test]
-async fn advertised_addresses_can_be_mapped() {
-    let mut fake = Fake::start().await;
-    let proxy = fake.address("b");
-    let options = Options { dial: Arc::new(move |_| proxy.clone()), ..patient() };
-    let client = Client::connect_with([fake.address("c")], options).await.unwrap();
-    let put = client.put(X, "1");
-    fake.expect("b", &["ED.SET"]).await.succeed("0-1-1");
-    assert_eq!(put.await.unwrap().node.id, "a");
+async fn a_failure_to_connect_names_the_seed() {
+    // Nothing listens on port 1.
+    let Err(Error::Connect(why)) = Client::connect(["127.0.0.1:1"]).await else { panic!("it connected") };
+    assert!(why.contains("127.0.0.1:1"), "{why}");
 }
 
 #[tokio::test]

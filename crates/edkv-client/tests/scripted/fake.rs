@@ -1,6 +1,7 @@
-//! Nodes `a`, `b` and `c`, with two shards. They describe the cluster by themselves, and pass every keyed command on to
-//! the test.
+//! Nodes `a`, `b` and `c`, which hold every shard. They describe the cluster by themselves, and pass every keyed command
+//! on to the test.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 /// Longer than anything takes on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
-/// Keys of shard 0, and one of shard 1.
+/// Keys of shard 0, and one of shard 1, if there are two.
 pub(crate) const X: &str = "{bar}x";
 pub(crate) const Y: &str = "{bar}y";
 pub(crate) const Z: &str = "{foo}z";
@@ -29,7 +30,13 @@ struct World {
     nodes: Vec<NodeInfo>,
     shards: Vec<ShardInfo>,
     /// These nodes accept connections and say nothing, like a paused process.
-    silent: Vec<String>,
+    paused: Vec<String>,
+    /// These nodes close a connection at its next request.
+    crashed: Vec<String>,
+    /// The commands that are answered without the test, each with its reply.
+    always: BTreeMap<String, String>,
+    /// How often a node has been asked for the list of every shard.
+    whole_maps: usize,
     /// The node of every connection so far.
     dialled: Vec<String>,
     to_test: mpsc::UnboundedSender<Asked>,
@@ -37,8 +44,8 @@ struct World {
 
 /// A command that awaits its reply. Dropping it closes its connection.
 pub(crate) struct Asked {
-    node: String,
-    args: Vec<String>,
+    pub(crate) node: String,
+    pub(crate) args: Vec<String>,
     pub(crate) connection: usize,
     reply: oneshot::Sender<Vec<u8>>,
 }
@@ -54,16 +61,17 @@ pub(crate) fn receipt(short: &str) -> Receipt {
 }
 
 impl Fake {
-    /// Node `a` leads both shards.
-    pub(crate) async fn start() -> Self {
+    /// Node `a` leads every shard.
+    pub(crate) async fn start(shards: u32) -> Self {
         let (to_test, asked) = mpsc::unbounded_channel();
         let ids = ["a", "b", "c"].map(String::from);
         let shard = |shard| {
-            let (slots, leader) = (slots_of(shard, 2), Some("a".into()));
+            let (slots, leader) = (slots_of(shard, shards), Some("a".into()));
             ShardInfo { shard, slots, epoch: 1, leader, home_zone: "a".into(), replicas: ids.to_vec() }
         };
-        let shards = vec![shard(0), shard(1)];
-        let world = World { nodes: Vec::new(), shards, silent: Vec::new(), dialled: Vec::new(), to_test };
+        let shards = (0..shards).map(shard).collect();
+        let (nodes, paused, crashed, always, dialled) = Default::default();
+        let world = World { nodes, shards, paused, crashed, always, whole_maps: 0, dialled, to_test };
         let fake = Self { world: Arc::new(Mutex::new(world)), asked };
         for id in &ids {
             fake.add_node(id).await;
@@ -72,7 +80,7 @@ impl Fake {
     }
 
     pub(crate) async fn with_client(options: Options) -> (Self, Client) {
-        let fake = Self::start().await;
+        let fake = Self::start(2).await;
         let client = Client::connect_with([fake.address("c")], options).await.unwrap();
         (fake, client)
     }
@@ -105,8 +113,24 @@ impl Fake {
         (shard.leader, shard.epoch) = (Some(id.into()), shard.epoch + 1);
     }
 
-    pub(crate) fn silence(&self, id: &str) {
-        self.world.lock().silent.push(id.into());
+    pub(crate) fn pause(&self, id: &str) {
+        self.world.lock().paused.push(id.into());
+    }
+
+    pub(crate) fn crash(&self, id: &str) {
+        self.world.lock().crashed.push(id.into());
+    }
+
+    pub(crate) fn always(&self, command: &str, reply: &str) {
+        self.world.lock().always.insert(command.into(), format!("{reply}\r\n"));
+    }
+
+    pub(crate) fn whole_maps(&self) -> usize {
+        self.world.lock().whole_maps
+    }
+
+    pub(crate) fn try_next(&mut self) -> Option<Asked> {
+        self.asked.try_recv().ok()
     }
 
     pub(crate) fn dialled(&self) -> Vec<String> {
@@ -181,8 +205,11 @@ async fn read_requests(
             let args: Vec<_> = request.args.iter().map(|arg| String::from_utf8_lossy(arg).into_owned()).collect();
             inbox.drain(..request.wire.len());
             holds &= args != ["ED.HOLD", "0"];
-            let world = world.lock();
-            if !world.silent.contains(&node) {
+            let mut world = world.lock();
+            if world.crashed.contains(&node) {
+                return;
+            }
+            if !world.paused.contains(&node) {
                 let (reply, promise) = oneshot::channel();
                 let _ = owed.send(promise);
                 world.serve(Asked { node: node.clone(), args, connection, reply }, holds);
@@ -192,7 +219,7 @@ async fn read_requests(
 }
 
 impl World {
-    fn serve(&self, asked: Asked, holds: bool) {
+    fn serve(&mut self, asked: Asked, holds: bool) {
         let mut out = Writer::default();
         match asked.args[0].as_str() {
             "ED.HOLD" => out.ok(),
@@ -201,10 +228,17 @@ impl World {
                 self.nodes.iter().for_each(|node| node.encode(&mut out));
             }
             "ED.SHARDS" => {
-                out.array(self.shards.len());
-                self.shards.iter().for_each(|shard| shard.encode(&mut out));
+                let mut rows: Vec<_> =
+                    asked.args[1..].iter().map(|it| &self.shards[it.parse::<usize>().unwrap()]).collect();
+                if rows.is_empty() {
+                    rows.extend(&self.shards);
+                    self.whole_maps += 1;
+                }
+                out.array(rows.len());
+                rows.iter().for_each(|shard| shard.encode(&mut out));
             }
             _ if holds => out.error("ERR this connection never said ED.HOLD 0"),
+            command if self.always.contains_key(command) => out.raw(self.always[command].as_bytes()),
             _ => return drop(self.to_test.send(asked)),
         }
         asked.raw(out.as_bytes());

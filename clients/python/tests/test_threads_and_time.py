@@ -1,0 +1,34 @@
+"""What `clients/scenarios.txt` cannot arrange: a minute that passes, and threads that cannot be started."""
+
+import time
+import unittest
+from unittest import mock
+
+from edkv._map import Map
+from edkv._threads import side_by_side
+
+
+class OneShard:
+    """A pool to nodes that are each named by a letter, which is also the address. The first one leads."""
+
+    nodes = "abc"
+
+    def call(self, address, questions, give_up):
+        ids = [node.encode() for node in self.nodes]
+        return [[[node, node, node] for node in ids], [[0, 0, 0, 1, ids[0], b"a", ids]]]
+
+
+class Tests(unittest.TestCase):
+    def test_a_client_that_meets_no_trouble_still_hears_of_its_leaders_new_followers(self):
+        pool = OneShard()
+        known = Map(["a"], pool, suspect_after=1, dial=str)
+        pool.nodes = "ade"
+        with mock.patch("time.monotonic", return_value=time.monotonic() + 3600):
+            known.refresh("a")
+        self.assertEqual(known.shards[0].replicas, ("a", "d", "e"))
+
+    def test_work_is_done_though_no_thread_can_be_started(self):
+        done = []
+        with mock.patch("threading.Thread.start", side_effect=RuntimeError):
+            side_by_side(done.append, range(3))
+        self.assertEqual(done, [0, 1, 2])

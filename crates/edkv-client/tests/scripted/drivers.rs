@@ -1,0 +1,154 @@
+//! Making a scenario's calls, with either client. `clients/python/tests/scenario_driver.py` is the other half.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Write};
+use std::ops::Range;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use edkv_client::{Client, Error, Fate, Options, Put, Receipt, Reply, Scope};
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::fake::receipt;
+
+const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python");
+
+/// Takes `NAME began` once later calls are sure to come after that one, and `NAME OUTCOME` when it ends.
+type Said = UnboundedSender<String>;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Language {
+    Rust,
+    Python,
+}
+
+pub(crate) enum Driver {
+    Rust(Client, Scope, Said),
+    Python(Child),
+}
+
+impl Driver {
+    pub(crate) async fn connect(language: Language, options: &BTreeMap<String, String>, said: Said) -> Self {
+        if let Language::Python = language {
+            let mut python = Command::new(format!("{PYTHON}/python"));
+            python.arg(format!("{PYTHON}/tests/scenario_driver.py"));
+            python.args(options.iter().map(|(name, value)| format!("{name}={value}")));
+            let mut child = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+            std::thread::spawn(move || lines.map_while(Result::ok).try_for_each(|line| said.send(line)));
+            return Self::Python(child);
+        }
+        let time = |name: &str| options[name].parse().map_or(Duration::MAX, Duration::from_secs_f64);
+        let dial = options.get("dial").cloned();
+        let seeds = options["seeds"].split(',');
+        let options = Options {
+            timeout: time("timeout"),
+            reply_timeout: time("reply_timeout"),
+            suspect_after: time("suspect_after"),
+            dial: Arc::new(move |address| dial.clone().unwrap_or(address.to_owned())),
+            ..Options::default()
+        };
+        let client = Client::connect_with(seeds, options).await.unwrap();
+        Self::Rust(client.clone(), client.scope(), said)
+    }
+
+    pub(crate) fn begin(&mut self, name: &str, call: &[&str]) {
+        let (name, call) = (name.to_owned(), call.join(" "));
+        match self {
+            Self::Python(child) => writeln!(child.stdin.as_mut().unwrap(), "{name} {call}").unwrap(),
+            Self::Rust(client, scope, said) => {
+                let (client, scope, said) = (client.clone(), scope.clone(), said.clone());
+                // The runtime has one thread, so nobody reads `began` until the call first waits.
+                tokio::spawn(async move {
+                    said.send(format!("{name} began"))?;
+                    let outcome = make(&client, &scope, &call.split(' ').collect::<Vec<_>>()).await;
+                    said.send(format!("{name} {}", outcome.unwrap_or_else(describe)))
+                });
+            }
+        }
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        if let Self::Python(child) = self {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}
+
+async fn make(client: &Client, scope: &Scope, call: &[&str]) -> Result<String, Error> {
+    Ok(match *call {
+        ["put", key, value, ref ttl @ ..] => {
+            let ttl = ttl.first().map(|ttl| Duration::from_secs_f64(ttl.parse().unwrap()));
+            short(client.put_with(key, value, Put { ttl, durable: false }).await?.receipt)
+        }
+        ["put_zeros", key, length] => short(client.put(key, vec![0; length.parse().unwrap()]).await?.receipt),
+        [get @ ("get" | "get_durable"), key] => {
+            let answer = if get == "get" { client.get(key) } else { client.get_durable(key) }.await?;
+            format!("{} {}", answer.value.unwrap().escape_ascii(), short(answer.receipt))
+        }
+        [del @ ("del" | "del_durable"), key] => {
+            let answer = if del == "del" { client.del(key) } else { client.del_durable(key) }.await?;
+            format!("{} {}", if answer.value { "existed" } else { "absent" }, short(answer.receipt))
+        }
+        ["mark", key] => short(client.mark(key).await?.receipt),
+        ["sync", from] => short(client.sync(receipt(from)).await?.receipt),
+        ["fate", about] => fate(Some(client.fate(receipt(about)).await?.value == Fate::Durable)).to_owned(),
+        ["command", name, key, argument] => match client.command(name, key, &[argument.as_bytes()]).await?.value {
+            Reply::Int(number) => number.to_string(),
+            other => format!("{other:?}"),
+        },
+        _ => make_in_scope(scope, call).await.map(|()| "ok".to_owned())?,
+    })
+}
+
+async fn make_in_scope(scope: &Scope, call: &[&str]) -> Result<(), Error> {
+    match *call {
+        ["scope.put", key] => scope.put(key, "1").await.map(drop),
+        ["scope.get", key] => scope.get(key).await.map(drop),
+        ["scope.del", key] => scope.del(key).await.map(drop),
+        ["scope.mark", key] => scope.mark(key).await.map(drop),
+        ["scope.mark_all"] => scope.mark_all().await,
+        ["scope.sync"] => scope.sync().await,
+        ["scope.adopt", receipts, ref history @ ..] => {
+            let history = history.first().map_or(0xf, |history| history.parse().unwrap());
+            let [shards, epoch, indexes] = &receipts.split('-').map(numbers).collect::<Vec<_>>()[..] else { panic!() };
+            for shard in shards.clone() {
+                let first = Receipt { history, shard: shard as u32, epoch: epoch.start, index: 0 };
+                indexes.clone().for_each(|index| scope.adopt(Receipt { index, ..first }));
+            }
+            Ok(())
+        }
+        _ => panic!("there is no call {call:?}"),
+    }
+}
+
+/// `first..end`, or one number.
+fn numbers(text: &str) -> Range<u64> {
+    let mut bounds = text.split("..").map(|number| number.parse().unwrap());
+    let first = bounds.next().unwrap();
+    first..bounds.next().unwrap_or(first + 1)
+}
+
+pub(crate) fn short(Receipt { shard, epoch, index, .. }: Receipt) -> String {
+    format!("{shard}-{epoch}-{index}")
+}
+
+fn fate(survived: Option<bool>) -> &'static str {
+    survived.map_or("undecided", |survived| if survived { "safe" } else { "gone" })
+}
+
+fn describe(error: Error) -> String {
+    let lost = match error {
+        Error::Lost(lost) => lost,
+        Error::Unavailable { .. } | Error::Connect(_) => return "unavailable".to_owned(),
+        Error::Unknown { .. } => return "unknown".to_owned(),
+        Error::Rejected(_) => return "rejected".to_owned(),
+    };
+    let cuts = lost.losses.iter().map(|cut| format!("lost {} {} {}", cut.epoch, cut.last_index, short(cut.resume)));
+    let runs = lost.operations.chunk_by(|one, next| one.survived == next.survived);
+    let runs = runs.map(|run| format!("{} {}", run.len(), fate(run[0].survived)));
+    cuts.chain(lost.truncated.then(|| "truncated".to_owned())).chain(runs).collect::<Vec<_>>().join(", ")
+}
