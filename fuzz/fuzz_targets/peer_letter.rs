@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_log::{Batch, Log, MemDisk, Options, Owner, Witness, open};
-use edkv_node::shard::{Letter, Now, Output, Question, Shard, Start, Target, Wait};
+use edkv_node::shard::{FirstReplica, create_replicas, Letter, Now, Output, Question, Shard, Start, Target, Wait};
 use edkv_wire::resp::Writer;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
-/// Three founders, and one that waits to be added.
+/// Three first members, and one that waits to be added.
 const NODES: u32 = 4;
 const MAX_MOVES: usize = 40;
 const FURTHEST_TAMPERING: usize = 24;
@@ -98,13 +98,17 @@ impl Machine {
     fn start(node: NodeId, disk: MemDisk, tmpfs: MemDisk, now: Now) -> Self {
         let (owner, seed) = (Owner { cluster: "fuzz".into(), node: node.0 }, now.time.0 + u64::from(node.0));
         let options = Options { segment_bytes: 4096, ..Options::default() };
-        let (log, recovered) = open(Arc::new(disk.clone()), Witness::on(&tmpfs), &owner, options, seed).unwrap();
+        let open = |seed| open(Arc::new(disk.clone()), Witness::on(&tmpfs), &owner, options, seed).unwrap();
+        if node.0 < NODES - 1 && edkv_log::is_blank(&disk).unwrap() {
+            let replica = FirstReplica { shard: 0, voters: (0..NODES - 1).map(NodeId).collect(), chunks: Vec::new() };
+            create_replicas(&mut open(!seed).0, ed_raft::History(1), [replica]).unwrap();
+        }
+        let (log, recovered) = open(seed);
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed };
-        let founders = (0..NODES - 1).map(NodeId).filter(|_| node.0 < NODES - 1).collect();
         // With no buffer, a follower that misses anything needs a snapshot.
         let config = Config { buffer_bytes: 0, ..Config::default() };
         let mut shard =
-            Shard::recover(Start { shard: 0, node, founders, config, boot }, Some(&recovered), || now).unwrap();
+            Shard::recover(Start { shard: 0, node, config, boot }, Some(&recovered), || now).unwrap();
         shard.set_home(NodeId(0));
         Self { shard, log, disk, tmpfs }
     }

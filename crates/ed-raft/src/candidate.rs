@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use crate::local::Local;
-use crate::{Body, Canvass, Header, NodeId, Standing, Status, Time, WriteId};
+use crate::{Body, Canvass, Header, NodeId, Standing, Time, WriteId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
@@ -13,8 +13,6 @@ pub(crate) struct Candidate {
     /// Its own vote counts once this write is on disk.
     own_vote: WriteId,
     votes: BTreeMap<NodeId, Standing>,
-    /// Whether it or any of those voters has a log that shows the group to be founded.
-    is_founded: bool,
     /// When to ask again those that have not voted.
     pub(crate) canvass_at: Time,
 }
@@ -30,16 +28,14 @@ impl Candidate {
             own_vote = local.disk.write_for(&local.hard);
         }
         local.await_campaign(now);
-        let is_founded = local.log.is_founded();
-        let mut candidate = Self { pre, own_vote, votes: BTreeMap::new(), is_founded, canvass_at: now };
+        let mut candidate = Self { pre, own_vote, votes: BTreeMap::new(), canvass_at: now };
         candidate.canvass(local, now);
         candidate
     }
 
     pub(crate) fn canvass(&mut self, local: &mut Local, now: Time) {
         self.canvass_at = now + local.config.heartbeat;
-        let is_founding = local.log.ledger().history().is_none();
-        let canvass = Canvass { pre: self.pre, last: local.log.last(), release: local.hard.release, is_founding };
+        let canvass = Canvass { pre: self.pre, last: local.log.last(), release: local.hard.release };
         let undecided = |id: &NodeId| *id != local.id && !self.votes.contains_key(id);
         let voters: Vec<NodeId> = local.log.roster().voters().map(|member| member.id).filter(undecided).collect();
         for voter in voters {
@@ -49,7 +45,6 @@ impl Candidate {
 
     pub(crate) fn on_vote(&mut self, voter: Header) {
         self.votes.insert(voter.from, voter.standing);
-        self.is_founded |= voter.history.is_some();
     }
 
     /// Whether a quorum has voted for it. If only lost disks keep it from leading, it notes that for its host.
@@ -64,11 +59,9 @@ impl Candidate {
         }
 
         // A vote by all is safe because whoever holds a durable entry could have refused. But if half of the disks have
-        // lost their data, nobody may hold that entry any more. An empty disk counts as lost once the group is founded.
+        // lost their data, nobody may hold that entry any more.
         let statuses = roster.voters().filter_map(|member| vote_of(member.id)).map(|standing| standing.status);
-        let is_loss =
-            |status: &Status| if self.is_founded { status.has_forgotten() } else { *status == Status::Damaged };
-        local.interregnum.data_lost = 2 * statuses.filter(is_loss).count() >= roster.voters().count();
+        local.interregnum.data_lost = 2 * statuses.filter(|it| it.has_forgotten()).count() >= roster.voters().count();
         !local.interregnum.data_lost
     }
 }
@@ -78,11 +71,9 @@ impl Candidate {
 pub(crate) fn consider(local: &mut Local, candidate: Header, canvass: Canvass) -> bool {
     let name = (candidate.from, candidate.standing.incarnation);
     let is_free = canvass.pre || local.hard.vote.is_none_or(|vote| vote == name);
-    // One that waits to be added knows that the group exists, though it holds nothing with which to veto a second.
-    let is_second_founding = canvass.is_founding && local.log.roster().members().is_empty();
     // One that is retiring helps only with a handover. Any other term that needed its vote would soon end in a cut.
     let is_leaving = canvass.pre && local.retiring;
-    if !is_free || is_second_founding || is_leaving || canvass.last < local.log.last() {
+    if !is_free || is_leaving || canvass.last < local.log.last() {
         return false;
     }
     if !canvass.pre {

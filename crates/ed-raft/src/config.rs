@@ -13,9 +13,6 @@ pub struct Config {
     pub stagger: Duration,
     /// Whether this replica campaigns before the others, because the host would rather see it lead.
     pub favoured: bool,
-    /// Whether it may campaign with an empty log, and so found the group. A host that is not yet sure that the group is
-    /// new holds this back.
-    pub may_found: bool,
     /// The bound on speculation.
     pub window: Window,
     /// The most entry bytes in one message or write, unless a single entry is larger.
@@ -70,7 +67,6 @@ impl Default for Config {
             heartbeat: Duration::from_millis(25),
             stagger: Duration::from_millis(50),
             favoured: false,
-            may_found: true,
             window: Window::default(),
             batch_bytes: 256 << 10,
             in_flight_bytes: 2 << 20,

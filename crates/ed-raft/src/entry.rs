@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Roster, Term};
+use crate::{Roster, Term};
 
 /// The host's part of an entry. The protocol never looks inside.
 pub type Data = Arc<[u8]>;
@@ -25,16 +25,11 @@ pub enum Payload {
     Data(#[serde(with = "as_bytes")] Data),
     /// The first entry of every term. Once committed, it begins an epoch.
     Settle {
-        /// Drawn by the group's first leader, and repeated by the others.
-        history: History,
         /// How the epoch before it in the log ended.
         previous: Ending,
     },
     /// The whole roster, after an admission or a change of members. It holds from the moment it is in a log.
     Roster(Box<Roster>),
-    /// Every founder has joined, so from here on an empty disk is a loss. Nothing commits before this does, and the
-    /// first commit needs every founder: each of them holds this entry, even one that never hears of a commit.
-    Founded,
 }
 
 /// How an epoch ended.
@@ -54,7 +49,7 @@ impl Entry {
     pub fn size(&self) -> u64 {
         match &self.payload {
             Payload::Data(data) => Self::OVERHEAD + data.len() as u64,
-            Payload::Settle { .. } | Payload::Roster(_) | Payload::Founded => Self::OVERHEAD,
+            Payload::Settle { .. } | Payload::Roster(_) => Self::OVERHEAD,
         }
     }
 

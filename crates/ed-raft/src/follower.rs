@@ -55,9 +55,6 @@ impl Follower {
         local.log.commit_to(append.commit.min(self.held));
         // Otherwise the answer goes when the entries are flushed, which is all that the leader is waiting to hear.
         self.owes_answer |= is_heartbeat || self.held <= local.disk.flushed();
-        if self.held == local.log.last().index {
-            local.join_founding();
-        }
         local.try_prove();
     }
 

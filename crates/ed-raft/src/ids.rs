@@ -37,7 +37,7 @@ number! {
     Incarnation(u64)
 }
 number! {
-    /// A random name given to a group's log at its birth. A group that is wiped and founded again has another.
+    /// A random name given to a group's log at its birth. A group that is wiped and created again has another.
     History(u64)
 }
 number! {

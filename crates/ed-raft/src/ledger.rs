@@ -10,7 +10,9 @@ use crate::{Ending, Entry, History, Index, Payload, Position, Roster, Term};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ledger {
     last: Position,
+    /// `None` on a replica that has stored nothing.
     history: Option<History>,
+    refounded_in: Option<Term>,
     /// Every epoch there has been, oldest first.
     epochs: Vec<Epoch>,
     roster: Roster,
@@ -72,19 +74,20 @@ pub enum SyncError {
 }
 
 impl Ledger {
-    pub(crate) fn founding(roster: Roster) -> Self {
-        Self { roster, ..Self::default() }
+    /// A group's first snapshot. It stands at index 1, so that no log can be extended without it, and in no epoch.
+    pub(crate) fn initial(history: History, roster: Roster) -> Self {
+        Self { last: Position { term: Term(0), index: Index(1) }, history: Some(history), roster, ..Self::default() }
     }
 
     /// A history that begins at `first`, after index 1, so with state that no entry of it made.
     pub(crate) fn refounding(history: History, first: Position, roster: Roster) -> Self {
         let epochs = vec![Epoch { term: first.term, first: first.index, ending: None }];
-        Self { last: first, history: Some(history), epochs, roster }
+        Self { last: first, history: Some(history), refounded_in: Some(first.term), epochs, roster }
     }
 
     /// The term in which this history began, if it was by [`Replica::refound`](crate::Replica::refound).
     pub fn refounded_in(&self) -> Option<Term> {
-        self.epochs.first().filter(|epoch| epoch.first > Index(1)).map(|epoch| epoch.term)
+        self.refounded_in
     }
 
     /// The last committed entry.
@@ -97,7 +100,7 @@ impl Ledger {
         self.last.term
     }
 
-    /// The group's history, once anything has committed.
+    /// The group's history, unless this replica has stored nothing.
     pub fn history(&self) -> Option<History> {
         self.history
     }
@@ -147,10 +150,9 @@ impl Ledger {
     pub(crate) fn commit(&mut self, entry: &Entry) {
         self.last = Position { term: entry.term, index: self.last.index + 1 };
         match &entry.payload {
-            Payload::Data(_) | Payload::Founded => {}
+            Payload::Data(_) => {}
             Payload::Roster(roster) => self.roster.clone_from(roster),
-            Payload::Settle { history, previous } => {
-                self.history = Some(*history);
+            Payload::Settle { previous } => {
                 if let Some(ended) = self.epochs.last_mut() {
                     ended.ending = Some(*previous);
                 }

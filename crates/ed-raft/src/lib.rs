@@ -37,10 +37,10 @@
 //! 5. Tell the truth in [`Boot`], and let nobody send a [`Replica::will`] while its process can still run.
 //!
 //! ```
-//! use ed_raft::{Boot, Config, Fate, NodeId, Passage, Replica, Stored, Time};
+//! use ed_raft::{Boot, Config, Fate, History, NodeId, Passage, Replica, Stored, Time};
 //!
 //! let (me, mut now) = (NodeId(0), Time::ZERO);
-//! let mut disk = Stored::founding([me]);
+//! let mut disk = Stored::initial(History(1), [me]);
 //! let boot = Boot { disk_incarnation: 1, loss: None, seed: 7 };
 //! let mut replica = Replica::start(me, Config::default(), disk.clone(), boot, now);
 //! let mut collect = |replica: &mut Replica, now| {

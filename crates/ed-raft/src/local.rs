@@ -57,8 +57,8 @@ impl Local {
     pub(crate) fn start(id: NodeId, config: Config, stored: Stored, boot: Boot, now: Time) -> Self {
         let mut rng = fastrand::Rng::with_seed(boot.seed);
         let stored_hard = stored.hard;
+        let hard = HardState::at_start(&stored, boot, Incarnation(rng.u64(..)), config.lease);
         let log = Log::restore(stored);
-        let hard = HardState::at_start(stored_hard, boot, Incarnation(rng.u64(..)), config.lease);
         let mut local = Self {
             id,
             hard,
@@ -102,7 +102,7 @@ impl Local {
     pub(crate) fn refound(&mut self, now: Time, term: Term) -> History {
         let first = Position { term: term.max(self.term().next()), index: self.log.last().index.max(Index(1)) + 1 };
         let history = History(self.random());
-        let ledger = Ledger::refounding(history, first, Roster::founding([self.id]));
+        let ledger = Ledger::refounding(history, first, Roster::of_voters([self.id]));
         self.disk.install(ledger.clone(), Index(0));
         self.log = Log::after(ledger);
         self.enter_term(first.term);
@@ -227,30 +227,18 @@ impl Local {
 
     // Standing.
 
-    /// Called when its log is its leader's. While a group is being founded, an empty disk has lost nothing. But the word
-    /// of that may be a late message from long ago, so it counts only if the founding admits this very incarnation.
-    ///
-    /// At any other time only proof ends a known loss: entries may be unflushed, or come from a deposed leader.
-    pub(crate) fn join_founding(&mut self) {
-        if self.admission_in(self.log.roster()).is_some_and(|admission| !self.log.is_founded_by(admission)) {
-            self.end_loss();
-        }
-    }
-
     /// Becomes proved if its admission is both committed and flushed. Having caught up would not be enough: votes and
     /// answers of the earlier incarnation may still be on their way, and only a committed admission defeats them.
+    /// Nothing else ends a known loss: entries may be unflushed, or come from a deposed leader.
     pub(crate) fn try_prove(&mut self) {
-        let admission = self.admission_in(self.log.ledger().roster());
+        let member = self.log.ledger().roster().member(self.id);
+        let admission = member.and_then(|member| member.admitted_at(self.hard.standing.incarnation));
         if let Some(index) = admission.filter(|&index| index <= self.disk.flushed()) {
             self.end_loss();
             if !self.standing().status.has_forgotten() {
                 self.hard.standing.status = Status::Proved(index);
             }
         }
-    }
-
-    fn admission_in(&self, roster: &Roster) -> Option<Index> {
-        roster.member(self.id)?.admitted_at(self.hard.standing.incarnation)
     }
 
     fn end_loss(&mut self) {
@@ -263,23 +251,12 @@ impl Local {
 
     // Messages.
 
-    /// The header for a leader's or a candidate's message.
     pub(crate) fn header(&self) -> Header {
-        self.header_with(self.log.history())
-    }
-
-    fn header_with(&self, history: Option<History>) -> Header {
-        Header { from: self.id, term: self.term(), standing: self.standing(), history }
+        Header { from: self.id, term: self.term(), standing: self.standing(), history: self.log.history() }
     }
 
     pub(crate) fn message(&self, to: NodeId, body: Body) -> Message {
-        let header = match body {
-            Body::Append(_) | Body::Canvass(_) | Body::Release { .. } | Body::Pulse(_) | Body::Farewell => {
-                self.header()
-            }
-            Body::Answer(_) | Body::Vote { .. } | Body::Outdated => self.header_with(self.log.ledger().history()),
-        };
-        Message { to, header, body }
+        Message { to, header: self.header(), body }
     }
 
     /// Queues a message. One that casts or seeks a real vote waits until the term and the vote are on disk.

@@ -86,22 +86,8 @@ impl Log {
         self.items.back().map_or(self.base, |item| Position { term: item.entry.term, index })
     }
 
-    /// The log's history, committed or not.
     pub(crate) fn history(&self) -> Option<History> {
-        self.ledger.history().or_else(|| match self.items.front()?.entry.payload {
-            Payload::Settle { history, .. } => Some(history),
-            _ => None,
-        })
-    }
-
-    /// Whether the log, up to `through`, shows that the group may have served.
-    pub(crate) fn is_founded_by(&self, through: Index) -> bool {
-        let mut items = self.items.iter().take(self.count_to(through));
-        self.commit() > Index(0) || items.any(|item| item.entry.payload == Payload::Founded)
-    }
-
-    pub(crate) fn is_founded(&self) -> bool {
-        self.is_founded_by(self.last().index)
+        self.ledger.history()
     }
 
     /// The entry at `index`, if it is in memory or is the base.

@@ -26,7 +26,7 @@ pub struct Header {
     pub term: Term,
     /// Its incarnation and status.
     pub standing: Standing,
-    /// The history of its log when it leads or canvasses. In a reply, only a history that it knows to be committed.
+    /// The history of its log, unless it has stored nothing.
     pub history: Option<History>,
 }
 
@@ -171,8 +171,6 @@ pub struct Canvass {
     pub last: Position,
     /// The latest release that the candidate knows of.
     pub release: Option<Release>,
-    /// Whether it knows of no commit, so that by winning it might found the group.
-    pub is_founding: bool,
 }
 
 /// The protocol's part of a snapshot on its way to a follower. The host carries it, together with its own data.

@@ -13,7 +13,7 @@ use crate::candidate::{self, Candidate};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::Local;
-use crate::{Answer, Body, Canvass, Header, Index, Message, NodeId, Offer, Outcome, Refusal, Release, Stamp, Time};
+use crate::{Answer, Body, Canvass, Header, Message, NodeId, Offer, Outcome, Refusal, Release, Stamp, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Role {
@@ -24,8 +24,7 @@ pub(crate) enum Role {
 
 impl Role {
     pub(crate) fn step(&mut self, local: &mut Local, now: Time, Message { to, header, body }: Message) {
-        let leaders_commit = if let Body::Append(append) = &body { Some(append.commit) } else { None };
-        if to != local.id || !self.shares_history(local, now, header, leaders_commit) {
+        if to != local.id || !shares_history(local, header) {
             return;
         }
         // A replica with no history listens to anyone, but a release or a pulse counts only within its own.
@@ -73,7 +72,7 @@ impl Role {
     }
 
     pub(crate) fn install(&mut self, local: &mut Local, now: Time, Offer { header, ledger }: Offer) -> bool {
-        self.shares_history(local, now, header, Some(ledger.last().index))
+        shares_history(local, header)
             && self.shares_term(local, now, header)
             && !matches!(self, Self::Leader(_))
             && self.follow(local, now, header).on_snapshot(local, now, ledger)
@@ -122,23 +121,6 @@ impl Role {
             Self::Candidate(_) => self.tally(local, now),
             Self::Leader(leader) => leader.advance_commit(local),
         }
-    }
-
-    /// Whether a message belongs to this replica's history. A committed history ignores any other, terms and all.
-    /// One that never committed here is a founding that failed, and gives way to a leader that has done better.
-    fn shares_history(&mut self, local: &mut Local, now: Time, header: Header, leaders_commit: Option<Index>) -> bool {
-        if header.history.zip(local.log.history()).is_none_or(|(theirs, ours)| theirs == ours) {
-            return true;
-        }
-        if local.log.ledger().history().is_some() {
-            return false;
-        }
-        if leaders_commit.is_some_and(|commit| commit > Index(0) || header.term >= local.term()) {
-            self.stand_down(local, now);
-            local.truncate(Index(0));
-            local.hard.release = None;
-        }
-        true
     }
 
     /// Whether a message is of the current term, after moving on to its term if that is later.
@@ -211,9 +193,7 @@ impl Role {
     }
 
     fn campaign(&mut self, local: &mut Local, now: Time, pre: bool) {
-        let has_log = local.log.last().index > Index(0);
-        let is_eligible = local.log.roster().is_voter(local.id) && (has_log || local.config.may_found);
-        if local.is_bound(now) || (pre && local.retiring) || !is_eligible {
+        if local.is_bound(now) || (pre && local.retiring) || !local.log.roster().is_voter(local.id) {
             *self = Self::Follower(Follower::default());
             return local.await_campaign(now);
         }
@@ -229,4 +209,9 @@ impl Role {
             _ => {}
         }
     }
+}
+
+/// Whether a message belongs to this replica's history. Any other history is ignored, terms and all.
+fn shares_history(local: &Local, header: Header) -> bool {
+    header.history.zip(local.log.history()).is_none_or(|(theirs, ours)| theirs == ours)
 }

@@ -80,9 +80,9 @@ impl Member {
 
 impl Roster {
     /// The roster of a new group: every one a voter, and none yet admitted.
-    pub fn founding(voters: impl IntoIterator<Item = NodeId>) -> Self {
-        let founder = |id| Member { id, voter: true, admission: None };
-        voters.into_iter().fold(Self::default(), |roster, id| roster.with(founder(id)))
+    pub fn of_voters(voters: impl IntoIterator<Item = NodeId>) -> Self {
+        let voter = |id| Member { id, voter: true, admission: None };
+        voters.into_iter().fold(Self::default(), |roster, id| roster.with(voter(id)))
     }
 
     /// Voters and learners.

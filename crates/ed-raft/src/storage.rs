@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Incarnation, Index, Ledger, NodeId, Release, Roster, Standing, Status, Term};
+use crate::{Entry, History, Incarnation, Index, Ledger, NodeId, Release, Roster, Standing, Status, Term};
 
 /// What the host knows about its disk at a start. A disk cannot vouch for itself, so the host needs evidence that is
 /// kept somewhere else, such as a file in memory that every flush updates.
@@ -40,13 +40,14 @@ pub struct HardState {
 
 impl HardState {
     /// The state in which to start. While the disk's incarnation lasts, the standing stays as it was.
-    pub(crate) fn at_start(stored: Option<Self>, boot: Boot, fresh: Incarnation, lease: Duration) -> Self {
+    pub(crate) fn at_start(stored: &Stored, boot: Boot, fresh: Incarnation, lease: Duration) -> Self {
+        let (has_snapshot, stored) = (stored.ledger.history().is_some(), stored.hard);
         let status = match stored {
             Some(stored) if stored.disk_incarnation == boot.disk_incarnation => return stored,
             _ if boot.loss.is_some() && boot.loss != stored.and_then(|stored| stored.loss) => Status::Damaged,
             Some(stored) if stored.standing.status.has_forgotten() => stored.standing.status,
-            Some(_) => Status::Unproved,
-            None => Status::Empty,
+            None if !has_snapshot => Status::Empty,
+            _ => Status::Unproved,
         };
         let (term, vote, release) = stored.map(|stored| (stored.term, stored.vote, stored.release)).unwrap_or_default();
         let standing = Standing { incarnation: fresh, status };
@@ -93,9 +94,11 @@ pub struct Stored {
 pub struct Gap(pub Index);
 
 impl Stored {
-    /// The empty disk of one of a group's first members. One that joins later starts from [`Stored::default`].
-    pub fn founding(voters: impl IntoIterator<Item = NodeId>) -> Self {
-        Self { ledger: Ledger::founding(Roster::founding(voters)), ..Self::default() }
+    /// What each of a group's first members must have stored, along with the same first state of the host's, before any
+    /// of them starts. Store it once only: a member that has lost it, or joins later, starts from [`Stored::default`].
+    pub fn initial(history: History, voters: impl IntoIterator<Item = NodeId>) -> Self {
+        let ledger = Ledger::initial(history, Roster::of_voters(voters));
+        Self { commit: ledger.last().index, ledger, ..Self::default() }
     }
 
     /// Adds the next write.

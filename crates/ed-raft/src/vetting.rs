@@ -3,7 +3,7 @@
 //! This is no defence against a liar, who could say possible things that are false. It keeps out only what would break
 //! the invariants that the rest of the crate takes for granted, and so stop the process, now or at every later start.
 
-use crate::{Append, Body, Header, Message, Offer, Payload, Position, Term};
+use crate::{Append, Body, Header, Index, Message, Offer, Payload, Position, Term};
 
 /// No term or index ever gets this far, so there is always room to count on from one.
 const UNREACHABLE: u64 = 1 << 62;
@@ -19,13 +19,13 @@ impl Message {
 }
 
 impl Append {
-    /// A log begins with a settle entry, has one history, and its terms never fall, nor pass its leader's.
+    /// Each term of a log begins with a settle entry, and terms never fall, nor pass the leader's.
     fn is_possible(&self, leader: Header) -> bool {
         let mut term = self.previous.term;
         let is_in_order = self.entries.iter().all(|entry| {
             let earlier = std::mem::replace(&mut term, entry.term);
             match entry.payload {
-                Payload::Settle { history, .. } => entry.term > earlier && Some(history) == leader.history,
+                Payload::Settle { .. } => entry.term > earlier,
                 _ => entry.term == earlier && entry.term > Term(0),
             }
         });
@@ -39,12 +39,12 @@ impl Offer {
         header.term < Term(UNREACHABLE)
             && is_within(ledger.last(), *header)
             && ledger.history() == header.history
-            && ledger.epochs().last().is_some_and(|epoch| epoch.term == ledger.last().term)
+            && ledger.epochs().last().map_or(Term(0), |epoch| epoch.term) == ledger.last().term
     }
 }
 
-/// Whether `leader` could have an entry at `position`, or that is the start of its log.
+/// Whether `leader` could have an entry at `position`, or its first snapshot.
 fn is_within(position: Position, leader: Header) -> bool {
     let is_entry = (Term(1)..=leader.term).contains(&position.term) && (1..UNREACHABLE).contains(&position.index.0);
-    leader.history.is_some() && (is_entry || position == Position::default())
+    leader.history.is_some() && (is_entry || position == Position { term: Term(0), index: Index(1) })
 }

@@ -8,16 +8,13 @@
 //! The other replicas are dealt one home zone at a time, so that when a zone is lost, every node takes a like share of
 //! its shards. Dealt in order of shard, two zones' would alternate, and half of the nodes could get all of one's.
 
-use std::collections::BTreeSet;
-use std::hash::Hasher;
-
-use crate::{ClusterFile, Node, Placement, ShardPlacement};
+use crate::{ClusterFile, ClusterId, Node, Placement, ShardPlacement};
 
 /// Until an operator says otherwise. Two, so that one replica is copied while another is being handed over.
 const FOUNDING_PACE: u32 = 2;
 
 impl Placement {
-    /// The placement that a cluster is born with. The order of the nodes in `file` makes no difference to it.
+    /// The placement that a cluster is born with, but for its id. The order of the nodes in `file` makes no difference to it.
     ///
     /// # Panics
     /// If `file` would not pass [`ClusterFile::validate`].
@@ -34,24 +31,24 @@ impl Placement {
             zone.away.sort_by_key(|&shard| &shards[shard].home_zone);
             for (&shard, &node) in zone.at_home.iter().chain(&zone.away).zip(zone.nodes.iter().cycle()) {
                 shards[shard].replicas.push(node);
-                shards[shard].founders.push(node);
             }
         }
         // On the same nodes as a shard, the registry needs no connections of its own.
-        let (identity, registry) = (digest(&nodes, &shards), shards[0].clone());
+        let registry = shards[0].clone();
         let (name, settings) = (file.name.clone(), file.settings());
-        Self { name, identity, version: 0, pace: FOUNDING_PACE, settings, nodes, removed: Vec::new(), shards, registry }
+        Self {
+            name,
+            cluster_id: ClusterId::default(),
+            initial_nodes: nodes.len() as u32,
+            version: 0,
+            pace: FOUNDING_PACE,
+            settings,
+            nodes,
+            removed: Vec::new(),
+            shards,
+            registry,
+        }
     }
-}
-
-/// Covers which node has which number and founds which shards, but no address: those may change.
-fn digest(nodes: &[Node], shards: &[ShardPlacement]) -> u32 {
-    let mut hasher = fnv::FnvHasher::default();
-    nodes.iter().for_each(|node| hasher.write(format!("{} ", node.id).as_bytes()));
-    for shard in shards {
-        BTreeSet::from_iter(&shard.founders).iter().for_each(|founder| hasher.write(&founder.to_le_bytes()));
-    }
-    hasher.finish() as u32
 }
 
 /// Numbers the nodes from zero by zone and id. Shorter ids come first, so that `a2` stands before `a10`.

@@ -1,7 +1,7 @@
 //! What a cluster is made of, as plain data.
 //!
-//! An operator describes the cluster in a [`ClusterFile`]. From it every node works out the same founding
-//! [`Placement`], which says where each shard's replicas live, without having to ask anybody.
+//! An operator describes the cluster in a [`ClusterFile`]. From it `edkv init` works out the first
+//! [`Placement`], which says where each shard's replicas live.
 //!
 //! Later versions of the placement follow from an operator's [`Order`]s, and from the moves that
 //! [`Placement::advance`] plans to carry them out. They reach the nodes as [`Update`]s.
@@ -43,7 +43,7 @@ pub use duration::parse_duration;
 pub use file::{ClusterFile, Error, NodeEntry};
 pub use homes::Homes;
 pub use order::{BadOrder, Order};
-pub use placement::{Duty, Node, Placement, RemovedNode, ShardPlacement};
+pub use placement::{ClusterId, Duty, Node, Placement, RemovedNode, ShardPlacement};
 pub use settings::{Settings, Timing, Window};
 pub use update::Update;
 pub use validate::MAX_SHARDS;

@@ -7,20 +7,42 @@
 //! placed and moved like any of them. A **group** is a shard or the registry.
 
 use std::collections::BTreeSet;
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeEntry, Settings};
+
+/// A random number that `edkv init` draws. It is on every data directory, handshake and backup of the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ClusterId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
 
 /// The nodes of a cluster, and the replicas of each shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// What people, and the nodes' certificates, call the cluster.
     pub name: String,
-    /// A digest of the founding placement, which names the cluster for life. Under another, a node's number would
-    /// mean another node.
-    pub identity: u32,
-    /// Counts the changes since the founding.
+    /// Tells the cluster from every other, even from one that was made from the same file.
+    pub cluster_id: ClusterId,
+    /// How many nodes the cluster was made with. Those have the lowest numbers.
+    pub initial_nodes: u32,
+    /// Counts the changes since the cluster was made.
     pub version: u64,
     /// How many moves one node may take part in at once. At zero, none begins.
     pub pace: u32,
@@ -91,8 +113,6 @@ pub struct ShardPlacement {
     pub joining: Vec<u32>,
     /// During a move, the other nodes that may still be members.
     pub leaving: Vec<u32>,
-    /// The nodes that may found it. Its first move ends this: they could otherwise found it a second time.
-    pub founders: Vec<u32>,
     /// The version in which this last changed.
     pub revision: u64,
 }

@@ -18,8 +18,8 @@ impl Placement {
     pub fn advance(&self, has_arrived: impl Fn(u32, &ShardPlacement) -> bool) -> Option<Self> {
         let mut draft = self.clone();
         for (group, _) in self.groups().filter(|(group, placed)| placed.is_moving() && has_arrived(*group, placed)) {
-            let ShardPlacement { joining, leaving, founders, .. } = draft.group_mut(group);
-            [joining, leaving, founders].into_iter().for_each(Vec::clear);
+            let ShardPlacement { joining, leaving, .. } = draft.group_mut(group);
+            [joining, leaving].into_iter().for_each(Vec::clear);
         }
         for node in self.nodes.iter().filter(|node| node.duty == Duty::Removing) {
             if draft.groups_on(node.number).next().is_none() {

@@ -60,7 +60,7 @@ impl Placement {
     }
 
     /// Whether a planner could have made it. One that none could would be saved, and then stop every start.
-    fn is_possible(&self) -> bool {
+    pub fn is_possible(&self) -> bool {
         let is_placed = |placed: &ShardPlacement| {
             !placed.replicas.is_empty() && placed.holders().all(|number| self.node(number).is_some())
         };

@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -21,6 +23,8 @@ use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 const GOSSIP_CONNECTIONS: usize = 4;
 /// About how many connections the clients of one zone keep to one node.
 const CLIENT_CONNECTIONS: usize = 16;
+/// How often it looks whether `edkv init` has ended.
+const INIT_POLL: Duration = Duration::from_millis(10);
 
 /// Running nodes, and the network between them. Dropping it kills them, and so does the death of this process.
 pub struct Cluster {
@@ -34,8 +38,15 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts every node, and returns without waiting for them: see [`Cluster::wait_ready`].
+    /// Starts every node, and runs `edkv init`, which changes nothing if their disks hold a cluster. See also
+    /// [`Cluster::wait_ready`].
     pub fn start(options: Options) -> Result<Self> {
+        let cluster = Self::start_uninitialized(options)?;
+        cluster.init(&[]).map(|()| cluster)
+    }
+
+    /// Starts every node, and returns without waiting for them.
+    pub fn start_uninitialized(options: Options) -> Result<Self> {
         let cluster = Self::lay_out(options)?;
         // Nodes first: the relay would take every call to a peer that is not up yet, and many nodes make that a storm.
         cluster.nodes().iter().try_for_each(Node::start)?;
@@ -44,6 +55,44 @@ impl Cluster {
             cluster.enlist(added_before)?;
         }
         Ok(cluster)
+    }
+
+    /// `edkv init` for its cluster file, with the password for administration.
+    pub fn init_command(&self) -> Command {
+        let mut command = Command::new(&self.options().binary);
+        command.arg("init").arg("--cluster").arg(self.file_path());
+        command.env_remove("EDKV_PASSWORD").env_remove("EDKV_PASSWORD_FILE").env_remove("EDKV_TLS_CA");
+        let passwords = ["EDKV_PASSWORD", "EDKV_ADMIN_PASSWORD"];
+        let given = passwords.map(|name| self.options().env.iter().find(|(variable, _)| variable == name));
+        command.envs(given.into_iter().flatten().map(|(_, password)| ("EDKV_PASSWORD", password)));
+        if let Some(secrets) = self.secrets() {
+            command.env("EDKV_PASSWORD_FILE", &secrets.admin_password_file);
+            command.env("EDKV_TLS_CA", secrets.authority.certificate());
+        }
+        command.process_group(self.rig.reaper.group()).stdin(Stdio::null());
+        command
+    }
+
+    /// Runs [`Cluster::init_command`] with these flags. Fails at once if an empty node exits meanwhile, or every node does.
+    pub fn init(&self, flags: &[&str]) -> Result<()> {
+        let path = self.dir().join("init.log");
+        let log = fs::File::create(&path)?;
+        let mut child = self.init_command().args(flags).stdout(log.try_clone()?).stderr(log).spawn()?;
+        loop {
+            if let Some(status) = child.try_wait()? {
+                ensure!(status.success(), "`edkv init` failed ({status}):\n{}", fs::read_to_string(path)?);
+                return Ok(());
+            }
+            // In a cluster that exists, a node may have been removed.
+            let have_all_exited = self.nodes.iter().all(|node| node.pid().is_none());
+            let needed =
+                self.nodes().iter().filter(|node| have_all_exited || !node.data_dir().join("charter").exists());
+            if let Err(exited) = Self::check_running(needed) {
+                child.kill().and_then(|()| child.wait())?;
+                return Err(exited);
+            }
+            thread::sleep(INIT_POLL);
+        }
     }
 
     /// Writes the cluster file and starts the network, but no node.
@@ -167,7 +216,11 @@ impl Cluster {
 
     /// Fails with the last words of a node that has exited, if one has.
     pub fn check_none_exited(&self) -> Result<()> {
-        self.members().into_iter().try_for_each(|node| match node.state() {
+        Self::check_running(self.members())
+    }
+
+    fn check_running<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Result<()> {
+        nodes.into_iter().try_for_each(|node| match node.state() {
             State::Exited(status) => bail!("{} has exited ({status}):\n{}", node.id(), node.log_tail()),
             _ => Ok(()),
         })

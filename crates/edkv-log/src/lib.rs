@@ -70,7 +70,7 @@ pub use disk::{Disk, File, Lock, MemDisk, RealDisk};
 pub use error::{Error, Result};
 pub use inspect::{GroupReport, Report, SegmentReport, inspect, read};
 pub use log::{Log, Options};
-pub use open::open;
+pub use open::{erase, is_blank, open};
 pub use owner::Owner;
 pub use recovered::Recovered;
 pub use witness::Witness;

@@ -32,7 +32,7 @@ const MAX_RECENT_SETS: u32 = 2;
 /// A repair copies records in frames of about this size.
 const REPAIR_FRAME_BYTES: usize = 1 << 20;
 
-/// Locks and recovers a data directory, or founds one if it is blank. `entropy` must be a fresh random number.
+/// Locks and recovers a data directory, or begins one if it is blank. `entropy` must be a fresh random number.
 ///
 /// Damage is not an error. Each group keeps what it can, and [`Recovered::loss`] changes.
 pub fn open(
@@ -67,6 +67,19 @@ pub fn open(
         log,
         Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, is_warning, disk, survey },
     ))
+}
+
+/// Whether a directory has never held a log. This changes nothing, and reads no file.
+pub fn is_blank(disk: &dyn Disk) -> Result<bool> {
+    Ok(Name::list(disk)?.iter().all(|name| matches!(name, Name::Draft(_))))
+}
+
+/// Deletes a directory's log and checkpoints, so that it is blank again. After a crash, call it again.
+pub fn erase(disk: &dyn Disk) -> Result<()> {
+    let _lock = disk.lock()?.ok_or(Error::Locked)?;
+    let names = Name::list(disk)?;
+    names.iter().try_for_each(|name| disk.remove(&name.to_string()))?;
+    Ok(if names.is_empty() { Ok(()) } else { disk.sync() }?)
 }
 
 /// How far a directory can be trusted.

@@ -18,7 +18,7 @@ const MAGIC: &Magic = b"edkv-own";
 /// The one node that may use a data directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
-    /// The name of its cluster.
+    /// The name and the id of its cluster.
     pub cluster: String,
     /// Its id in that cluster.
     pub node: u32,

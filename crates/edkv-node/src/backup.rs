@@ -1,5 +1,5 @@
-//! A backup file: the keys of one shard at one moment. It holds no log and no roster, so it fits any cluster with as
-//! many shards.
+//! A backup file: the keys of one shard at one moment. It holds no log and no roster, so a new cluster of any shape
+//! can be made from it.
 //!
 //! After `MAGIC` come frames, as `framing` writes them. The last counts the others, so a file that was cut short cannot
 //! pass for a smaller shard.
@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
+use edkv_cluster::ClusterId;
 use edkv_wire::{MAX_REQUEST_BYTES, Receipt};
 use serde::{Deserialize, Serialize};
 
@@ -17,13 +18,15 @@ use crate::shard::Export;
 /// What the names of backup files end in.
 pub const EXTENSION: &str = "backup";
 /// Its last byte is the format's version.
-const MAGIC: &[u8; 8] = b"edkvbak1";
+const MAGIC: &[u8; 8] = b"edkvbak2";
 
 /// What a backup is of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     /// The cluster's name.
     pub cluster: String,
+    /// Its id.
+    pub cluster_id: ClusterId,
     /// How many shards it had, which decides the keys that belong to this one.
     pub shards: u32,
     /// The shard, and the last of its entries that the keys reflect.
@@ -94,7 +97,13 @@ pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, direct
     let unix_ms = crate::clock::now().unix_ms;
     let mut writer = Writer::create(
         &path,
-        Label { cluster: cluster.name.clone(), shards: cluster.shards.len() as u32, as_of, unix_ms },
+        Label {
+            cluster: cluster.name.clone(),
+            cluster_id: cluster.cluster_id,
+            shards: cluster.shards.len() as u32,
+            as_of,
+            unix_ms,
+        },
     )?;
     let mut chunk = Vec::new();
     while export.keys.next_chunk(&mut chunk) {
@@ -190,7 +199,7 @@ mod tests {
         let directory = tempfile::tempdir()?;
         let path = directory.path().join("one.backup");
         let as_of = Receipt { history: 7, shard: 1, epoch: 2, index: 3 };
-        let label = Label { cluster: "kestrel".into(), shards: 4, as_of, unix_ms: 5 };
+        let label = Label { cluster: "kestrel".into(), cluster_id: ClusterId(9), shards: 4, as_of, unix_ms: 5 };
         let chunks = vec![b"first".to_vec(), b"second".to_vec()];
         let mut writer = Writer::create(&path, label.clone())?;
         chunks.iter().try_for_each(|chunk| writer.write(chunk.clone()))?;

@@ -8,7 +8,7 @@ use edkv_log::RealDisk;
 use edkv_wire::status::ReplicaStatus;
 use serde::Serialize;
 
-use crate::charter::Charter;
+use crate::bootstrap::load_placement;
 use crate::shard::{Shard, Start};
 use crate::{Error, backup, clock};
 
@@ -34,12 +34,12 @@ pub struct Inspection {
 /// Replays every replica in `data`. Given `export_to`, it also writes all that each shard holds there, as a backup.
 pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Error> {
     let read = || edkv_log::read(Arc::new(RealDisk::existing(data)?));
-    let (files, log) = read().map_err(|error| Error::Open(data.to_owned(), error))?;
-    let charter = Charter::load(data)?;
-    let name_of = |id: NodeId| Some(charter.as_ref()?.placement.node(id.0)?.id.clone());
+    let (files, log) = read().map_err(|error: edkv_log::Error| Error::Open(data.to_owned(), error.into()))?;
+    let charter = load_placement(&RealDisk::existing(data)?)?;
+    let name_of = |id: NodeId| Some(charter.as_ref()?.node(id.0)?.id.clone());
     let node = files.owner.as_ref().map(|owner| NodeId(owner.node));
     let export_to = match export_to.map(|directory| (directory, &charter)) {
-        Some((directory, Some(charter))) => Some((directory, &charter.placement)),
+        Some((directory, Some(charter))) => Some((directory, charter)),
         Some((_, None)) => Err(std::io::Error::other("cannot export without the file `charter`: copy another node's"))?,
         None => None,
     };
@@ -47,8 +47,8 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
     let (mut replicas, mut unreadable, mut exported) = (Vec::new(), Vec::new(), Vec::new());
     for group in log.groups() {
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: clock::entropy() };
-        let (node, founders, config) = (node.unwrap_or_default(), Vec::new(), Config::default());
-        match Shard::recover(Start { shard: group, node, founders, config, boot }, Some(&log), clock::now) {
+        let (node, config) = (node.unwrap_or_default(), Config::default());
+        match Shard::recover(Start { shard: group, node, config, boot }, Some(&log), clock::now) {
             Err(error) => unreadable.push(format!("shard {group}: {error}")),
             Ok(mut shard) => {
                 replicas.push(ReplicaStatus { problem: None, ..shard.status(clock::now(), name_of) });
@@ -58,7 +58,6 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
             }
         }
     }
-    let (node, shards) =
-        (node.and_then(name_of), charter.as_ref().map(|charter| charter.placement.shards.len() as u32));
+    let (node, shards) = (node.and_then(name_of), charter.as_ref().map(|charter| charter.shards.len() as u32));
     Ok(Inspection { node, shards, files, replicas, unreadable, superseded: backup::list(data)?, exported })
 }

@@ -15,14 +15,14 @@
 //! letters that keep or find a leader go another way, by the `express` thread.
 //!
 //! Which shards a node holds can change while it runs. [`placing`] decides that, each node keeps a copy of the placement
-//! in its `charter`, and its `steward` acts on it.
+//! on its disk, and its `steward` acts on it. Before all that, [`bootstrap`] makes the node a member of a cluster.
 //!
 //! No connection reaches a client thread or a lane until the `door` knows whose it is.
 
 mod audit;
 pub mod backup;
+pub mod bootstrap;
 mod buffer;
-mod charter;
 mod clients;
 mod clock;
 mod crew;
@@ -41,14 +41,15 @@ mod security;
 mod serve;
 mod session;
 pub mod shard;
+mod startup;
 mod steward;
 mod stopping;
 mod storage;
 mod threads;
 
-pub use charter::Origin;
 pub use framing::BadFrame;
 pub use inspect::{Inspection, inspect};
 pub use memory::Allocator;
 pub use security::Security;
 pub use serve::{Error, MAX_LANES, Options, serve};
+pub use startup::Origin;

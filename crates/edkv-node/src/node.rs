@@ -17,6 +17,7 @@ use crate::express::Express;
 use crate::lane::Lanes;
 use crate::memory::{Memory, UNCOUNTED_BYTES, UsageCell};
 use crate::metrics::Metrics;
+use crate::peers::Outsiders;
 use crate::placing::{Availability, Host, Leaders};
 use crate::security::Security;
 use crate::serve::Options;
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     pub(crate) express: Express,
     pub(crate) log: LogQueue,
     pub(crate) leaders: Leaders,
+    pub(crate) outsiders: Outsiders,
     pub(crate) availability: Availability,
     pub(crate) metrics: Metrics,
     pub(crate) memory: Arc<Memory>,
@@ -96,6 +98,7 @@ impl Node {
             log: LogQueue::default(),
             leaders: Leaders::new(placement.groups().count()),
             availability: Availability::new(placement.shards.len() as u32),
+            outsiders: Outsiders::default(),
             metrics: Metrics::default(),
             memory: Arc::new(Memory::new(options.allocator, placement.settings.max_memory)),
             stopping: AtomicBool::new(false),
@@ -242,6 +245,8 @@ impl Node {
         };
         NodeStatus {
             cluster: self.cluster_name.clone(),
+            cluster_id: Some(placement.cluster_id.to_string()),
+            problems: self.outsiders.problems(),
             node: self.me.id.clone(),
             zone: self.me.zone.clone(),
             ready: self.is_ready(),

@@ -1,4 +1,4 @@
-//! A node's life: bind, recover, start the threads, accept connections, and on SIGTERM [stop](crate::stopping).
+//! A node's life: [find its cluster](crate::startup), bind, recover, start the threads, accept connections, and on SIGTERM [stop](crate::stopping).
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -7,28 +7,29 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_cluster::NodeEntry;
-use edkv_log::{Log, Owner, RealDisk, Recovered, Witness};
+use edkv_cluster::{NodeEntry, Placement};
+use edkv_log::Log;
 use edkv_secure::PeerTls;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
-use crate::charter::{Charter, Origin, call_the_roll};
+use crate::bootstrap::{self, Volume};
 use crate::crew::Crew;
 use crate::door::{PeerDoor, PeerDoors, admit_clients, admit_peers};
 use crate::express::{self, Express};
 use crate::lane::{Lane, Lanes};
 use crate::memory::{Allocator, monitor_for_ever};
 use crate::node::Node;
-use crate::peers::Executor;
+use crate::peers::{Executor, Inquirer};
 use crate::security::{Port, Security};
 use crate::shard::RecoveryError;
+use crate::startup::{Directories, Origin, find_cluster};
 use crate::steward::{Steward, plan_for_ever};
 use crate::stopping::stop;
 use crate::threads::{self, Slice};
-use crate::{clock, http, peers, placing, storage};
+use crate::{http, peers, placing, storage};
 
 /// Sending a put to one follower takes about a quarter of the time that answering it does.
 const SENDS_PER_ANSWER: usize = 4;
@@ -72,13 +73,20 @@ impl Options {
     pub(crate) fn listed_nodes(&self) -> &[NodeEntry] {
         if let Origin::File(file) = &self.origin { &file.nodes } else { &[] }
     }
+
+    pub(crate) fn blame_data(&self, error: bootstrap::Error) -> Error {
+        match error {
+            bootstrap::Error::Removed(node) => Error::Removed(node),
+            error => Error::Open(self.data.clone(), error),
+        }
+    }
 }
 
 /// Why a node could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The cluster file does not list it.
-    #[error("the cluster file has no [[node]] whose id is {0:?}, and `edkv node add` has not added one")]
+    /// The placement in its data directory does not list it.
+    #[error("the data directory belongs to a cluster that has no node {0:?}")]
     UnknownNode(String),
     /// It is no longer part of the cluster.
     #[error("node {0} has been removed from the cluster; to use its machine again, add it under a new id")]
@@ -94,7 +102,7 @@ pub enum Error {
     Exposed(&'static str, String, &'static str),
     /// Its data directory cannot be used.
     #[error("cannot use the data directory {0}: {1}")]
-    Open(PathBuf, edkv_log::Error),
+    Open(PathBuf, bootstrap::Error),
     /// A shard cannot be rebuilt from the data directory.
     #[error("cannot recover shard {0}: {1}; move the data directory away to rebuild this node from its peers")]
     Recover(u32, RecoveryError),
@@ -112,30 +120,26 @@ pub enum Error {
 /// `executor` must run [`execute_will`](peers::execute_will), as a direct child. Without one, the followers of a node
 /// that has died wait out their promises.
 pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
-    let runtime = threads::runtime()?;
-    let tls = options.security.peer_tls.as_ref();
-    let Charter { placement } = runtime.block_on(Charter::find(&options.origin, &options.node, &options.data, tls))?;
-    if let Some(other) = tls.map(PeerTls::cluster).filter(|&certified| certified != placement.name) {
-        return Err(Error::OtherCluster(other.to_owned(), placement.name));
+    let certified = options.security.peer_tls.as_ref().map(PeerTls::cluster);
+    if let Some((other, file)) = certified.zip(options.origin.file()).filter(|(name, file)| *name != file.name) {
+        return Err(Error::OtherCluster(other.to_owned(), file.name.clone()));
     }
-    if let Origin::File(file) = &options.origin {
-        placement.unused_in(file).iter().for_each(|line| tracing::warn!("not used: {line}"));
-    }
-    let mut me = placement.node_named(&options.node).ok_or_else(|| Error::UnknownNode(options.node.clone()))?.clone();
-    if let Some(entry) = options.listed_nodes().iter().find(|entry| entry.id == me.id) {
-        me.take_addresses(entry);
-    }
-
-    runtime.block_on(async {
+    threads::runtime()?.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let mut signalled = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         // With a handler, a limit on file sizes shows as a failed write, like any other full disk.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-        let client_listener =
-            bind(&options, Port::Client, options.listen_client.as_ref().unwrap_or(&me.client)).await?;
-        let peer_listener = bind(&options, Port::Peer, options.listen_peer.as_ref().unwrap_or(&me.peer)).await?;
-        let http_listener = match options.listen_http.as_ref().or(me.http.as_ref()) {
-            Some(address) => Some(bind(&options, Port::Http, address).await?),
-            None => None,
+        tokio::spawn(crate::audit::count_suppressed());
+        let mut listeners = Listeners::default();
+        let placement = tokio::select! {
+            found = find_cluster(&options, &mut listeners) => found?,
+            () = signalled() => return Ok(()),
+        };
+        let me = identify(&options, &placement).await?;
+        listeners.bind(&options, Some(&me.entry())).await?;
+        let Listeners { client: Some(client_listener), peer: Some(peer_listener), http: http_listener } = listeners
+        else {
+            unreachable!("every node has a client address and a peer address")
         };
 
         let lanes = (options.threads.get() * (placement.copies() - 1)).div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_LANES);
@@ -145,23 +149,20 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         start_memory_threads(&node)?;
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
-        tokio::spawn(crate::audit::count_suppressed());
         tokio::spawn(admit_peers(node.clone(), peer_listener, start_peer_threads(&node, express_queue)?));
         tokio::spawn(admit_clients(node.clone(), client_listener, Crew::start(options.threads, node.linger)?));
         if let Some(listener) = http_listener {
-            tokio::spawn(http::serve(node.clone(), listener));
+            tokio::spawn(http::serve(http::routes_of(node.clone()), listener));
         }
         tokio::spawn(peers::gossip(node.clone()));
         tokio::spawn(peers::announce_addresses(node.clone()));
-        tokio::spawn(call_the_roll(node.clone()));
         tokio::spawn(plan_for_ever(node.clone()));
         let executor = executor.and_then(|command| Executor::appoint(&node, command));
-        tracing::info!(node = node.me.id, client = node.me.client, "started");
+        tracing::info!(node = node.me.id, client = node.me.client, cluster = %node.placement().cluster_id, "started");
 
         let told_to_stop = async {
             tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
+                () = signalled() => {}
                 () = node.removed.notified() => tracing::warn!("{}", Error::Removed(node.me.id.clone())),
             }
             stop(&node).await;
@@ -173,6 +174,54 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
             () = told_to_stop => Ok(()),
         }
     })
+}
+
+/// The node's entry in `placement`, with the addresses that it is to have.
+async fn identify(options: &Options, placement: &Placement) -> Result<edkv_cluster::Node, Error> {
+    let id = &options.node;
+    if placement.has_removed(id) {
+        return Err(Error::Removed(id.clone()));
+    }
+    let mut me = placement.node_named(id).ok_or_else(|| Error::UnknownNode(id.clone()))?.clone();
+    if let Some(file) = options.origin.file() {
+        placement.unused_in(file).iter().for_each(|line| tracing::warn!("not used: {line}"));
+    }
+    if let Some(entry) = options.listed_nodes().iter().find(|entry| entry.id == *id) {
+        me.take_addresses(entry);
+        return Ok(me);
+    }
+    // It may have been given new addresses while it was down. Gossip could never say so, because that goes to the new ones.
+    let answers = Inquirer::ask_members(placement, id, options.security.peer_tls.as_ref()).await;
+    let later = answers.iter().map(|answer| &answer.placement).filter(|later| later.version > placement.version);
+    if let Some(told) = later.max_by_key(|later| later.version).and_then(|latest| latest.node_named(id)) {
+        me.take_addresses(&told.entry());
+    }
+    Ok(me)
+}
+
+/// A node's ports. It keeps them from before it is sealed, so that nobody finds them closed in between.
+#[derive(Default)]
+pub(crate) struct Listeners {
+    pub(crate) client: Option<Arc<TcpListener>>,
+    pub(crate) peer: Option<Arc<TcpListener>>,
+    pub(crate) http: Option<Arc<TcpListener>>,
+}
+
+impl Listeners {
+    /// Binds each that is not bound yet, if a flag or `entry` gives it an address.
+    pub(crate) async fn bind(&mut self, options: &Options, entry: Option<&NodeEntry>) -> Result<(), Error> {
+        let ports = [
+            (Port::Client, &mut self.client, options.listen_client.as_ref().or(entry.map(|entry| &entry.client))),
+            (Port::Peer, &mut self.peer, options.listen_peer.as_ref().or(entry.map(|entry| &entry.peer))),
+            (Port::Http, &mut self.http, options.listen_http.as_ref().or(entry.and_then(|entry| entry.http.as_ref()))),
+        ];
+        for (port, listener, address) in ports {
+            if let Some(address) = address.filter(|_| listener.is_none()) {
+                *listener = Some(Arc::new(bind(options, port, address).await?));
+            }
+        }
+        Ok(())
+    }
 }
 
 async fn bind(options: &Options, port: Port, address: &str) -> Result<TcpListener, Error> {
@@ -188,7 +237,8 @@ async fn bind(options: &Options, port: Port, address: &str) -> Result<TcpListene
 
 /// Opens the data directory, and rebuilds the node's shards from it side by side.
 fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error> {
-    let (log, recovered) = open(node, options).map_err(|error| Error::Open(options.data.clone(), error))?;
+    let opened = Directories::of(options).open_log(&bootstrap::owner(&node.placement(), node.me.number));
+    let (log, recovered) = opened.map_err(|error| options.blame_data(error.into()))?;
     if recovered.is_warning {
         tracing::warn!("{}", recovered.finding);
     } else {
@@ -209,16 +259,6 @@ fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error>
         threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })?;
     Ok((log, steward))
-}
-
-fn open(node: &Node, options: &Options) -> edkv_log::Result<(Log, Recovered)> {
-    // With other shards or other node numbers, the same records would mean something else.
-    let identity = node.placement().identity;
-    let cluster = format!("{} ({} shards, layout {identity:08x})", node.cluster_name, node.shards);
-    let owner = Owner { cluster, node: node.me.number };
-    let disk = RealDisk::create(&options.data)?;
-    let witness = Witness::find(&options.runtime_dir, &owner, &disk);
-    edkv_log::open(Arc::new(disk), witness, &owner, edkv_log::Options::default(), clock::entropy())
 }
 
 fn start_memory_threads(node: &Arc<Node>) -> io::Result<()> {

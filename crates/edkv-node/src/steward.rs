@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use ed_raft::Boot;
 use edkv_cluster::Placement;
-use edkv_log::Recovered;
+use edkv_log::{RealDisk, Recovered};
 
 use crate::backup;
-use crate::charter::Charter;
+use crate::bootstrap::save_placement;
 use crate::node::Node;
 use crate::placing::{self, Planning};
 use crate::shard::{RecoveryError, Shard};
@@ -36,10 +36,10 @@ pub(crate) struct Steward {
 impl Steward {
     /// Puts the node's placement in its data directory, before anything is done that rests on it.
     pub(crate) fn new(node: Arc<Node>, data: PathBuf, log: &Recovered) -> io::Result<Self> {
-        let charter = Charter::new(&node.placement());
-        charter.save(&data)?;
+        let placement = node.placement();
+        save_placement(&RealDisk::existing(&data)?, &placement)?;
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
-        Ok(Self { node, data, boot, saved: charter.placement.version })
+        Ok(Self { node, data, boot, saved: placement.version })
     }
 
     /// Starts the replica of `group`, from whatever `log` holds for it.
@@ -54,8 +54,8 @@ impl Steward {
             let placement = placements.borrow_and_update().clone();
             // News of other nodes can wait for a lull.
             if placement.version > self.saved && (is_quiet || placing::concerns(&*self.node, &placement, self.saved)) {
-                let (charter, data) = (Charter::new(&placement), self.data.clone());
-                tokio::task::spawn_blocking(move || charter.save(&data)).await??;
+                let (latest, data) = (placement.clone(), self.data.clone());
+                tokio::task::spawn_blocking(move || save_placement(&RealDisk::existing(data)?, &latest)).await??;
                 self.saved = placement.version;
             }
             if !self.node.stopping.load(Ordering::Relaxed) {

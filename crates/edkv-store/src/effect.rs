@@ -98,6 +98,12 @@ pub(crate) fn keys(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     decode::<Change>(bytes).map(|(change, _)| change.key)
 }
 
+/// The records of a snapshot's chunk, each with its key. Any of them, joined in order, make a chunk again.
+pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>, Malformed> {
+    validate(chunk)?;
+    Ok(decode::<Change>(chunk).map(|(change, encoded)| (change.key, encoded)))
+}
+
 /// Checks that an effect or a chunk can be decoded to its end, and so can every list of fields in it.
 pub fn validate(bytes: &[u8]) -> Result<(), Malformed> {
     let fields_are_whole = |body| decode::<Field>(body).map(|(_, encoded)| encoded.len()).sum::<usize>() == body.len();

@@ -41,7 +41,7 @@ mod transaction;
 mod watch;
 
 pub use commands::{COMMANDS, Spec, fits_arity, lookup};
-pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, validate};
+pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, split_chunk, validate};
 pub use garbage::Garbage;
 pub use prefetch::{PREFETCH_KEYS, Prefetch};
 pub use scan::{CURSOR_BITS, Scan};

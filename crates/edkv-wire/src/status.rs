@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct NodeStatus {
     /// The cluster's name.
     pub cluster: String,
+    /// The cluster's id, in hex. A node that waits for `edkv init`, or to join, has none.
+    pub cluster_id: Option<String>,
     /// The node's id.
     pub node: String,
     /// The node's zone.
@@ -41,6 +43,8 @@ pub struct NodeStatus {
     pub registry: Option<ReplicaStatus>,
     /// How many replicas the cluster keeps of each shard.
     pub copies: usize,
+    /// What is wrong with the node as a whole, and what an operator can do about it.
+    pub problems: Vec<String>,
 }
 
 /// How a node's memory is used.

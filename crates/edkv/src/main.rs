@@ -5,6 +5,7 @@ mod bench;
 mod config;
 mod descriptors;
 mod dev;
+mod init;
 mod inspect;
 mod keys;
 mod node;
@@ -35,6 +36,8 @@ struct Cli {
 enum Command {
     /// Run one node of a cluster
     Serve(Box<serve::Args>),
+    /// Make a new cluster of the nodes in a cluster file, empty or from a backup
+    Init(init::Args),
     /// Run a whole cluster on this machine, or break the one that is running
     Dev(dev::Args),
     /// Measure a cluster under a steady load, checking every answer
@@ -92,6 +95,7 @@ fn main() -> ExitCode {
     }
     let outcome = match Cli::parse().command {
         Command::Serve(args) => serve::run(*args).map(|()| ExitCode::SUCCESS),
+        Command::Init(args) => init::run(args),
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => bench::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Torture(args) => torture::run(args),

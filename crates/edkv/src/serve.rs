@@ -16,7 +16,7 @@ use crate::secrets::{PeerFlags, SecurityFlags};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The cluster file, which every node must agree on
+    /// The cluster file, which says where to listen and where to find the other nodes
     #[arg(long, value_name = "FILE", required_unless_present = "join")]
     cluster: Option<PathBuf>,
     /// Instead of a cluster file: the peer address of a running node. Give several, with commas, in case one is down

@@ -38,7 +38,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &survey)).collect();
         let serving = shards.iter().filter(|shard| shard.leader.is_some()).count();
         let ready = nodes.iter().filter(|node| node.is_ready()).count();
-        let (exit, health) = match (serving == shards.len(), ready == nodes.len()) {
+        let is_whole = survey.leader(survey.shards).is_some() && shards.iter().all(|shard| shard.is_whole(&survey));
+        let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
             (false, _) => (Exit::Unavailable, "unavailable"),
@@ -57,9 +58,16 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         parts.extend(args.shards.then(|| shard_table(&shards)));
         parts.extend((!problems.is_empty()).then(|| problems.join("\n")));
         let json =
-            json!({ "cluster": cluster, "health": health, "nodes": nodes, "shards": shards, "problems": problems });
+            json!({ "cluster": cluster, "cluster_id": survey.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "problems": problems });
         Ok(Report { exit, text: line(parts.join("\n\n")), advice: String::new(), json })
     })
+}
+
+impl Shard {
+    /// Whether each node that should hold it does. One that has not heard of a move to it says that it is ready.
+    fn is_whole(&self, survey: &Survey) -> bool {
+        self.replicas.iter().all(|id| survey.replicas(self.shard).any(|replica| replica.node.id == *id))
+    }
 }
 
 fn describe(ShardInfo { shard, home_zone, replicas, .. }: ShardInfo, survey: &Survey) -> Shard {

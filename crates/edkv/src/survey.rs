@@ -33,8 +33,10 @@ pub(crate) struct Node {
     #[serde(flatten)]
     pub(crate) info: NodeInfo,
     pub(crate) status: Option<NodeStatus>,
-    /// Why there is no status.
+    /// Why there is no status, if nothing answered.
     pub(crate) error: Option<String>,
+    /// Why there is none, if some other node answered: which one, and what to do about it.
+    pub(crate) impostor: Option<String>,
 }
 
 /// One replica that answered.
@@ -72,14 +74,28 @@ impl Survey {
                 let answer = tokio::time::timeout(timeout.min(NODE_PATIENCE), asking)
                     .await
                     .unwrap_or_else(|late| Err(late.into()));
-                (place, Node { info, error: answer.as_ref().err().map(ToString::to_string), status: answer.ok() })
+                (
+                    place,
+                    Node {
+                        info,
+                        error: answer.as_ref().err().map(ToString::to_string),
+                        status: answer.ok(),
+                        impostor: None,
+                    },
+                )
             }
         };
         let asking: JoinSet<_> = client.nodes().into_iter().enumerate().map(ask).collect();
         Self::of(BTreeMap::from_iter(asking.join_all().await).into_values().collect(), client.shard_count())
     }
 
-    pub(crate) fn of(nodes: Vec<Node>, shards: u32) -> Self {
+    pub(crate) fn of(mut nodes: Vec<Node>, shards: u32) -> Self {
+        let mut counts = BTreeMap::<String, usize>::new();
+        let ids = nodes.iter().filter_map(|node| node.status.as_ref()?.cluster_id.clone());
+        ids.for_each(|id| *counts.entry(id).or_default() += 1);
+        if let Some((commonest, _)) = counts.into_iter().max_by_key(|&(_, count)| count) {
+            nodes.iter_mut().for_each(|node| node.disregard_unless_of(&commonest));
+        }
         let mut holders = vec![Vec::new(); shards as usize + 1];
         for (place, node) in nodes.iter().enumerate() {
             for replica in node.groups().filter(|replica| replica.shard <= shards) {
@@ -92,6 +108,11 @@ impl Survey {
     /// The cluster's name.
     pub(crate) fn cluster(&self) -> &str {
         self.any_status().map_or("", |status| &status.cluster)
+    }
+
+    /// The cluster's id, in hex.
+    pub(crate) fn cluster_id(&self) -> &str {
+        self.any_status().and_then(|status| status.cluster_id.as_deref()).unwrap_or_default()
     }
 
     /// How many replicas each group should have.
@@ -168,6 +189,9 @@ impl Survey {
                     .push(format!("Node {id} does not answer at {address} ({error}). Start it, or check the network."));
             }
             problems.extend(node.clock_problem());
+            problems.extend(node.impostor.iter().map(|who| format!("At the address of {id}, {address}, {who}")));
+            problems
+                .extend(node.status.iter().flat_map(|it| &it.problems).map(|problem| format!("On {id}, {problem}")));
             let remarks = node.replicas().filter_map(|replica| Some((replica.shard, self.remark(replica)?)));
             problems.extend(gather(remarks).map(|remark| format!("On {id}, {remark}")));
             let registry = node.status.iter().filter_map(|status| self.remark(status.registry.as_ref()?));
@@ -177,7 +201,7 @@ impl Survey {
     }
 
     fn any_status(&self) -> Option<&NodeStatus> {
-        self.nodes.iter().find_map(|node| node.status.as_ref())
+        self.nodes.iter().filter_map(|node| node.status.as_ref()).max_by_key(|status| status.cluster_id.is_some())
     }
 }
 
@@ -222,7 +246,9 @@ impl Node {
 
     pub(crate) fn state(&self) -> &'static str {
         match self.status.as_ref().map(|status| (status.ready, status.draining)) {
+            None if self.impostor.is_some() => "wrong node",
             None => "down",
+            Some(_) if self.status.as_ref().is_some_and(|status| status.cluster_id.is_none()) => "waiting to join",
             Some((true, false)) => "ready",
             Some((true, true)) => "ready, draining",
             Some((false, false)) => "not ready",
@@ -240,6 +266,18 @@ impl Node {
                  so correct it before another goes wrong."
             )
         })
+    }
+
+    /// Drops a status that is of another node, or of another cluster than the one with this id.
+    fn disregard_unless_of(&mut self, cluster_id: &str) {
+        self.impostor = self.status.as_ref().and_then(|status| match status.cluster_id.as_deref() {
+            Some(other) if other != cluster_id => Some(format!(
+                "runs a node of another cluster, whose id is {other} and not {cluster_id}. They exchange nothing. Give \
+                 the node its own data directory back, or move that one away to have it rebuilt."
+            )),
+            _ => (status.node != self.info.id).then(|| format!("runs node {}. Check the addresses.", status.node)),
+        });
+        self.status.take_if(|_| self.impostor.is_some());
     }
 
     fn groups(&self) -> impl Iterator<Item = &ReplicaStatus> {

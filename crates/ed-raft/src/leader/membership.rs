@@ -46,14 +46,6 @@ impl Leader {
         }
     }
 
-    /// Declares the group founded, once every founder has said that its disk is no longer empty.
-    pub(super) fn finish_founding(&self, local: &mut Local) {
-        let have_all_spoken = || self.followers.values().all(|progress| progress.standing.is_some());
-        if !local.log.is_founded() && have_all_spoken() && self.losses(local) == 0 {
-            local.append(Payload::Founded);
-        }
-    }
-
     pub(crate) fn change(&mut self, local: &mut Local, now: Time, change: Change) -> Result<(), ChangeError> {
         self.serving(local, now)?;
         let roster = local.log.roster();

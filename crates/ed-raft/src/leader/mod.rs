@@ -16,9 +16,7 @@ pub use self::membership::{Change, ChangeError};
 pub use self::progress::LinkState;
 use self::progress::Progress;
 use crate::local::{Interregnum, Local};
-use crate::{
-    Data, Ending, Entry, History, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time, Window,
-};
+use crate::{Data, Ending, Entry, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time, Window};
 
 /// Why a replica will not answer a client just now. Nothing has been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -119,12 +117,10 @@ impl Leader {
 
         // Only its own leader can say where an epoch ended, and only a log that ends just there has all of it.
         let previous = if local.hard.release == Some(Release(local.log.last())) { Ending::Whole } else { Ending::Cut };
-        let history = local.log.history().unwrap_or_else(|| History(local.random()));
-        local.append(Payload::Settle { history, previous });
+        local.append(Payload::Settle { previous });
 
         local.interregnum = Interregnum::default();
         leader.admit(local, local.id, local.standing().incarnation);
-        local.join_founding();
         leader
     }
 
@@ -225,7 +221,7 @@ impl Leader {
     /// What a quorum has reached, given this replica's own value and a way to read each follower's.
     fn agreed<T: Copy + Ord>(&self, local: &Local, own: T, theirs: impl Fn(&Progress) -> Option<T>) -> Option<T> {
         // With half of the disks lost, all who knew of a later term may have forgotten it. Agreement shows nothing.
-        if local.log.is_founded() && 2 * self.losses(local) >= local.log.roster().voters().count() {
+        if 2 * self.losses(local) >= local.log.roster().voters().count() {
             return None;
         }
         let word = |id| -> Option<(Standing, T)> {

@@ -121,14 +121,13 @@ impl Leader {
         let flushed = self.agreed(local, local.disk.flushed(), |progress| Some(progress.flushed));
         // An entry of an earlier term can be on a quorum and still be replaced, so it commits only behind one of ours.
         let ours = flushed.and_then(|index| local.log.position(index)).filter(|entry| entry.term == local.term());
-        if let Some(entry) = ours.filter(|entry| local.log.is_founded_by(entry.index)) {
+        if let Some(entry) = ours {
             // Tell the followers at once that the epoch has begun: the previous leader's clients are waiting to know.
             self.round_wanted |= local.log.ledger().epoch() != local.term();
             local.log.commit_to(entry.index);
             while self.speculation.pop_front_if(|(index, _)| *index <= entry.index).is_some() {}
             trim(&mut self.speculation);
         }
-        self.finish_founding(local);
         local.try_prove();
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ed_raft::{Barrier, Config, NodeId, Passage, Receipt, Replica, RoleName, Stored, Term};
+use ed_raft::{Barrier, Config, History, NodeId, Passage, Receipt, Replica, RoleName, Stored, Term};
 
 use crate::host::{Host, Packet};
 use crate::network::Network;
@@ -59,16 +59,22 @@ impl Group {
     }
 
     /// Starts a new machine, in place of any that had the same name.
-    pub(crate) fn add_host(&mut self, id: NodeId, blank: Stored) {
+    pub(crate) fn add_host(&mut self, id: NodeId, stored: Stored) {
         self.hosts_made += 1;
-        let mut host = Host::new(id, self.config.clone(), blank, self.hosts_made);
+        let mut host = Host::new(id, self.config.clone(), stored, self.hosts_made);
         host.start();
         self.hosts.insert(id, host);
     }
 
-    /// Founds a group, and leaves its first member serving term 1, with every member proved.
+    /// Starts the first members of a new history, each on its first snapshot.
+    pub(crate) fn create(&mut self, ids: &[NodeId]) {
+        let initial = Stored::initial(History(self.hosts_made), ids.iter().copied());
+        ids.iter().for_each(|&id| self.add_host(id, initial.clone()));
+    }
+
+    /// Creates a group, and leaves its first member serving term 1, with every member proved.
     pub(crate) fn establish(&mut self, ids: &[NodeId]) {
-        ids.iter().for_each(|&id| self.add_host(id, Stored::founding(ids.iter().copied())));
+        self.create(ids);
         self.campaign(ids[0], RoleName::Leader);
         self.wait(self.config.lease, |_| false);
         assert!(ids.iter().all(|id| self.replica(*id).is_ready(self.hosts[id].clock)));

@@ -36,8 +36,6 @@ pub(crate) struct Host {
     pub(crate) config: Config,
     pub(crate) clock: Time,
     pub(crate) disk: Disk,
-    /// What a new disk holds.
-    blank: Stored,
     /// While set, writes complete only through [`Host::flush_one`].
     pub(crate) stalled: bool,
     /// What the witness says: see [`Boot::disk_incarnation`].
@@ -61,15 +59,14 @@ pub(crate) struct Process {
 }
 
 impl Host {
-    pub(crate) fn new(id: NodeId, config: Config, blank: Stored, seed: u64) -> Self {
-        let disk = Disk { stored: blank.clone(), snapshot: Vec::new() };
+    pub(crate) fn new(id: NodeId, config: Config, stored: Stored, seed: u64) -> Self {
+        let disk = Disk { stored, snapshot: Vec::new() };
         let serial = (seed << 32) + (u64::from(id.0) << 16);
         Self {
             id,
             config,
             clock: Time::ZERO,
             disk,
-            blank,
             stalled: false,
             disk_incarnation: serial,
             loss: None,
@@ -109,7 +106,7 @@ impl Host {
 
     pub(crate) fn wipe(&mut self) {
         self.power_off();
-        self.disk = Disk { stored: self.blank.clone(), snapshot: Vec::new() };
+        self.disk = Disk::default();
     }
 
     /// Loses the log, and knows it.

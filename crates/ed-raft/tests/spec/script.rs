@@ -45,8 +45,8 @@ impl Group {
             ["set", "buffer_bytes", limit] => self.config.buffer_bytes = number(limit),
             // A group that is up and running. The first member leads term 1.
             ["group", members @ ..] => self.establish(&ids(members).collect::<Vec<_>>()),
-            // New machines with empty disks: founders, or one that waits to be added.
-            ["found", members @ ..] => ids(members).for_each(|id| self.add_host(id, Stored::founding(ids(members)))),
+            // New machines: a group's first members, or one with an empty disk that waits to be added.
+            ["create", members @ ..] => self.create(&ids(members).collect::<Vec<_>>()),
             ["join", host] => self.add_host(id(host), Stored::default()),
             // Time passes until the host has won its pre-vote, or its election.
             ["nominate", host] => self.campaign(id(host), RoleName::Candidate),

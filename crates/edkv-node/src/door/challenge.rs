@@ -19,7 +19,7 @@ const LIMITS: Limits = Limits { request_bytes: 4 << 10, args: 16, inline_bytes: 
 const MAX_REQUESTS: usize = 16;
 
 /// Returns once `input` starts with a request that has a right password. That request is left for the session to run.
-pub(super) async fn challenge(security: &Security, tcp: TcpStream, input: &mut ReadBuffer) -> io::Result<Stream> {
+pub(crate) async fn challenge(security: &Security, tcp: TcpStream, input: &mut ReadBuffer) -> io::Result<Stream> {
     let mut login = Login::new(security, Who::at(tcp.peer_addr()?));
     let mut stream = match &security.client_tls {
         Some(tls) => tls.accept(tcp).await?,

@@ -18,7 +18,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 
-use self::challenge::challenge;
+pub(crate) use self::challenge::challenge;
 pub(crate) use self::lobby::Lobby;
 use crate::audit::{self, Topic, Who};
 use crate::buffer::ReadBuffer;
@@ -50,7 +50,7 @@ impl PeerDoors {
 }
 
 /// Starts a task for each connection that comes to `listener`. The tasks must bound their own number, with a [`Lobby`].
-pub(crate) async fn accept_each<Visit>(listener: TcpListener, mut visit: impl FnMut(TcpStream) -> Visit)
+pub(crate) async fn accept_each<Visit>(listener: Arc<TcpListener>, mut visit: impl FnMut(TcpStream) -> Visit)
 where
     Visit: Future<Output: Send> + Send + 'static,
 {
@@ -66,7 +66,7 @@ where
 }
 
 /// Lets clients in, and gives them to `crew` with whatever they have sent already.
-pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, crew: Arc<Crew>) {
+pub(crate) async fn admit_clients(node: Arc<Node>, listener: Arc<TcpListener>, crew: Arc<Crew>) {
     let (lobby, seats) = (Arc::new(Lobby::default()), Arc::new(Semaphore::new(max_clients())));
     let visit = |tcp: TcpStream| {
         let (node, lobby, seats, crew) = (node.clone(), lobby.clone(), seats.clone(), crew.clone());
@@ -98,7 +98,7 @@ pub(crate) async fn admit_clients(node: Arc<Node>, listener: TcpListener, crew: 
 }
 
 /// Half of the process's descriptors. If clients could take them all, the log could open no file, and the node would stop.
-fn max_clients() -> usize {
+pub(crate) fn max_clients() -> usize {
     max_descriptors() / 2
 }
 
@@ -107,7 +107,7 @@ fn max_descriptors() -> usize {
 }
 
 /// Lets peers in, and gives each to the thread that will listen to it.
-pub(crate) async fn admit_peers(node: Arc<Node>, listener: TcpListener, doors: PeerDoors) {
+pub(crate) async fn admit_peers(node: Arc<Node>, listener: Arc<TcpListener>, doors: PeerDoors) {
     let shared = Arc::new((node, doors, Lobby::default()));
     let visit = |tcp: TcpStream| {
         let shared = shared.clone();

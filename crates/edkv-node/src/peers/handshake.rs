@@ -2,36 +2,38 @@
 //!
 //! ```text
 //! dialler:  edkv-peer <version> <cluster> <from> <to>
-//!           <fingerprint in hex> <lane> <the dialler's number>
+//!           <cluster id> <lane> <the dialler's number>
 //! listener: welcome <version of its placement>            or            refused: <why>
 //! ```
 //!
-//! A node that is starting may instead ask for the [charter](crate::charter). It writes `*` for what it does not know.
+//! Only a member is welcomed. A caller that the listener has not heard of may have been added while the listener was
+//! away, so the listener [asks](super::inquiry) the members that it knows. Only if too few of those answer does it take
+//! the caller's word, and then it judges the caller again.
 //!
 //! ```text
-//! dialler:  edkv-peer <version> <cluster> <from> *
-//!           <the least version of the placement that is of use>
-//! listener: welcome <the charter, or null>                or            refused: <why>
+//! listener: since <version of its placement>
+//! dialler:  <what has changed since, or null>
 //! ```
 
 use std::io;
 use std::time::Duration;
 
 use ed_raft::NodeId;
-use edkv_cluster::Placement;
-use edkv_secure::{PeerTls, Stream};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use edkv_cluster::{ClusterId, Update};
+use edkv_secure::Stream;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::opening::{ANY, Call, blame_tls, place_call, read_line, refusal, refuse, send, take_call};
-use crate::charter::Charter;
+use super::inquiry::answer_inquiry;
+use super::opening::{
+    Call, HANDSHAKE_TIMEOUT, blame_tls, place_call, read_line, read_long_line, refusal, refuse, send, take_call,
+};
+use crate::bootstrap::{Admission, admit};
 use crate::node::Node;
+use crate::placing::Host;
 
 /// The refusal at which a node stops for good.
 const REMOVED: &str = "the caller has been removed from the cluster";
-const MAX_CHARTER_BYTES: u64 = 64 << 20;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between attempts to dial starts at the first and doubles up to the second.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(160));
 
@@ -85,7 +87,11 @@ async fn call_at(node: &Node, address: &str, to: &str, lane: usize) -> io::Resul
     let (tls, names) = (node.security.peer_tls.as_ref(), [&*node.cluster_name, &node.me.id, to]);
     let mut stream = place_call(address, tls, names, &details(node, lane)).await?;
     // If it does not like this node's certificate, this is where that shows.
-    let answer = read_line(&mut stream).await.map_err(|error| blame_tls("the call", error))?;
+    let mut answer = read_line(&mut stream).await.map_err(|error| blame_tls("the call", error))?;
+    if let Some(Ok(version)) = answer.strip_prefix("since ").map(str::parse) {
+        send(&mut stream, serde_json::to_string(&node.placement().since(version))? + "\n").await?;
+        answer = read_line(&mut stream).await?;
+    }
     if answer.strip_prefix("refused: ") == Some(REMOVED) {
         node.removed.notify_one();
     }
@@ -97,63 +103,51 @@ async fn call_at(node: &Node, address: &str, to: &str, lane: usize) -> io::Resul
 
 /// What a node says of itself when `lane` calls a peer.
 pub(super) fn details(node: &Node, lane: usize) -> String {
-    format!("{:x} {lane} {}", fingerprint(node), node.me.number)
-}
-
-/// Asks the node at `address` for its charter, if its placement is of version `least` or later.
-pub(crate) async fn inquire(
-    address: &str,
-    tls: Option<&PeerTls>,
-    cluster: Option<&str>,
-    me: &str,
-    least: u64,
-) -> io::Result<Option<Charter>> {
-    let ask = async {
-        let stream = place_call(address, tls, [cluster.unwrap_or(ANY), me, ANY], &least.to_string()).await?;
-        let mut answer = String::new();
-        BufReader::new(stream.take(MAX_CHARTER_BYTES)).read_line(&mut answer).await?;
-        match answer.strip_prefix("welcome ") {
-            Some(charter) => Ok(serde_json::from_str(charter)?),
-            None => Err(refusal(format!("it answered {:?}", answer.trim_end()))),
-        }
-    };
-    timeout(HANDSHAKE_TIMEOUT, ask).await?
+    format!("{} {lane} {}", node.placement().cluster_id, node.me.number)
 }
 
 /// Finds out who is calling, and welcomes them or tells them why not. There is no caller left after an inquiry.
 pub(crate) async fn answer(node: &Node, tcp: TcpStream) -> io::Result<Option<(Stream, Caller)>> {
     let Call { mut stream, from, is_to_any, details } = timeout(HANDSHAKE_TIMEOUT, take_call(node, tcp)).await??;
-    let placement = node.placement();
     if is_to_any {
-        let is_of_use = details.parse().is_ok_and(|least| placement.version >= least);
-        let charter = is_of_use.then(|| Charter::new(&placement));
-        send(&mut stream, format!("welcome {}\n", serde_json::to_string(&charter)?)).await?;
-        return Ok(None);
+        return answer_inquiry(node, &mut stream, &from, &details).await.map(|()| None);
     }
-    match recognize(node, &placement, &from, &details) {
-        Ok(caller) => {
-            send(&mut stream, format!("welcome {}\n", placement.version)).await?;
-            Ok(Some((stream, caller)))
-        }
-        Err(why) => refuse(&mut stream, why).await,
-    }
-}
-
-fn recognize(node: &Node, placement: &Placement, from: &str, details: &str) -> Result<Caller, String> {
-    let details = details.strip_prefix(&format!("{:x} ", fingerprint(node))).and_then(|rest| rest.split_once(' '));
-    let Some((Ok(lane), Ok(number))) = details.map(|(lane, number)| (lane.parse(), number.parse())) else {
-        let to = &node.me.id;
-        return Err(format!("the cluster files of {from} and {to} differ in their shards, replicas or nodes"));
+    let Some((id, lane, number)) = parse_details(&details) else {
+        return refuse(&mut stream, format!("the caller is {from:?}, and did not say of which cluster")).await;
     };
-    // A node that is newer than this one's placement may be the very one to bring the news.
-    match placement.node_named(from).map_or(number >= placement.next_number(), |known| known.number == number) {
-        _ if placement.has_removed(from) => Err(REMOVED.to_owned()),
-        true => Ok(Caller { node: NodeId(number), lane }),
-        false => Err(format!("the caller is {from:?}, number {number}, and this cluster has no such node")),
+    let judge = || admit(&node.placement(), id, &from, number);
+    if judge() == Admission::Unknown && !node.outsiders.ask_members(node).await && judge() == Admission::Unknown {
+        take_placement(node, &mut stream, &from).await?;
     }
+    let why = match judge() {
+        Admission::Member => {
+            send(&mut stream, format!("welcome {}\n", node.placement().version)).await?;
+            return Ok(Some((stream, Caller { node: NodeId(number), lane })));
+        }
+        Admission::OtherCluster => node.outsiders.note_other_cluster(node, &from, id),
+        Admission::Removed => REMOVED.to_owned(),
+        Admission::Unknown | Admission::Impostor => {
+            format!("the caller is {from:?}, number {number}, and this cluster has no such node")
+        }
+    };
+    refuse(&mut stream, why).await
 }
 
-/// Nodes that disagreed about any of this could found one shard twice, or serve it twice at once.
-fn fingerprint(node: &Node) -> u64 {
-    node.placement().identity.into()
+fn parse_details(details: &str) -> Option<(ClusterId, usize, u32)> {
+    let [id, lane, number] = details.split(' ').collect::<Vec<_>>()[..] else { return None };
+    Some((id.parse().ok()?, lane.parse().ok()?, number.parse().ok()?))
+}
+
+/// Takes a later placement from a caller that is not known to be a member.
+async fn take_placement(node: &Node, stream: &mut Stream, from: &str) -> io::Result<()> {
+    send(stream, format!("since {}\n", node.placement().version)).await?;
+    let update: Option<Update> = serde_json::from_str(&read_long_line(stream).await?)?;
+    if let Some(later) = update.and_then(|update| node.placement().updated(update)) {
+        let version = later.version;
+        tracing::warn!(
+            "too few of the members that this node knows answer, so it takes placement {version} from {from:?}"
+        );
+        node.learn(later);
+    }
+    Ok(())
 }

@@ -25,7 +25,13 @@ pub(crate) async fn listen_to(
     stream.move_here()?;
     let mut input = ReadBuffer::new(READ_BYTES);
     let mut unfinished = None;
+    let mut placements = node.placements();
+    placements.mark_changed();
     while input.fill(&mut stream).await? > 0 {
+        // A caller that has been removed since its handshake takes no further part.
+        if placements.has_changed().is_ok_and(|it| it) && placements.borrow_and_update().node(caller.0).is_none() {
+            break;
+        }
         let mut now = clock::now();
         let mut hearing = unfinished.unwrap_or_else(|| Hearing::begin(now.time));
         while let Some((frame, size)) = Frame::decode(input.unread()).map_err(io::Error::other)? {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use edkv_secure::{PeerTls, Stream};
 use rustix::net::sockopt;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use super::frame::VERSION;
@@ -26,6 +26,9 @@ use crate::node::Node;
 pub(super) const ANY: &str = "*";
 const START_TLS: &str = "starttls";
 const MAX_LINE_BYTES: usize = 1024;
+/// Room for the largest placement, many times over.
+const MAX_LONG_LINE_BYTES: u64 = 64 << 20;
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection whose data goes unacknowledged for this long is given up. TCP's own retries would back off so far that
 /// it stayed silent long after the network had healed.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -89,6 +92,11 @@ pub(super) async fn take_call(node: &Node, mut tcp: TcpStream) -> io::Result<Cal
     Ok(Call { stream, from: from.to_owned(), is_to_any: to == ANY, details })
 }
 
+/// Whether the caller claims to take `node` for a member, and is not merely asking whoever answers.
+pub(crate) async fn is_call_for(node: &str, mut tcp: TcpStream) -> io::Result<bool> {
+    Ok(read_line(&mut tcp).await?.rsplit(' ').next() == Some(node))
+}
+
 /// Whom a first line is from and to, or why it is not for this node.
 fn check<'a>(node: &Node, greeting: &'a str) -> Result<(&'a str, &'a str), String> {
     let ["edkv-peer", version, cluster, from, to] = greeting.split(' ').collect::<Vec<_>>()[..] else {
@@ -137,6 +145,13 @@ pub(super) async fn read_line(stream: &mut (impl AsyncRead + Unpin)) -> io::Resu
         }
     }
     Ok(String::from_utf8_lossy(&line).into_owned())
+}
+
+/// Reads a line that holds a placement. The other end must send nothing more until it is answered.
+pub(super) async fn read_long_line(stream: &mut Stream) -> io::Result<String> {
+    let mut line = String::new();
+    BufReader::new(stream.take(MAX_LONG_LINE_BYTES)).read_line(&mut line).await?;
+    line.strip_suffix('\n').map(str::to_owned).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 
 fn tune(stream: &TcpStream) -> io::Result<()> {

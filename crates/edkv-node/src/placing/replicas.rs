@@ -11,7 +11,7 @@ use super::Host;
 use crate::shard::{RecoveryError, Shard, Start, Target};
 
 /// Whether `placement` changes anything for `host` since version `saved`. If so, it must be on disk before it is acted
-/// on: a founder that deleted its replica and then forgot why would start it again as if the shard were new.
+/// on, or a restart would bring back a replica that was deleted, empty.
 pub fn concerns(host: &impl Host, placement: &Placement, saved: u64) -> bool {
     let mut changed = placement.groups().filter(|(_, placed)| placed.revision > saved);
     changed.any(|(group, placed)| placed.is_held_by(host.id().0) || host.with_shard(group, |_| ()).is_some())
@@ -31,11 +31,9 @@ pub fn start_replica(
     boot: Boot,
     log: Option<&Recovered>,
 ) -> Result<(), RecoveryError> {
-    let founders = &placement.group(group).founders;
     let start = Start {
         shard: group,
         node: host.id(),
-        founders: if founders.contains(&host.id().0) { ids(founders) } else { Vec::new() },
         config: protocol_config(placement, group),
         boot: Boot { seed: host.entropy(), ..boot },
     };
@@ -87,7 +85,6 @@ fn protocol_config(placement: &Placement, group: u32) -> Config {
         heartbeat: timing.heartbeat_interval(),
         stagger: timing.lease / 4,
         window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
-        may_found: false,
         ..Config::default()
     }
 }

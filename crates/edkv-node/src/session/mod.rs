@@ -31,6 +31,7 @@ pub(crate) use self::access::Login;
 use self::bell::Bell;
 use self::catalog::{Action, Command};
 use self::keyspace::Listing;
+pub(crate) use self::placement::{init_reply, init_request};
 use self::replies::Replies;
 use self::routing::Batch;
 use self::salvage::Salvage;

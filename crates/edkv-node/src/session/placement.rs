@@ -1,11 +1,38 @@
-//! The commands behind `edkv node`: reading the placement, and giving orders about it. Both speak JSON.
+//! The commands behind `edkv node`: reading the placement, and giving orders about it. Both speak JSON. And
+//! `ED.INIT`, which does its work only on a node that is [not sealed yet](crate::startup).
+
+use edkv_wire::ErrorReply;
 
 use edkv_cluster::Order;
 
 use super::{Args, Session, Stop, bad_input};
+use crate::bootstrap::{Request, Stage};
 use crate::placing::{self, Outcome};
 
+/// The request in `ED.INIT node request`, if it is meant for this `node`.
+pub(crate) fn init_request(node: &str, args: Args) -> Result<Request, ErrorReply> {
+    let refuse = |why: String| ErrorReply::Err(why.into());
+    match args {
+        [_, to, request] if *to == node.as_bytes() => {
+            postcard::from_bytes(request).map_err(|error| refuse(format!("bad request: {error}")))
+        }
+        _ => Err(refuse(format!("the request is for another node, and this is {node}"))),
+    }
+}
+
+pub(crate) fn init_reply(stage: Stage) -> Vec<u8> {
+    postcard::to_stdvec(&stage).expect("plain data can be written to memory")
+}
+
 impl Session<'_> {
+    /// `ED.INIT node request`: no request changes a node that is sealed.
+    pub(super) fn init(&mut self, args: Args) -> Result<(), Stop> {
+        init_request(&self.node.me.id, args)?;
+        let stage = Stage::Sealed(self.node.placement().cluster_id);
+        self.out().bulk(init_reply(stage));
+        Ok(())
+    }
+
     /// `ED.PLACEMENT`: the latest that this node has heard of.
     pub(super) fn show_placement(&mut self, _: Args) -> Result<(), Stop> {
         let placement = serde_json::to_string(&*self.node.placement()).expect("a placement is plain data");

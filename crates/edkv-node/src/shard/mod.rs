@@ -33,7 +33,7 @@ pub use self::moving::{Dismissal, Target};
 use self::output::LogEntry;
 pub use self::output::Output;
 use self::records::Record;
-pub use self::records::{RecoveryError, Start};
+pub use self::records::{FirstReplica, RecoveryError, Start, create_replicas};
 pub use self::refounding::{Export, Pedigree};
 use self::reports::Reports;
 pub use self::reports::{Report, Shortage};

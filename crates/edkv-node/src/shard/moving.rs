@@ -118,7 +118,7 @@ impl Shard {
 
     fn ask_to_go(&mut self, now: Now) {
         if self.replica.last().index == Index(0) {
-            // It has nothing to lose. It may be a founder that started on an empty disk, and must found nothing.
+            // It has nothing to lose.
             self.dismiss();
         } else if now.time >= self.moving.next_request {
             self.moving.next_request = now.time + self.replica.config().lease;

@@ -5,8 +5,8 @@
 
 use std::borrow::Cow;
 
-use ed_raft::{Boot, Config, Entry, Gap, NodeId, Replica, Stored, Write, WriteId};
-use edkv_log::Recovered;
+use ed_raft::{Boot, Config, Entry, Gap, History, NodeId, Replica, Stored, Write, WriteId};
+use edkv_log::{Batch, Log, Recovered};
 use edkv_store::{Malformed, Store};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,42 @@ impl Record<'_> {
     }
 }
 
+/// How much of the first replicas is written at a time.
+const CREATE_BATCH_BYTES: usize = 1 << 20;
+
+/// One of a shard's first replicas. Every one of its voters must be given the same.
+pub struct FirstReplica {
+    /// The shard's number.
+    pub shard: u32,
+    /// Its first members.
+    pub voters: Vec<NodeId>,
+    /// Its first keys, as a snapshot gives them.
+    pub chunks: Vec<Vec<u8>>,
+}
+
+/// Writes replicas that [`Shard::recover`] can start from, each as a committed snapshot of `history`. A replica must never
+/// be created again once its shard may have served.
+pub fn create_replicas(
+    log: &mut Log,
+    history: History,
+    replicas: impl IntoIterator<Item = FirstReplica>,
+) -> edkv_log::Result<()> {
+    let mut batch = Batch::new();
+    for FirstReplica { shard, voters, chunks } in replicas {
+        let Stored { hard, ledger, entries, commit } = Stored::initial(history, voters);
+        let install = Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries, commit });
+        let keys = chunks.into_iter().map(|chunk| Record::Keys(chunk.into()));
+        for record in [Record::Begin].into_iter().chain(keys).chain([install]) {
+            if batch.len() >= CREATE_BATCH_BYTES {
+                log.write([&batch])?;
+                batch.clear();
+            }
+            batch.record(shard, |bytes| record.encode(bytes));
+        }
+    }
+    log.write([&batch])
+}
+
 /// What a replica must be told to start.
 #[derive(Clone, Debug)]
 pub struct Start {
@@ -39,8 +75,6 @@ pub struct Start {
     pub shard: u32,
     /// This node.
     pub node: NodeId,
-    /// The shard's first members, for a replica that has stored nothing. Empty if it joins a shard that exists.
-    pub founders: Vec<NodeId>,
     /// The protocol's settings.
     pub config: Config,
     /// What the log found out about its disk, and a fresh seed.
@@ -111,7 +145,7 @@ impl Shard {
         let mut rng = fastrand::Rng::with_seed(start.boot.seed);
         let seed = rng.u64(..);
         let mut replay = Replay {
-            stored: Stored::founding(start.founders),
+            stored: Stored::default(),
             store: Store::new(seed),
             unfinished: None,
             seed,

@@ -69,8 +69,8 @@ impl Shard {
             // A member that is removed is not told. It just hears no more.
             Err(Refusal::NotLeader(None)) if self.is_unwanted() => return None,
             Err(Refusal::NotLeader(None)) if replica.last().index.0 == 0 => {
-                "it has no leader, and this replica is empty; to be founded it needs every replica, and a majority of \
-                 the cluster's nodes or nine of them: start or reconnect the missing nodes"
+                "it has no leader, and this replica is empty, so it must be filled from another: \
+                 start or reconnect the missing nodes"
             }
             Err(Refusal::NotLeader(None)) if replica.is_proved() => {
                 "it has no leader; an election needs a majority of proved replicas, or every replica: \

@@ -49,11 +49,6 @@ impl Shard {
         self.replica.configure(Config { favoured: home == self.replica.id(), ..self.replica.config().clone() });
     }
 
-    /// Lets it found the shard, if it was started without leave to.
-    pub fn allow_founding(&mut self) {
-        self.replica.configure(Config { may_found: true, ..self.replica.config().clone() });
-    }
-
     /// The first step of stopping: hand over as soon as another replica is fit, and take no leadership back.
     pub fn retire(&mut self) {
         self.advance(Stage::Retiring);

@@ -1,14 +1,15 @@
 //! A few real shards, joined by hand.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{Boot, Config, NodeId, Refusal, Time};
-use edkv_log::Batch;
-use edkv_node::shard::{FlushToken, Letter, Now, Output, Shard, Start, Target};
+use ed_raft::{Boot, Config, History, NodeId, Refusal, Time};
+use edkv_log::{Batch, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_node::shard::{FirstReplica, FlushToken, Letter, Now, Output, Shard, Start, Target, create_replicas};
 use edkv_wire::resp::Writer;
 
-/// Nodes 0 to 2 have founded a shard, which 0 leads, and 3 waits to be added. Networks take no time, and nor do disks
+/// Nodes 0 to 2 are the first members of a shard, which 0 leads, and 3 waits to be added. Networks take no time, and nor do disks
 /// unless they are made slow.
 pub(crate) struct Group {
     pub(crate) shards: Vec<Shard>,
@@ -34,10 +35,10 @@ impl Group {
     pub(crate) fn with_seed(seed: u64) -> Self {
         let now = Now { time: Time::ZERO, unix_ms: 1 << 40 };
         let start = |node: u32| {
-            let founders = ids(if node < 3 { &[0, 1, 2] } else { &[] });
             let boot = Boot { disk_incarnation: 1, loss: None, seed: seed + u64::from(node) };
-            let start = Start { shard: 0, node: NodeId(node), founders, config: Config::default(), boot };
-            let mut shard = Shard::recover(start, None, || now).unwrap();
+            let start = Start { shard: 0, node: NodeId(node), config: Config::default(), boot };
+            let log = (node < 3).then(|| first_log(History(seed), &[0, 1, 2]));
+            let mut shard = Shard::recover(start, log.as_ref(), || now).unwrap();
             shard.set_home(NodeId(0));
             shard
         };
@@ -126,4 +127,13 @@ impl Group {
 
 pub(crate) fn ids(numbers: &[u32]) -> Vec<NodeId> {
     numbers.iter().copied().map(NodeId).collect()
+}
+
+/// What an init leaves on the disk of one of `voters`.
+pub(crate) fn first_log(history: History, voters: &[u32]) -> Recovered {
+    let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "test".into(), node: 0 });
+    let open = || edkv_log::open(disk.clone(), Witness::on(&MemDisk::new()), &owner, Options::default(), 1).unwrap();
+    let replica = FirstReplica { shard: 0, voters: ids(voters), chunks: Vec::new() };
+    create_replicas(&mut open().0, history, [replica]).unwrap();
+    open().1
 }

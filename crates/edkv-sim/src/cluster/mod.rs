@@ -18,7 +18,6 @@ use std::time::Duration;
 use ed_raft::{NodeId, Time};
 use edkv_cluster::{ClusterFile, NodeEntry, Order, Placement};
 use edkv_node::placing::Host;
-use edkv_node::shard::Shard;
 use fastrand::Rng;
 
 use self::audit::Audit;
@@ -108,7 +107,13 @@ impl Cluster {
             violations: Violations::default(),
             tally: Tally::default(),
         };
-        cluster.notice(&Placement::founding(&cluster.file).into());
+        let first = Arc::new(Placement::founding(&cluster.file));
+        cluster.notice(&first);
+        for (&id, machine) in &mut cluster.machines {
+            let voters = |group| first.group(group).replicas.iter().copied().map(NodeId).collect();
+            machine.disk.create(id, first.groups_on(id.0).map(|group| (group, voters(group))), &mut cluster.rng);
+            machine.charter = Some(first.clone());
+        }
         cluster
     }
 
@@ -144,10 +149,10 @@ impl Cluster {
         self.be_a_client();
     }
 
-    /// A node without a charter asks others. A founder goes on with the cluster file if none of them answers.
+    /// A node without a charter asks others.
     fn start(&mut self, id: NodeId) {
-        let (name, founding) = (&self.machines[&id].name, Arc::new(Placement::founding(&self.file)));
-        let known = self.reachable_from(id).map(Host::placement).chain([founding]);
+        let name = &self.machines[&id].name;
+        let known = self.reachable_from(id).map(Host::placement);
         let heard = known.filter(|placement| placement.next_number() > id.0).max_by_key(|placement| placement.version);
         let Some(placement) = self.machines[&id].charter.clone().or(heard) else { return };
         self.trace(format_args!("n{id} ({name}) starts with version {}", placement.version));
@@ -158,9 +163,6 @@ impl Cluster {
 
     fn turn(&mut self, id: NodeId) {
         self.deliver_to(id);
-        if self.rng.percent(10) {
-            self.call_the_roll(id);
-        }
         let machine = self.machines.get_mut(&id).expect("it is awake");
         let Some((process, charter)) = machine.process.as_mut().zip(machine.charter.as_mut()) else { return };
         if self.rng.percent(70) {
@@ -180,17 +182,6 @@ impl Cluster {
         }
         if placement.has_removed(&self.machines[&id].name) {
             self.leave(id);
-        }
-    }
-
-    /// Lets a node found its shards if it can reach a majority, and none of them knows better.
-    fn call_the_roll(&self, id: NodeId) {
-        let Some(node) = self.node(id) else { return };
-        let placement = node.placement();
-        let present: Vec<_> = self.reachable_from(id).map(|other| other.placement().version).collect();
-        if present.len() >= placement.nodes.len() / 2 && present.iter().all(|&version| version <= placement.version) {
-            let founded_here = placement.groups().filter(|(_, placed)| placed.founders.contains(&id.0));
-            founded_here.for_each(|(group, _)| _ = node.with_shard(group, Shard::allow_founding));
         }
     }
 

@@ -49,8 +49,8 @@ impl Host for Bare {
     type Packet = Packet;
     const MAX_SHARDS: usize = 1;
 
-    fn start(id: NodeId, scenario: &Scenario, founds: &[bool], disk: &mut BareDisk, io: &mut Io<Packet>) -> Self {
-        let blank = if founds[0] { Stored::founding(scenario.founders()) } else { Stored::default() };
+    fn start(id: NodeId, scenario: &Scenario, is_new: bool, disk: &mut BareDisk, io: &mut Io<Packet>) -> Self {
+        let blank = if is_new { Stored::initial(ed_raft::History(1), scenario.founders()) } else { Stored::default() };
         let (stored, committed, boot) = disk.open(blank, &mut io.rng);
         let config = Config { favoured: io.rng.percent(20), ..scenario.config.clone() };
         Self {

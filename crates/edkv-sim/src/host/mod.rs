@@ -32,14 +32,8 @@ pub(crate) trait Host: Sized {
     /// Whether it is a whole node: one that moves shards, stops in good order and expires keys by itself.
     const IS_NODE: bool = false;
 
-    /// `founds` says for each shard whether the machine takes itself for one of its first members.
-    fn start(
-        id: NodeId,
-        scenario: &Scenario,
-        founds: &[bool],
-        disk: &mut Self::Disk,
-        io: &mut Io<Self::Packet>,
-    ) -> Self;
+    /// If `is_new`, it first creates its replicas, as one of the first members of every shard.
+    fn start(id: NodeId, scenario: &Scenario, is_new: bool, disk: &mut Self::Disk, io: &mut Io<Self::Packet>) -> Self;
     /// Ends the process, perhaps in the middle of a write.
     fn die(self, disk: &mut Self::Disk, rng: &mut Rng);
 

@@ -75,19 +75,21 @@ impl Host for Node {
     const MAX_SHARDS: usize = 3;
     const IS_NODE: bool = true;
 
-    fn start(id: NodeId, scenario: &Scenario, founds: &[bool], disk: &mut NodeDisk, io: &mut Io<Packet>) -> Self {
+    fn start(id: NodeId, scenario: &Scenario, is_new: bool, disk: &mut NodeDisk, io: &mut Io<Packet>) -> Self {
         let largest_value = scenario.hardware.map_or(0, |hardware| hardware.largest_value.into());
         let segment_bytes = io.rng.pick(&[1 << 10, 8 << 10]) + 8 * largest_value;
+        if is_new {
+            disk.create(
+                id,
+                (0..scenario.shards as u32).map(|shard| (shard, scenario.founders().collect())),
+                &mut io.rng,
+            );
+        }
         let (log, recovered) = disk.open(id, Options { segment_bytes, min_log_bytes: 2 * segment_bytes }, &mut io.rng);
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let recover = |shard| {
-            let start = Start {
-                shard,
-                node: id,
-                founders: scenario.founders().filter(|_| founds[shard as usize]).collect(),
-                config: scenario.config.clone(),
-                boot: Boot { seed: io.rng.u64(..), ..boot },
-            };
+            let start =
+                Start { shard, node: id, config: scenario.config.clone(), boot: Boot { seed: io.rng.u64(..), ..boot } };
             let shard = Shard::recover(start, Some(&recovered), || io.clocks()).expect("a shard recovers from its log");
             (shard, Connection::default())
         };
@@ -189,7 +191,7 @@ impl Host for Node {
         }
         if shard.is_gone() && target.members.iter().chain(&target.leaving).any(|&id| id == node) {
             let boot = Boot { seed: io.rng.u64(..), ..self.boot };
-            let start = Start { shard: shard.number(), node, founders: Vec::new(), config, boot };
+            let start = Start { shard: shard.number(), node, config, boot };
             *shard = Shard::recover(start, None, || io.clocks()).expect("there is nothing to misread");
             *connection = Connection::default();
         }

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ed_raft::NodeId;
+use ed_raft::{History, NodeId};
 use edkv_log::{Log, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_node::shard::{FirstReplica, create_replicas};
 use fastrand::Rng;
 
 use super::Disk;
@@ -56,6 +57,13 @@ impl NodeDisk {
         assert!(self.truth.is_damaged || is_loss == is_behind, "n{id} misjudges its witness: {}", recovered.finding);
         (self.truth.loss, self.truth.is_damaged, self.is_open) = (recovered.loss, false, true);
         (log, recovered)
+    }
+
+    /// Writes the first replica of each group, given its voters, with no keys.
+    pub(crate) fn create(&mut self, id: NodeId, groups: impl Iterator<Item = (u32, Vec<NodeId>)>, rng: &mut Rng) {
+        let (mut log, _) = self.open(id, Options::default(), rng);
+        let replicas = groups.map(|(shard, voters)| FirstReplica { shard, voters, chunks: Vec::new() });
+        create_replicas(&mut log, History(1), replicas).expect("no fault has been planned yet");
     }
 
     /// Ends the process at some step of `work`, or after it.

@@ -77,12 +77,11 @@ impl<H: Host> World<H> {
         }
         trace!(self, "n{id} starts");
         self.read_clock(id);
-        let is_founder = id.0 < self.scenario.founders;
-        let founds: Vec<bool> = self.placements.iter().map(|it| is_founder && it.allow_founding(id)).collect();
+        let is_new = id.0 < self.scenario.founders && self.machines[id].life == 0;
         let machine = &mut self.machines[id];
         machine.life += 1;
         machine.process = Some(Process {
-            host: H::start(id, &self.scenario, &founds, &mut machine.disk, &mut self.io),
+            host: H::start(id, &self.scenario, is_new, &mut machine.disk, &mut self.io),
             paused_until: Time::ZERO,
             wakes_at: Time::NEVER,
             is_flushing: false,

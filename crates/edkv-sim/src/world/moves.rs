@@ -28,11 +28,6 @@ impl Placements {
         Self { targets: vec![first], heard: PerMachine::new(machines, || 0) }
     }
 
-    /// Whether a machine has yet to hear that a move has finished.
-    pub(super) fn allow_founding(&self, id: NodeId) -> bool {
-        self.targets[1..=self.heard[id]].iter().all(|target| !target.leaving.is_empty())
-    }
-
     fn latest(&self) -> &Target {
         self.targets.last().expect("there is the founding one")
     }
@@ -98,7 +93,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// A machine that loses data may be left with any older placement, and most likely with the cluster file's.
+    /// A machine that loses data may be left with any older placement, and most likely with the first.
     pub(super) fn forget_moves(&mut self, id: NodeId) {
         for Placements { heard, .. } in self.placements.iter_mut().filter(|_| self.scenario.moves) {
             let heard = &mut heard[id];

@@ -66,9 +66,8 @@ impl Display for Words<'_, Message> {
                 )?;
                 append.entries.iter().try_for_each(|entry| match &entry.payload {
                     Payload::Data(_) => f.write_str(" put"),
-                    Payload::Settle { previous, .. } => write!(f, " settle({previous:?})"),
+                    Payload::Settle { previous } => write!(f, " settle({previous:?})"),
                     Payload::Roster(_) => f.write_str(" roster"),
-                    Payload::Founded => f.write_str(" founded"),
                 })
             }
             Body::Answer(answer) => match answer.outcome {

@@ -79,8 +79,9 @@ fn run_cluster(args: Args) -> Result<()> {
         Options { timing, low_priority, spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
     let options = Options { name, shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, dir, ..defaults };
 
-    let cluster = Cluster::start(options)?;
+    let cluster = Cluster::start_uninitialized(options)?;
     say(format!("starting {} nodes, with their data and logs in {}", cluster.nodes().len(), cluster.dir().display()));
+    cluster.init(&[])?;
     cluster.wait_ready()?;
     let requests = console::open(cluster.dir(), || say(welcome(&cluster)))?;
 

@@ -22,7 +22,7 @@ Exit codes:
   4  lost: a failover erased something that was asked about
   5  unknown: the write or the order may or may not take effect
   6  unavailable: nothing changed, and it is safe to try again
-  7  (status) every shard serves, but some node is down or not ready";
+  7  (status) every shard serves, but some node is down or not ready, or some copy is missing";
 
 /// See [`EXIT_CODES`].
 #[derive(Clone, Copy)]
@@ -71,18 +71,22 @@ impl Remote {
         let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(async { work(Client::connect_with(&self.addr, options).await?).await });
-        let report = result.unwrap_or_else(|Failure(report)| report);
-
-        if self.json {
-            print(&line(&report.json))?;
-        } else {
-            print(&report.text)?;
-            if !report.advice.is_empty() {
-                eprintln!("{}", report.advice);
-            }
-        }
-        Ok(ExitCode::from(report.exit as u8))
+        conclude(result, self.json)
     }
+}
+
+/// Prints a subcommand's report, and returns its exit code.
+pub(crate) fn conclude(result: Result<Report, Failure>, as_json: bool) -> anyhow::Result<ExitCode> {
+    let report = result.unwrap_or_else(|Failure(report)| report);
+    if as_json {
+        print(&line(&report.json))?;
+    } else {
+        print(&report.text)?;
+        if !report.advice.is_empty() {
+            eprintln!("{}", report.advice);
+        }
+    }
+    Ok(ExitCode::from(report.exit as u8))
 }
 
 fn address(text: &str) -> Result<String, &'static str> {

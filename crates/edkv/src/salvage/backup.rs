@@ -104,7 +104,8 @@ impl Backup<'_> {
         ensure!(is_same_history && as_of.index >= leader.state.commit_index, "{} is behind its leader", source.node.id);
 
         let (cluster, unix_ms) = (self.survey.cluster().to_owned(), unix_ms());
-        let mut file = Writer::create(path, Label { cluster, shards: self.survey.shards, as_of, unix_ms })?;
+        let cluster_id = self.survey.cluster_id().parse()?;
+        let mut file = Writer::create(path, Label { cluster, cluster_id, shards: self.survey.shards, as_of, unix_ms })?;
         let (began, mut bytes) = (Instant::now(), 0);
         while let Some(chunk) = connection.call(&[b"ED.BACKUP", b"NEXT"]).await? {
             bytes += chunk.len() as u64;

@@ -201,6 +201,7 @@ mod tests {
         let status =
             NodeStatus { node: "b0".into(), ready: true, syncs, replicas: vec![replica], ..Default::default() };
         let node = |id: &str, status| Node {
+            impostor: None,
             info: NodeInfo { id: id.into(), zone: id[..1].into(), address: String::new() },
             status,
             error: None,

@@ -82,6 +82,7 @@ fn with_few_descriptors() -> Result<Cluster> {
     let (mut limited, serve) = (Command::new("sh"), serve(&cluster));
     limited.args(["-c", &format!(r#"ulimit -n {DESCRIPTORS}; exec "$@""#), "sh"]);
     cluster.node("a0").start_stand_in(limited.arg(serve.get_program()).args(serve.get_args()))?;
+    cluster.init(&[])?;
     Ok(cluster)
 }
 

@@ -69,6 +69,7 @@ fn a_port_in_use_is_named() -> Result<()> {
     let is_free = |address| TcpStream::connect(address).is_err();
     wait_until("the ports to be free", || Ok(ports.iter().all(is_free)))?;
     node.start()?;
+    cluster.init(&[])?;
     cluster.wait_ready()
 }
 
@@ -84,6 +85,8 @@ fn a_data_directory_takes_one_process_of_one_node() -> Result<()> {
     assert_says(&refusal(cluster.file(), "a0")?, "locked");
     owner.stop()?;
     assert_says(&refusal(cluster.file(), "b0")?, "belongs to");
+    let renamed = ClusterFile { name: "falcon".to_owned(), ..cluster.file().clone() };
+    assert_says(&refusal(&renamed, "a0")?, "belongs to");
 
     owner.start()?;
     cluster.wait_ready()?;
@@ -107,7 +110,7 @@ fn a_peer_from_another_cluster_is_refused_by_name() -> Result<()> {
 }
 
 /// A cluster of three that has never had an order, and its file with three more nodes written in. If that file were a
-/// new cluster's, the newcomers would found some shards by themselves.
+/// new cluster's, the newcomers would have some shards to themselves.
 fn with_longer_file() -> Result<(Cluster, String)> {
     let cluster = start(Options { shards: 8, spares_per_zone: 1, ..small() })?;
     let mut file = cluster.file().clone();
@@ -127,7 +130,7 @@ fn wait_for_newcomers_to_say(cluster: &Cluster, words: &str) -> Result<()> {
     let logs = || NEWCOMERS.map(|id| cluster.node(id).log());
     let has_served = || logs().iter().any(|log| log.contains("serving shard"));
     wait_until(words, || Ok(has_served() || logs().iter().all(|log| log.contains(words))))?;
-    assert!(!has_served(), "a shard has been founded a second time");
+    assert!(!has_served(), "a shard has been created a second time");
     Ok(())
 }
 
@@ -149,11 +152,18 @@ fn nodes_that_were_only_written_into_the_cluster_file_wait_to_be_added() -> Resu
 }
 
 #[test]
-fn nodes_that_were_founded_otherwise_do_not_answer_a_roll_call() -> Result<()> {
+fn nodes_that_were_only_written_into_the_cluster_file_make_nothing_while_the_cluster_is_down() -> Result<()> {
     let (cluster, text) = with_longer_file()?;
     cluster.stop_all()?;
     start_newcomers(&cluster, &text)?;
-    wait_for_newcomers_to_say(&cluster, "this node has empty replicas")?;
-    cluster.nodes().iter().try_for_each(|founder| founder.start())?;
-    wait_for_newcomers_to_say(&cluster, "was founded with other nodes")
+    wait_for_newcomers_to_say(&cluster, "or for `edkv init`")?;
+    let init =
+        || Command::new(EDKV).args(["init", "--wait=1s", "--cluster=other.toml"]).current_dir(cluster.dir()).output();
+    assert_eq!(init()?.status.code(), Some(6));
+
+    cluster.nodes().iter().try_for_each(|member| member.start())?;
+    wait_for_newcomers_to_say(&cluster, "waiting for `edkv node add")?;
+    assert_says(&String::from_utf8(init()?.stdout)?, "already exists");
+    assert!(NEWCOMERS.iter().all(|id| !cluster.node(id).data_dir().exists()));
+    Ok(())
 }

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::{NodeEntry, Order, Placement};
+use edkv_cluster::{ClusterFile, NodeEntry, Order};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
@@ -231,19 +231,11 @@ fn an_added_node_takes_up_the_address_that_it_was_given_while_it_was_down() -> R
     wait_for("a1 to listen at its new address", || Ok(TcpStream::connect(unused.addresses().client).map(drop)?))
 }
 
-/// Another build may deal the same cluster file's shards otherwise. The digest of the dealing stands for that here.
 #[test]
-fn a_founder_with_an_empty_disk_takes_the_founding_placement_as_the_others_have_it() -> Result<()> {
-    let cluster = Cluster::prepare(small())?;
-    let mut placement = Placement::founding(cluster.file());
-    placement.identity ^= 1;
-    let charter = serde_json::json!({"settings": cluster.file(), "placement": placement}).to_string();
-    for node in cluster.nodes() {
-        fs::create_dir_all(node.data_dir())?;
-        fs::write(node.data_dir().join("charter"), format!("{:08x}\n{charter}", crc32fast::hash(charter.as_bytes())))?;
-        node.start()?;
-    }
-    cluster.wait_ready()?;
+fn a_node_with_an_empty_disk_takes_the_placement_from_the_others_and_not_from_its_file() -> Result<()> {
+    let cluster = start(small())?;
+    let edited = ClusterFile { shards: 5, leader_zones: vec!["c".to_owned()], ..cluster.file().clone() };
+    fs::write(cluster.file_path(), edited.to_toml())?;
 
     let founder = cluster.node("a0");
     founder.kill();
@@ -264,11 +256,12 @@ fn blank_founders_that_hear_from_nobody_else_do_not_found_a_moved_shard_again() 
 
     cluster.kill_all();
     founders.iter().try_for_each(|founder| founder.wipe_disk().and_then(|()| founder.start()))?;
-    // A founding takes little more than a lease, and this put waits for one through several.
     let mut client = wait_for("a founder to listen", || founders[0].connect())?;
-    client.call(&["ED.HOLD", "5000"])?;
     let reply = client.call(&["SET", &key_for_shard(0, 6), "stray"])?;
-    assert!(format!("{reply:?}").contains("has no leader"), "{reply:?}");
+    assert!(format!("{reply:?}").contains("is empty"), "{reply:?}");
+    // Even an init makes nothing of them while the others are down.
+    assert!(cluster.init(&["--wait=3s"]).is_err());
+    assert!(founders.iter().all(|founder| founder.data_dir().read_dir().map_or(0, Iterator::count) == 0));
 
     cluster.nodes().iter().try_for_each(Node::start)?;
     cluster.wait_ready()?;

@@ -103,17 +103,6 @@ fn status_follows_a_cluster_from_healthy_to_gone() -> Result<()> {
 }
 
 #[test]
-fn status_says_that_a_first_start_needs_every_node() -> Result<()> {
-    let cluster = Cluster::prepare(small())?;
-    ["a0", "b0"].into_iter().try_for_each(|id| cluster.node(id).start())?;
-    wait_for("both nodes to answer", || {
-        let table = edkv(&cluster, "status", 6)?.stdout;
-        ensure!(table.contains("once all of its nodes have started, so start c0."), "{table}");
-        Ok(())
-    })
-}
-
-#[test]
 fn a_directory_without_data_does_not_pass_for_a_sound_one() -> Result<()> {
     let empty = tempfile::tempdir()?;
     assert!(complaint(Command::new(EDKV).arg("inspect").arg(empty.path()))?.contains("holds no node's data"));

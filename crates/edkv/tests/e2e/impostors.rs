@@ -84,14 +84,14 @@ async fn a_node_deals_only_with_the_holder_of_a_good_certificate_for_the_name_th
     assert!(!is_welcome(&cluster, &greeting, None, &details).await?);
     // An inquiry is the least that a node can ask for.
     let inquiry = greeting.replace(" a0\n", " *\n");
-    assert!(is_welcome(&cluster, &inquiry, Some(&good), "0\n").await?);
-    assert!(!is_welcome(&cluster, &inquiry, None, "0\n").await?);
+    assert!(is_welcome(&cluster, &inquiry, Some(&good), "*\n").await?);
+    assert!(!is_welcome(&cluster, &inquiry, None, "*\n").await?);
     for bad in bad_certificates(&cluster, "b0")? {
-        assert!(!is_welcome(&cluster, &inquiry, Some(&bad), "0\n").await?, "{bad:?}");
+        assert!(!is_welcome(&cluster, &inquiry, Some(&bad), "*\n").await?, "{bad:?}");
         assert!(!is_welcome(&cluster, &greeting, Some(&bad), &details).await?, "{bad:?}");
         assert_eq!(answer_as_b0(&listener, &bad).await?, None, "{bad:?}");
     }
-    for plain in [format!("{greeting}{details}"), format!("{inquiry}0\n")] {
+    for plain in [format!("{greeting}{details}"), format!("{inquiry}*\n")] {
         let mut stranger = TcpStream::connect(a0.addresses().listen_peer).await?;
         stranger.write_all(plain.as_bytes()).await?;
         assert!(line(&mut stranger).await?.starts_with("refused"));

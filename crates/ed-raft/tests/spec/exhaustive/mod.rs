@@ -9,14 +9,12 @@ mod world;
 
 use std::collections::BTreeSet;
 
-use ed_raft::Stored;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::record::Fact::{
     self, FalseSync, LaterEpochServed, PutLost, Served, SyncFailed, SyncSucceeded, WrongFate, WrongGet,
 };
 use self::world::{Budget, MEMBERS, Move, Neglect, World};
-use crate::group::Group;
 
 /// Each search runs beside the others.
 const THREADS: usize = 4;
@@ -56,8 +54,8 @@ fn a_handover_loses_nothing_even_if_messages_are_lost() {
 }
 
 #[test]
-fn a_founding_with_a_restart() {
-    Search::founding(Budget { restarts: 1, ..ELECTION }).finds(&[Served]);
+fn a_first_election_with_a_restart() {
+    Search::created(Budget { restarts: 1, ..ELECTION }).finds(&[Served]);
 }
 
 #[test]
@@ -112,11 +110,9 @@ struct Search {
 }
 
 impl Search {
-    /// From a group that has yet to be founded.
-    fn founding(budget: Budget) -> Self {
-        let found =
-            |group: &mut Group| MEMBERS.into_iter().for_each(|id| group.add_host(id, Stored::founding(MEMBERS)));
-        Self { start: World::new(budget, found), neglect: None }
+    /// From a group that has yet to elect its first leader.
+    fn created(budget: Budget) -> Self {
+        Self { start: World::new(budget, |group| group.create(&MEMBERS)), neglect: None }
     }
 
     /// From a group whose first member serves.

@@ -1,0 +1,84 @@
+//! The two files that say which cluster a data directory belongs to. Each is a line with a CRC-32 in hex, and then JSON.
+//!
+//! `identity` follows a node through an init, and never changes once the node is sealed. `charter` is the latest
+//! placement, which only a sealed node writes. Each has a placement, so either is enough to start from.
+
+use std::io;
+use std::sync::Arc;
+
+use edkv_cluster::Placement;
+use edkv_log::Disk;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Stage;
+
+const IDENTITY: &str = "identity";
+const CHARTER: &str = "charter";
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Identity {
+    pub(super) node: String,
+    pub(super) stage: Stage,
+    /// The one with which the node was claimed, or joined.
+    pub(super) placement: Arc<Placement>,
+}
+
+impl Identity {
+    pub(super) fn load(disk: &dyn Disk) -> io::Result<Option<Self>> {
+        load(disk, IDENTITY)
+    }
+
+    pub(super) fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        save(disk, IDENTITY, self)
+    }
+
+    pub(super) fn remove(disk: &dyn Disk) -> io::Result<()> {
+        disk.remove(IDENTITY).and_then(|()| disk.sync())
+    }
+}
+
+/// The latest placement in a data directory, if its node is sealed.
+pub fn load_placement(disk: &dyn Disk) -> io::Result<Option<Placement>> {
+    if let Some(placement) = load(disk, CHARTER)? {
+        return Ok(Some(placement));
+    }
+    let sealed = Identity::load(disk)?.filter(|identity| matches!(identity.stage, Stage::Sealed(_)));
+    Ok(sealed.map(|identity| Arc::unwrap_or_clone(identity.placement)))
+}
+
+/// Replaces the placement of a sealed node, atomically and durably.
+pub fn save_placement(disk: &dyn Disk, placement: &Placement) -> io::Result<()> {
+    save(disk, CHARTER, placement)
+}
+
+fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
+    let bytes = match disk.open(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened?.read_all()?,
+    };
+    let text = String::from_utf8_lossy(&bytes);
+    let intact = text.split_once('\n').filter(|(checksum, json)| *checksum == checksum_of(json));
+    let contents = intact.and_then(|(_, json)| serde_json::from_str(json).ok());
+    if contents.is_none() {
+        tracing::warn!("the file `{name}` in the data directory is damaged");
+    }
+    Ok(contents)
+}
+
+fn save(disk: &dyn Disk, name: &str, contents: &impl Serialize) -> io::Result<()> {
+    let (json, temporary) = (serde_json::to_string(contents)?, format!("{name}.draft"));
+    match disk.remove(&temporary) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        removed => removed?,
+    }
+    let file = disk.create(&temporary)?;
+    file.write_at(0, format!("{}\n{json}", checksum_of(&json)).as_bytes())?;
+    file.sync()?;
+    disk.rename(&temporary, name)?;
+    disk.sync()
+}
+
+fn checksum_of(json: &str) -> String {
+    format!("{:08x}", crc32fast::hash(json.as_bytes()))
+}

@@ -1,0 +1,235 @@
+//! The steps of `edkv init`.
+//!
+//! It asks every node for its stage, claims them, has each create its first replicas, and seals them. The first node, in
+//! order of number, is claimed, sealed and released before any other. That makes it the arbiter between inits that run
+//! at once, and its seal the moment at which the cluster exists.
+//!
+//! **No replica is created in a cluster that has served.** An id is given to the first node only by the run that drew
+//! it. Any run that goes on with that id has seen the first node unsealed *after* it saw the others' stages, and its claims
+//! take effect only in those very stages. So a node that was sealed and then wiped is never claimed with the same id.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use edkv_cluster::{ClusterFile, ClusterId, Placement};
+
+use super::{Claim, Request, Resharder, Stage};
+
+/// One run of `edkv init`. Call [`next`](Self::next) until it says that it is done.
+pub struct Init {
+    /// Has the id of `claim`.
+    placement: Arc<Placement>,
+    claim: Claim,
+    is_cancel: bool,
+    rng: fastrand::Rng,
+    phase: Phase,
+    /// The latest reply of each node since this attempt began.
+    stages: BTreeMap<String, Stage>,
+    has_claimed: bool,
+}
+
+/// What the last step was.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Phase {
+    Start,
+    Describe,
+    ClaimFirst,
+    ClaimRest,
+    Create,
+    SealFirst,
+    Release,
+    /// The last requests, after which this is the outcome whatever the replies.
+    Finish(Outcome),
+}
+
+/// What the command should do now.
+pub enum Step {
+    /// Send each node its request, all at once, and collect the replies of those that answer.
+    Send(Vec<(String, Request)>),
+    /// Give this every chunk of the backup, if there is one, and then finish it. Send all the requests that it returns,
+    /// each node's in order, and collect each node's last reply.
+    Create(Resharder),
+    /// Pause, and go on with no replies. These nodes have not answered, or not as they should.
+    Wait(Vec<String>),
+    /// Stop.
+    Done(Outcome),
+}
+
+/// How a run ends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// This cluster now exists, and this run made it or finished making it.
+    Created(ClusterId),
+    /// These nodes are sealed, each in its cluster, and so nothing was created.
+    Exists(BTreeMap<String, ClusterId>),
+    /// This node is held by an unfinished init of another file or backup. Finish or cancel that one.
+    ClaimedOtherwise(String),
+    /// This node has data, and cannot tell of which cluster.
+    Unidentified(String),
+    /// No unfinished init holds any node.
+    Cancelled,
+}
+
+impl Init {
+    /// Makes a cluster of `file`, from the backup with this checksum if there is one. `entropy` must be fresh.
+    pub fn new(file: &ClusterFile, backup: Option<u32>, entropy: u64) -> Self {
+        let placement = Placement::founding(file);
+        let checksum = crc32fast::hash(&postcard::to_stdvec(&placement).expect("plain data can be written to memory"));
+        Self {
+            claim: Claim { id: placement.cluster_id, file: checksum, backup },
+            placement: Arc::new(placement),
+            is_cancel: false,
+            rng: fastrand::Rng::with_seed(entropy),
+            phase: Phase::Start,
+            stages: BTreeMap::new(),
+            has_claimed: false,
+        }
+    }
+
+    /// Releases the nodes of `file` from any init that has sealed none of them.
+    pub fn cancel(file: &ClusterFile) -> Self {
+        Self { is_cancel: true, ..Self::new(file, None, 0) }
+    }
+
+    /// Whether this run has sent anything that can change a node. If not, giving up leaves everything as it was.
+    pub fn has_claimed(&self) -> bool {
+        self.has_claimed
+    }
+
+    /// Takes the replies to the last step, by node, and returns the next.
+    pub fn next(&mut self, replies: BTreeMap<String, Stage>) -> Step {
+        let (claim, all) = (self.claim, self.placement.nodes.len());
+        let is_claimed = |stage: Stage| stage.claim() == Some(claim);
+        let (count, is_expected): (usize, &dyn Fn(Stage) -> bool) = match self.phase {
+            Phase::ClaimFirst => (1, &is_claimed),
+            Phase::ClaimRest => (all, &is_claimed),
+            Phase::Create => (all, &|stage| stage == Stage::Created(claim)),
+            Phase::SealFirst => (1, &|stage| stage == Stage::Sealed(claim.id)),
+            Phase::Start | Phase::Describe | Phase::Release | Phase::Finish(_) => (0, &|_| true),
+        };
+        if matches!(self.phase, Phase::ClaimFirst) {
+            // The stage that was seen before will not do: see the module's comment.
+            self.stages.remove(&self.placement.nodes[0].id);
+        }
+        self.stages.extend(replies);
+        let failed: Vec<_> =
+            self.nodes().take(count).filter(|node| !self.stage(node).is_some_and(is_expected)).collect();
+        if !failed.is_empty() {
+            self.stages.clear();
+            return self.wait(failed);
+        }
+        self.advance()
+    }
+
+    fn advance(&mut self) -> Step {
+        let (Claim { id, .. }, all) = (self.claim, self.placement.nodes.len());
+        let (phase, requests) = match self.phase.clone() {
+            Phase::Start => (Phase::Describe, self.silent().map(|node| (node, Request::Describe)).collect()),
+            Phase::Describe if self.is_cancel => return self.release(),
+            Phase::Describe => return self.begin(),
+            Phase::ClaimFirst => (Phase::ClaimRest, self.claims(1..all)),
+            Phase::ClaimRest => {
+                self.phase = Phase::Create;
+                let pending = self.nodes().filter(|node| matches!(self.stage(node), Some(Stage::Claimed(_))));
+                return Step::Create(Resharder::new(self.placement.clone(), pending));
+            }
+            Phase::Create => (Phase::SealFirst, self.nodes().take(1).map(|node| (node, Request::Seal(id))).collect()),
+            // A node that misses its seal takes it from the first member that calls.
+            Phase::SealFirst => (Phase::Finish(Outcome::Created(id)), self.seals(id)),
+            Phase::Release => {
+                self.stages.clear();
+                return self.wait(Vec::new());
+            }
+            Phase::Finish(outcome) => return Step::Done(outcome),
+        };
+        self.phase = phase;
+        Step::Send(requests)
+    }
+
+    /// Decides what to do about the stages that the nodes have described.
+    fn begin(&mut self) -> Step {
+        let is_same_source = |other: Claim| Claim { id: self.claim.id, ..other } == self.claim;
+        let sealed = self.sealed();
+        let claims = || self.stages.iter().filter_map(|(node, stage)| Some((node, stage.claim()?)));
+        let unfinished = claims().filter(|(_, claim)| is_same_source(*claim)).map(|(_, claim)| claim.id);
+        let mut ours = unfinished.chain(self.has_claimed.then_some(self.claim.id));
+        if let Some(id) = ours.find(|id| sealed.values().any(|sealed| sealed == id)) {
+            let seals = self.seals(id);
+            self.phase = Phase::Finish(Outcome::Created(id));
+            return Step::Send(seals);
+        }
+        if !sealed.is_empty() {
+            return Step::Done(Outcome::Exists(sealed));
+        }
+        if let Some((node, _)) = self.stages.iter().find(|(_, stage)| **stage == Stage::Unidentified) {
+            return Step::Done(Outcome::Unidentified(node.clone()));
+        }
+        if let Some((node, _)) = claims().find(|(_, claim)| !is_same_source(*claim)) {
+            return Step::Done(Outcome::ClaimedOtherwise(node.clone()));
+        }
+        if self.silent().next().is_some() {
+            return self.wait(self.silent().collect());
+        }
+
+        let adopted = self.stage(&self.placement.nodes[0].id).and_then(Stage::cluster_id);
+        self.claim.id = adopted.unwrap_or_else(|| ClusterId(self.rng.u64(1..)));
+        Arc::make_mut(&mut self.placement).cluster_id = self.claim.id;
+        (self.phase, self.has_claimed) = (Phase::ClaimFirst, true);
+        Step::Send(self.claims(0..1))
+    }
+
+    /// Releases the first node, or once that is free, the others. A claim of a cluster that has a seal is left alone.
+    fn release(&mut self) -> Step {
+        if self.silent().next().is_some() {
+            return self.wait(self.silent().collect());
+        }
+        let sealed = self.sealed();
+        let release = |node: String| {
+            let id = self.stage(&node)?.claim()?.id;
+            sealed.values().all(|sealed| *sealed != id).then_some((node, Request::Release(id)))
+        };
+        let first: Vec<_> = self.nodes().take(1).filter_map(release).collect();
+        let requests = if first.is_empty() { self.nodes().filter_map(release).collect() } else { first };
+        if requests.is_empty() {
+            let is_too_late = !sealed.is_empty() && !self.has_claimed;
+            return Step::Done(if is_too_late { Outcome::Exists(sealed) } else { Outcome::Cancelled });
+        }
+        (self.phase, self.has_claimed) = (Phase::Release, true);
+        Step::Send(requests)
+    }
+
+    fn claims(&self, places: std::ops::Range<usize>) -> Vec<(String, Request)> {
+        let claim = |node: &edkv_cluster::Node| {
+            let (seen, claim, placement) = (self.stages[&node.id], self.claim, self.placement.clone());
+            (node.id.clone(), Request::Claim { seen, claim, placement })
+        };
+        self.placement.nodes[places].iter().map(claim).collect()
+    }
+
+    fn seals(&self, id: ClusterId) -> Vec<(String, Request)> {
+        let unsealed = self.stages.iter().filter(|(_, stage)| stage.claim().is_some_and(|claim| claim.id == id));
+        unsealed.map(|(node, _)| (node.clone(), Request::Seal(id))).collect()
+    }
+
+    fn sealed(&self) -> BTreeMap<String, ClusterId> {
+        let sealed = self.stages.iter().filter(|(_, stage)| matches!(stage, Stage::Sealed(_)));
+        sealed.filter_map(|(node, stage)| Some((node.clone(), stage.cluster_id()?))).collect()
+    }
+
+    fn wait(&mut self, nodes: Vec<String>) -> Step {
+        self.phase = Phase::Start;
+        Step::Wait(nodes)
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = String> {
+        self.placement.nodes.iter().map(|node| node.id.clone())
+    }
+
+    fn silent(&self) -> impl Iterator<Item = String> {
+        self.nodes().filter(|node| !self.stages.contains_key(node))
+    }
+
+    fn stage(&self, node: &str) -> Option<Stage> {
+        self.stages.get(node).copied()
+    }
+}

@@ -1,0 +1,52 @@
+//! Sorts the keys of a backup into the shards of a new cluster, however many shards the backup had.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use edkv_cluster::Placement;
+use edkv_store::Malformed;
+use edkv_wire::{shard_of, slot};
+use serde_bytes::ByteBuf;
+
+use super::Request;
+
+/// Turns chunks into requests. The same chunks in the same order give a node the same requests, whichever other nodes
+/// are being loaded.
+pub struct Resharder {
+    placement: Arc<Placement>,
+    /// The nodes that have yet to be created, each with how many [`Request::Keys`] it has been given.
+    sent: BTreeMap<String, u64>,
+}
+
+impl Resharder {
+    pub(super) fn new(placement: Arc<Placement>, nodes: impl Iterator<Item = String>) -> Self {
+        Self { placement, sent: nodes.map(|node| (node, 0)).collect() }
+    }
+
+    /// The requests that take the keys in `chunk` to every replica of their shards.
+    pub fn split(&mut self, chunk: &[u8]) -> Result<Vec<(String, Request)>, Malformed> {
+        let (id, shards) = (self.placement.cluster_id, self.placement.shards.len() as u32);
+        let mut by_shard = BTreeMap::<u32, ByteBuf>::new();
+        for (key, record) in edkv_store::split_chunk(chunk)? {
+            by_shard.entry(shard_of(slot(key), shards)).or_default().extend_from_slice(record);
+        }
+        let mut by_node = BTreeMap::<&str, Vec<_>>::new();
+        for (shard, keys) in by_shard {
+            for node in self.placement.replicas(shard) {
+                by_node.entry(&node.id).or_default().push((shard, keys.clone()));
+            }
+        }
+        let request = |(node, chunks): (&str, _)| {
+            let sent = self.sent.get_mut(node)?;
+            *sent += 1;
+            Some((node.to_owned(), Request::Keys { id, number: *sent - 1, chunks }))
+        };
+        Ok(by_node.into_iter().filter_map(request).collect())
+    }
+
+    /// The requests that have each node create its replicas, from all that it has been sent.
+    pub fn finish(self) -> Vec<(String, Request)> {
+        let id = self.placement.cluster_id;
+        self.sent.into_iter().map(|(node, keys)| (node, Request::Create { id, keys })).collect()
+    }
+}

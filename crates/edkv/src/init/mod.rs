@@ -1,0 +1,206 @@
+//! `edkv init`: the only command that makes a cluster. [`Init`] decides each step, and this carries it out.
+
+pub(crate) mod nodes;
+mod source;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use edkv_client::{Client, Options};
+use edkv_cluster::{ClusterFile, ClusterId};
+use edkv_node::bootstrap::{Init, Outcome, Resharder, Stage, Step};
+use edkv_secure::Credentials;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use self::nodes::Nodes;
+use self::source::Backup;
+use crate::remote::{EXIT_CODES, Exit, Failure, Report, conclude, line};
+use crate::secrets::CredentialFlags;
+use crate::survey::Survey;
+
+/// The pause before the nodes are asked again starts at the first and doubles up to the second.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
+/// How often it says what it waits for.
+const REPORT_EVERY: Duration = Duration::from_secs(5);
+/// Once every shard serves, how much longer it waits for every node to be ready as well.
+const READY_GRACE: Duration = Duration::from_secs(5);
+/// How many nodes a message names.
+const MAX_NAMED: usize = 8;
+const FINISH_OR_CANCEL: &str = "The init is pending, and the cluster may or may not have been made. The same command \
+    finishes it, and `edkv init --cancel` undoes it unless it was made.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXIT_CODES)]
+pub(crate) struct Args {
+    /// The cluster file. Every node that it lists must be running, with an empty data directory
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// A directory that `edkv backup` made, of a cluster with any number of shards. The new cluster starts with its keys
+    #[arg(long, value_name = "BACKUP")]
+    from: Option<PathBuf>,
+    /// Undo an init that did not finish, so that its nodes are empty again
+    #[arg(long, conflicts_with = "from")]
+    cancel: bool,
+    /// How long to wait for the nodes, and then for every shard to serve
+    #[arg(long, alias = "timeout", value_name = "DURATION", default_value = "10m")]
+    #[arg(value_parser = humantime::parse_duration)]
+    wait: Duration,
+    /// Print one JSON object on stdout, for failures too
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    credentials: CredentialFlags,
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
+    let backup = args.from.as_deref().map(Backup::check).transpose()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(init(&args, &file, backup.as_ref(), credentials));
+    // A name may still be being looked up.
+    runtime.shutdown_background();
+    conclude(result, args.json)
+}
+
+async fn init(
+    args: &Args,
+    file: &ClusterFile,
+    backup: Option<&Backup>,
+    credentials: Credentials,
+) -> Result<Report, Failure> {
+    let entropy = getrandom::u64().map_err(|error| anyhow::anyhow!("cannot draw a cluster id: {error}"))?;
+    let mut init =
+        if args.cancel { Init::cancel(file) } else { Init::new(file, backup.map(|it| it.checksum), entropy) };
+    let addresses = file.nodes.iter().map(|node| (node.id.clone(), node.client.clone()));
+    let mut nodes = Nodes::new(addresses, credentials.clone(), args.wait);
+    let outcome = take_steps(&mut init, &mut nodes, backup, args.wait).await.map_err(|error| {
+        let (exit, next) = if init.has_claimed() {
+            (Exit::Unknown, FINISH_OR_CANCEL)
+        } else {
+            (Exit::Unavailable, "Nothing changed.")
+        };
+        Failure::new(exit, &format!("{error:#}"), next)
+    })?;
+    drop(nodes);
+
+    let done = |text: String, json| Ok(Report { exit: Exit::Done, text: line(text), advice: String::new(), json });
+    let refused = |why: String, next: &str| Err(Failure::new(Exit::Failed, &why, next));
+    let ClusterFile { name, shards, .. } = file;
+    match outcome {
+        Outcome::Created(id) => {
+            wait_until_serving(file, credentials, args.wait).await.map_err(|error| {
+                let next =
+                    "It serves as soon as its nodes are running and can reach each other; `edkv status` says more.";
+                Failure::new(Exit::Unknown, &format!("cluster {name} was made, with id {id}, but {error:#}"), next)
+            })?;
+            let source = backup.map(|backup| format!(", from {backup}")).unwrap_or_default();
+            let text = format!("Made cluster {name}, with id {id}{source}. All {shards} shards serve.");
+            done(text, json!({ "cluster": name, "cluster_id": id.to_string(), "created": true }))
+        }
+        Outcome::Exists(sealed) if args.cancel => refused(existing(&sealed), "There is nothing to cancel."),
+        Outcome::Exists(sealed) if backup.is_some() => refused(
+            existing(&sealed),
+            "A restore makes a new cluster, on nodes whose data directories are empty. For shards that have lost their \
+             quorum, see `edkv recover --from`.",
+        ),
+        Outcome::Exists(sealed) => {
+            let id = sealed.values().next().map(ClusterId::to_string);
+            let text = format!("Cluster {name}: {}. `edkv status` shows how it is.", existing(&sealed));
+            done(text, json!({ "cluster": name, "cluster_id": id, "created": false }))
+        }
+        Outcome::ClaimedOtherwise(node) => refused(
+            format!("node {node} is held by an init of another cluster file or backup, which did not finish"),
+            "Run that one again to finish it, or `edkv init --cancel` to undo it.",
+        ),
+        Outcome::Unidentified(node) => refused(
+            format!("node {node} has data, but has lost the files that say of which cluster"),
+            "Start the rest of that cluster, or move the node's data directory away.",
+        ),
+        Outcome::Cancelled => done("No init is pending on any of these nodes.".into(), json!({ "cancelled": true })),
+    }
+}
+
+/// Gives up once it has gone for `patience` without getting any further.
+async fn take_steps(
+    init: &mut Init,
+    nodes: &mut Nodes,
+    backup: Option<&Backup>,
+    patience: Duration,
+) -> Result<Outcome> {
+    let (mut replies, mut pause, mut waited, mut reported) = (BTreeMap::new(), PAUSE.0, Duration::ZERO, Instant::now());
+    loop {
+        let began = Instant::now();
+        replies = match init.next(replies) {
+            Step::Send(requests) => nodes.send(requests).await?,
+            Step::Create(resharder) => {
+                replies = create(nodes, backup, resharder).await?;
+                continue;
+            }
+            Step::Done(outcome) => return Ok(outcome),
+            Step::Wait(missing) => {
+                let missing = some_of(missing.iter().map(|node| nodes.describe_silence(node)));
+                anyhow::ensure!(waited < patience, "gave up waiting for {missing}");
+                if reported.elapsed() >= REPORT_EVERY {
+                    eprintln!("waiting for {missing}");
+                    reported = Instant::now();
+                }
+                sleep(pause).await;
+                pause = (pause * 2).min(PAUSE.1);
+                BTreeMap::new()
+            }
+        };
+        waited += began.elapsed();
+    }
+}
+
+async fn create(
+    nodes: &mut Nodes,
+    backup: Option<&Backup>,
+    mut resharder: Resharder,
+) -> Result<BTreeMap<String, Stage>> {
+    for chunk in backup.iter().flat_map(|backup| backup.chunks()) {
+        let requests = resharder.split(&chunk?)?;
+        let count = requests.len();
+        if nodes.send(requests).await?.len() < count {
+            return Ok(BTreeMap::new());
+        }
+    }
+    nodes.send(resharder.finish()).await
+}
+
+async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, patience: Duration) -> Result<()> {
+    let (mut pause, mut serves_since) = (PAUSE.0, None);
+    let waiting = async {
+        loop {
+            let seeds = file.nodes.iter().take(MAX_NAMED).map(|node| &node.client);
+            let options = Options { credentials: credentials.clone(), ..Options::default() };
+            if let Ok(client) = Client::connect_with(seeds, options).await {
+                let survey = Survey::take(&client, patience).await;
+                let serves = (0..=survey.shards).all(|group| survey.leader(group).is_some());
+                let has_waited = serves && serves_since.get_or_insert_with(Instant::now).elapsed() >= READY_GRACE;
+                if has_waited || (serves && survey.nodes.iter().all(|node| node.is_ready())) {
+                    return;
+                }
+            }
+            sleep(pause).await;
+            pause = (pause + PAUSE.0).min(PAUSE.1);
+        }
+    };
+    timeout(patience, waiting).await.ok().or(serves_since.map(drop)).context("not every shard serves yet")
+}
+
+fn existing(sealed: &BTreeMap<String, ClusterId>) -> String {
+    let mut clusters = BTreeMap::<ClusterId, Vec<String>>::new();
+    sealed.iter().for_each(|(node, id)| clusters.entry(*id).or_default().push(node.clone()));
+    let clusters = clusters.into_iter().map(|(id, nodes)| format!("with id {id} on {}", some_of(nodes.into_iter())));
+    format!("a cluster already exists ({}), so nothing was changed", clusters.collect::<Vec<_>>().join("; another "))
+}
+
+fn some_of(names: impl ExactSizeIterator<Item = String>) -> String {
+    let more = names.len().checked_sub(MAX_NAMED + 1).map(|more| format!("and {} more", more + 1));
+    names.take(MAX_NAMED).chain(more).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,61 @@
+//! The backup that a new cluster starts with.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use edkv_node::backup::{self, Label, Reader};
+
+/// One file for each shard of one cluster.
+pub(super) struct Backup {
+    /// By shard.
+    files: BTreeMap<u32, PathBuf>,
+    oldest: Label,
+    /// Of all its keys, in order.
+    pub(super) checksum: u32,
+}
+
+impl Backup {
+    /// Reads every byte, so that a damaged or incomplete backup is found before any node is touched.
+    pub(super) fn check(directory: &Path) -> Result<Self> {
+        let (name, mut files, mut labels) = (directory.display(), BTreeMap::new(), Vec::new());
+        for path in backup::list(directory).with_context(|| format!("cannot read the backup {name}"))? {
+            let label = Reader::open(&path).with_context(|| format!("cannot use {}", path.display()))?.label().clone();
+            let shard = label.as_of.shard;
+            ensure!(files.insert(shard, path).is_none(), "{name} has two backups of shard {shard}");
+            labels.push(label);
+        }
+        let oldest = labels.iter().min_by_key(|label| label.unix_ms);
+        let oldest = oldest.with_context(|| format!("there is no backup in {name}"))?.clone();
+        ensure!(labels.iter().all(|it| it.cluster_id == oldest.cluster_id), "{name} has backups of several clusters");
+        let count = files.range(..oldest.shards).count();
+        ensure!(count == oldest.shards as usize, "{name} holds {count} of {} shards", oldest.shards);
+        ensure!(count == files.len(), "{name} holds a backup of the registry, which has no keys of yours");
+
+        let (unchecked, mut hasher) = (Self { files, oldest, checksum: 0 }, crc32fast::Hasher::new());
+        unchecked.chunks().try_for_each(|chunk| chunk.map(|chunk| hasher.update(&chunk)))?;
+        Ok(Self { checksum: hasher.finalize(), ..unchecked })
+    }
+
+    /// Its keys, always in the same order. Stop at the first error.
+    pub(super) fn chunks(&self) -> impl Iterator<Item = Result<Vec<u8>>> {
+        self.files.values().flat_map(|path| {
+            let mut file = None;
+            let mut next = move || match &mut file {
+                Some(file) => Reader::next_chunk(file),
+                None => file.insert(Reader::open(path)?).next_chunk(),
+            };
+            std::iter::from_fn(move || next().with_context(|| format!("cannot use {}", path.display())).transpose())
+        })
+    }
+}
+
+impl fmt::Display for Backup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Label { cluster, cluster_id, unix_ms, .. } = &self.oldest;
+        let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(*unix_ms));
+        write!(f, "a backup of cluster {cluster} ({cluster_id}) that was begun at {made}")
+    }
+}
