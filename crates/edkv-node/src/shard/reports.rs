@@ -36,7 +36,8 @@ pub struct Report {
 struct Heard {
     from: NodeId,
     at: Time,
-    clock: Option<ClockBounds>,
+    /// The last bounds on its wall clock, and when they were measured.
+    clock: Option<(ClockBounds, Time)>,
     report: Report,
 }
 
@@ -60,8 +61,10 @@ impl Reports {
         }
     }
 
-    pub(super) fn clock_of(&self, member: NodeId) -> Option<ClockBounds> {
-        self.heard.iter().find(|heard| heard.from == member)?.clock
+    /// The bounds on a member's wall clock, and their age.
+    pub(super) fn clock_of(&self, member: NodeId) -> Option<(ClockBounds, Duration)> {
+        let (bounds, measured) = self.heard.iter().find(|heard| heard.from == member)?.clock?;
+        Some((bounds, self.latest.time - measured))
     }
 
     /// Adds this node's report to `message`.
@@ -89,7 +92,7 @@ impl Shard {
         let lease = replica.config().lease;
         let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);
         let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
-        let clock = measured.or(earlier);
+        let clock = measured.map(|bounds| (bounds, now.time)).or(earlier);
 
         // A follower hears only its leader, so what it once heard from the others can only grow stale.
         let is_following = replica.leader() == Some(sender);

@@ -37,6 +37,8 @@ pub(super) struct MajorityClock {
     latest: ClockBounds,
     /// The width of the widest bounds on another voter's clock.
     widest_ms: u64,
+    /// How far the oldest of those bounds may have drifted, beyond what their slack allows for.
+    drift_ms: u64,
 }
 
 impl ClockBounds {
@@ -62,7 +64,8 @@ impl ClockBounds {
 }
 
 impl MajorityClock {
-    pub(super) const OWN: Self = Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0 };
+    pub(super) const OWN: Self =
+        Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0, drift_ms: 0 };
 
     /// `own` says whether this node is a voter. Reading a clock preserves order, so the nth reading of the voters'
     /// clocks is the reading of their nth bounds.
@@ -78,15 +81,23 @@ impl MajorityClock {
             earliest: lows.len().checked_sub(majority).and_then(nth).unwrap_or(ClockBounds::UNKNOWN),
             latest: majority.min(lows.len()).checked_sub(1).and_then(nth).unwrap_or(ClockBounds::OWN),
             widest_ms,
+            drift_ms: 0,
         }
     }
 
     /// Where another node's clock overrules this one's, the far side of its bounds counts, so no error is early.
     fn read(self, now: Now) -> WallTime {
         let (earliest, latest) = (self.earliest.read(now), self.latest.read(now));
+        let (own, margin) = (now.unix_ms, self.widest_ms + self.drift_ms);
         WallTime {
-            earliest_ms: earliest.saturating_sub(if earliest < now.unix_ms { self.widest_ms } else { 0 }),
-            latest_ms: latest.saturating_add(if latest > now.unix_ms { self.widest_ms } else { 0 }),
+            earliest_ms: match earliest < own {
+                true => earliest.saturating_sub(margin),
+                false => own.max(earliest.saturating_sub(self.drift_ms)),
+            },
+            latest_ms: match latest > own {
+                true => latest.saturating_add(margin),
+                false => own.min(latest.saturating_add(self.drift_ms)),
+            },
         }
     }
 
@@ -106,7 +117,7 @@ impl Shard {
     pub fn shard_time(&self, now: Now) -> Option<u64> {
         match self.replica.leader()? {
             leader if leader == self.replica.id() => Some(self.wall_time(now).latest_ms),
-            leader => Some(self.reports.clock_of(leader)?.read(now)),
+            leader => Some(self.reports.clock_of(leader)?.0.read(now)),
         }
     }
 
@@ -114,9 +125,14 @@ impl Shard {
     pub(super) fn review_clocks(&mut self) {
         let (roster, me) = (self.replica.roster(), self.replica.id());
         let others = roster.members().iter().filter(|it| it.id != me && roster.is_voter(it.id));
-        let clocks = others.filter_map(|voter| self.reports.clock_of(voter.id));
+        let known = others.filter_map(|voter| self.reports.clock_of(voter.id));
+        let (clocks, oldest) = (known.clone().map(|(bounds, _)| bounds), known.map(|(_, age)| age).max());
+        // Clocks whose rates differ by under a tenth, as a lease assumes, are each within a sixteenth of the true rate.
+        let drift_ms = oldest.unwrap_or_default().saturating_sub(self.replica.config().lease).as_millis() as u64 / 16;
         self.reports.majority_clock = match self.replica.leading() {
-            Some(_) => MajorityClock::of(roster.is_voter(me), clocks, roster.voters().count()),
+            Some(_) => {
+                MajorityClock { drift_ms, ..MajorityClock::of(roster.is_voter(me), clocks, roster.voters().count()) }
+            }
             None => MajorityClock::OWN,
         };
     }

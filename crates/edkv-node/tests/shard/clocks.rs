@@ -115,6 +115,22 @@ fn a_leader_that_knows_only_two_clocks_which_differ_expires_nothing_early() {
 }
 
 #[test]
+fn drift_since_a_follower_was_last_heard_expires_nothing_early() {
+    // A monotonic clock that gains on the wall clocks carries a silent follower's clock ahead, and one that loses, behind.
+    for (drift, skew) in [(-1, TWO_HOURS), (1, -TWO_HOURS)] {
+        let mut group = Group::new();
+        group.cut_off.insert(2);
+        group.skews.insert(0, skew);
+        for _ in 0..500 {
+            group.pass(Duration::from_millis(20));
+            group.now.unix_ms = group.now.unix_ms.saturating_add_signed(drift);
+        }
+        let time = group.shards[0].wall_time(group.clocks_of(0));
+        assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms), "{time:?} at {:?}", group.now);
+    }
+}
+
+#[test]
 fn a_majority_of_clocks_that_are_set_is_followed() {
     let mut group = Group::new();
     group.call(0, "SET key 1 EX 3600");
