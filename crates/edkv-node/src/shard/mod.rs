@@ -39,7 +39,7 @@ use self::reports::Reports;
 pub use self::reports::{Report, Shortage};
 pub use self::restoring::RestoreError;
 use self::steering::Steering;
-use self::transfer::{Incoming, Outgoing};
+use self::transfer::{Incoming, Outgoing, PartCounts};
 pub use self::transfer::{Part, TransferId};
 pub use self::waiting::{Awaited, Question, Verdict, Wait};
 pub use self::wall_clock::WallTime;
@@ -102,6 +102,8 @@ pub struct FlushToken {
     instance: u64,
     write: WriteId,
     parts: Option<(TransferId, u64)>,
+    /// See [`PartCounts::logged`].
+    parts_logged: u64,
 }
 
 /// How soon a shard should be collected from.
@@ -136,6 +138,7 @@ pub struct Shard {
     /// The snapshot being sent to a follower. One at a time is enough.
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
+    part_counts: PartCounts,
     /// The clients to wake, each with what it waits for and when it gives up.
     sleepers: Vec<(Awaited, Time, Waker)>,
     /// What has piled up since the last collection.
@@ -221,7 +224,7 @@ impl Shard {
         if token.instance == self.instance && !self.is_halted() {
             let is_routine = self.is_serving(now);
             self.replica.flushed(now.time, token.write);
-            self.parts_flushed(token.parts);
+            self.parts_flushed(token);
             self.digest(now, is_routine);
         }
     }
@@ -262,7 +265,12 @@ impl Shard {
         let wake_at = self.wake_sleepers(now);
 
         let parts = self.incoming.as_ref().map(Incoming::progress);
-        let token = FlushToken { instance: self.instance, write: self.last_write, parts };
+        let token = FlushToken {
+            instance: self.instance,
+            write: self.last_write,
+            parts,
+            parts_logged: self.part_counts.logged,
+        };
         self.output.token = (!self.output.log.is_empty()).then_some(token);
         std::mem::swap(&mut self.output, output);
         self.urgency = Urgency::Idle;

@@ -170,6 +170,7 @@ impl Shard {
             withholding: None,
             outgoing: None,
             incoming: None,
+            part_counts: Default::default(),
             sleepers: Vec::new(),
             output: Output::default(),
             last_write: WriteId::default(),

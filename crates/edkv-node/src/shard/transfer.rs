@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
 use super::records::Record;
-use super::{Letter, Now, Shard};
+use super::{FlushToken, Letter, Now, Shard};
 
 /// How many parts may be sent that the follower has not yet flushed.
 pub(super) const PARTS_IN_FLIGHT: u64 = 4;
@@ -71,6 +71,14 @@ pub(super) struct Incoming {
     pub(super) received: u64,
     pub(super) reported: u64,
     pub(super) progressed_at: Time,
+}
+
+/// Counts the parts of all the snapshots that a replica has received.
+#[derive(Default)]
+pub(super) struct PartCounts {
+    /// How many it has given to the log.
+    pub(super) logged: u64,
+    flushed: u64,
 }
 
 impl Source {
@@ -165,7 +173,9 @@ impl Shard {
     pub(super) fn receive_part(&mut self, now: Now, from: NodeId, transfer: TransferId, number: u64, part: Part) {
         let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
         let has_room = self.budget.may_receive_snapshot || self.store.is_empty();
-        if number == 0 && !is_known && has_room && self.replica.leader() == Some(from) {
+        // Each transfer is paced by this disk, but one after another would not be, and would queue without limit.
+        let has_flushed = self.part_counts.flushed == self.part_counts.logged;
+        if number == 0 && !is_known && has_room && has_flushed && self.replica.leader() == Some(from) {
             self.expect_parts(now, from, transfer);
         }
         let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.progress() == (transfer, number)) else {
@@ -178,6 +188,7 @@ impl Shard {
             _ => return,
         };
         (incoming.received, incoming.progressed_at) = (number + 1, now.time);
+        self.part_counts.logged += 1;
         self.output.log.push(LogEntry::Record(record));
     }
 
@@ -197,8 +208,9 @@ impl Shard {
         self.output.garbage.push(Box::new(store));
     }
 
-    pub(super) fn parts_flushed(&mut self, flushed: Option<(TransferId, u64)>) {
-        let Some((incoming, (transfer, parts))) = self.incoming.as_mut().zip(flushed) else { return };
+    pub(super) fn parts_flushed(&mut self, token: FlushToken) {
+        self.part_counts.flushed = self.part_counts.flushed.max(token.parts_logged);
+        let Some((incoming, (transfer, parts))) = self.incoming.as_mut().zip(token.parts) else { return };
         if incoming.transfer == transfer && parts > incoming.reported {
             incoming.reported = parts;
             if incoming.from != self.replica.id() {

@@ -49,6 +49,8 @@ pub enum Rule {
     Flapping,
     /// A group whose replicas are all equally slow holds no election.
     NeedlessElection,
+    /// However slow its disk, a machine holds only a few windows' worth of unflushed writes.
+    Backlog,
     /// No key expires before its deadline while only a minority of wall clocks is wrong.
     Expiry,
     /// The code under test never panics.

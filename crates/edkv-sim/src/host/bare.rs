@@ -154,9 +154,13 @@ impl Host for Bare {
         !self.unflushed.is_empty()
     }
 
+    fn unflushed_bytes(&self) -> u64 {
+        self.unflushed.iter().map(Record::entry_bytes).sum()
+    }
+
     fn begin_flush(&mut self) -> u64 {
         self.flushing = (self.unflushed.len(), self.collected);
-        self.unflushed.iter().map(Record::entry_bytes).sum()
+        self.unflushed_bytes()
     }
 
     fn flush(&mut self, disk: &mut BareDisk, _: &mut Io<Packet>) {

@@ -74,6 +74,8 @@ pub(crate) trait Host: Sized {
     fn deadline(&self) -> Time;
 
     fn has_writes(&self) -> bool;
+    /// The size of all that it has yet to flush.
+    fn unflushed_bytes(&self) -> u64;
     /// Chooses all its writes so far for the next flush, and returns their size.
     fn begin_flush(&mut self) -> u64;
     /// Puts those writes on the disk. It does not know that until [`Host::flushed`].

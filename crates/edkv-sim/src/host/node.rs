@@ -244,6 +244,10 @@ impl Host for Node {
         !self.batch.is_empty()
     }
 
+    fn unflushed_bytes(&self) -> u64 {
+        (self.flushing.len() + self.batch.len()) as u64
+    }
+
     fn begin_flush(&mut self) -> u64 {
         self.flushing.append(&mut self.batch);
         self.on_disk.append(&mut self.collected);

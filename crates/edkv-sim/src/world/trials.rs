@@ -19,6 +19,8 @@ use crate::model::{FIRST_HASH, KEYS, Request, Step};
 
 /// With a healthy majority, a write becomes durable within so many leases: 3 s by default.
 const LONGEST_OUTAGE: u32 = 15;
+/// For each shard: what a leader took before its disk fell behind, what its successors sent, and a snapshot.
+const MOST_UNFLUSHED_WINDOWS: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trial {
@@ -96,7 +98,11 @@ impl<H: Host> World<H> {
     fn end_trial(&mut self) {
         trace!(self, "END OF TRIAL");
         self.load = None;
+        let most = self.scenario.config.window.bytes * self.scenario.shards as u64 * MOST_UNFLUSHED_WINDOWS;
         for id in self.scenario.machines() {
+            let bytes = self.machines[id].process.as_ref().map_or(0, |process| process.host.unflushed_bytes());
+            self.violations
+                .require(bytes <= most, Rule::Backlog, || format!("n{id} has {bytes} bytes to flush, of {most}"));
             self.machines[id].defect = None;
             self.start(id);
         }
