@@ -523,3 +523,18 @@ See [One list of scenarios for both clients](one-list-for-both-clients.md). The 
 now passes through one parser, which takes anything over a century for a century.
 
 Found by review. Held by `clients/scenarios.txt` and `the_longest_time_that_can_be_written_means_for_ever`.
+## Shard: a follower with a slow disk queued snapshots without limit
+
+A transfer waits for the follower's disk every four parts. A small shard's snapshot has fewer, and counted as arrived once it was in memory. The follower
+had flushed nothing, so it was soon behind the log again, and was sent another: one at every heartbeat, 43 windows' worth in six seconds. A hung disk would in time have
+taken all the node's memory. Now a follower begins no transfer while parts of an earlier one are unflushed.
+
+Found by the simulator, once [bytes took time in it](simulating-half-broken-machines.md). Held by its rule `backlog`, and the shortcut `snapshot-after-snapshot`.
+
+## Expiry: a silent follower's clock drifted, and a key expired early
+
+The leader keeps each follower's wall clock as an offset from its own monotonic clock. With one follower silent and one clock wrong, that offset was the median, and
+it had drifted. Now the possible drift is added in whichever direction makes keys live longer. A first fix moved the stale bounds themselves, which made a key
+expire late though every clock was right; the simulator caught that too.
+
+Found by the simulator, in one seed of 20,000. Held by `drift_since_a_follower_was_last_heard_expires_nothing_early`.

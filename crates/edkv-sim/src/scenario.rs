@@ -32,6 +32,8 @@ pub(crate) struct Scenario {
     pub(crate) trial: Option<Trial>,
     /// The machines whose wall clocks may be wrong: a minority of any roster.
     pub(crate) wrong_wall_clocks: Vec<NodeId>,
+    /// Whether those may be wrong by less than a round trip can show. Otherwise they are right, or seconds wrong at least.
+    pub(crate) has_small_clock_errors: bool,
     /// How long the faults go on.
     pub(crate) length: Duration,
     /// Whether clocks may do anything but go back. Otherwise their rates differ by just under a tenth at most.
@@ -79,6 +81,8 @@ impl Scenario {
         if scenario.trial.is_none() && rng.percent(20) {
             scenario.faults.push((Fault::ChangeLease, rng.pick(&[1, 3, 9])));
         }
+        scenario.has_small_clock_errors =
+            !scenario.wrong_wall_clocks.is_empty() && !scenario.has(Fault::ChangeLease) && rng.percent(40);
         scenario
     }
 
@@ -97,6 +101,7 @@ impl Scenario {
             hardware: None,
             trial: None,
             wrong_wall_clocks: Vec::new(),
+            has_small_clock_errors: false,
             shards: rng.u32(1..=max_shards as u32) as usize,
             length: lease * rng.u32(15..60),
             wild_clocks: rng.percent(20),

@@ -53,6 +53,8 @@ struct Checker<'a> {
     window: Window,
     has_wrong_wall_clocks: bool,
     has_wild_clocks: bool,
+    /// How early a key may expire, for clock errors that no message can show.
+    allowance_ms: u64,
     violations: &'a mut Violations,
     tally: &'a mut Tally,
 }
@@ -75,8 +77,17 @@ pub(crate) fn check_promises(
     tally: &mut Tally,
 ) {
     let (has_wrong_wall_clocks, has_wild_clocks) = (!scenario.wrong_wall_clocks.is_empty(), scenario.wild_clocks);
-    let mut checker =
-        Checker { truth, window: scenario.config.window, has_wrong_wall_clocks, has_wild_clocks, violations, tally };
+    // Two clocks can be compared only to within a round trip, which may take a lease, and a deadline rests on two readings.
+    let allowance_ms = if scenario.has_small_clock_errors { 2 * scenario.config.lease.as_millis() as u64 } else { 0 };
+    let mut checker = Checker {
+        truth,
+        window: scenario.config.window,
+        has_wrong_wall_clocks,
+        has_wild_clocks,
+        allowance_ms,
+        violations,
+        tally,
+    };
     let mut epochs: BTreeMap<Term, Vec<Ran>> = BTreeMap::new();
     // For each number of answers, the latest epoch to have run anything in so many.
     let mut latest_epochs = Vec::with_capacity(answers.len());
@@ -148,8 +159,9 @@ impl Checker<'_> {
             |&expired: &u8| { keys }.run_expiring(steps, receipt.index, call.now_ms, expired).allows(results);
         let subsets_of = |bits: u8| (required..=bits).filter(move |set| set & !bits == 0 && set & required == required);
         let expired = subsets_of(overdue).chain(subsets_of(keys.overdue(u64::MAX))).find(explains).unwrap_or(overdue);
-        self.violations.require(expired & !overdue == 0 || self.has_wild_clocks, Rule::Expiry, || {
-            let key = (expired & !overdue).trailing_zeros();
+        let early = expired & !keys.overdue(answer.now_ms + self.allowance_ms);
+        self.violations.require(early == 0 || self.has_wild_clocks, Rule::Expiry, || {
+            let key = early.trailing_zeros();
             format!("request {}, {steps:?}, got {results:?}: key {key} expired before its deadline", answer.call)
         });
         if self.has_wrong_wall_clocks && !explains(&due) && expired & !due == 0 {

@@ -114,7 +114,9 @@ impl<H: Host> World<H> {
     /// Sets one of the wall clocks that may be wrong: by a millisecond or by days, ahead or behind, or right again.
     pub(super) fn set_a_wall_clock(&mut self) {
         let id = self.io.rng.pick(&self.scenario.wrong_wall_clocks);
-        let error = self.io.rng.scaled(MAX_CLOCK_ERROR, 26).as_millis() as i64 * self.io.rng.pick(&[1, 1, -1, -1, 0]);
+        let halvings = if self.scenario.has_small_clock_errors { 26 } else { 14 };
+        let error =
+            self.io.rng.scaled(MAX_CLOCK_ERROR, halvings).as_millis() as i64 * self.io.rng.pick(&[1, 1, -1, -1, 0]);
         trace!(self, "  n{id}'s wall clock is set {error} ms ahead");
         self.io.tally.count(Count::WallClockJumps);
         self.machines[id].wall_clock_error_ms = error;
