@@ -11,6 +11,7 @@ use std::time::Duration;
 use edkv_secure::Stream;
 use edkv_wire::resp::Allowance;
 use rustix::net::sockopt;
+use socket2::SockRef;
 use tokio::io::AsyncWrite;
 
 use crate::audit::Who;
@@ -24,6 +25,8 @@ use crate::{clock, crew};
 pub(crate) const READ_BYTES: usize = 32 << 10;
 /// A client that takes none of its replies for this long, or whose machine is silent for this long, is hung up on.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The kernel would otherwise take megabytes of replies for each client that does not read, and charge no connection.
+const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 
 /// Serves one client until it goes away. `input` holds what it sent at the door.
 pub(crate) async fn attend(
@@ -33,6 +36,7 @@ pub(crate) async fn attend(
     account: Arc<Account>,
 ) -> io::Result<()> {
     sockopt::set_tcp_user_timeout(stream.socket(), SILENCE_TIMEOUT.as_millis() as u32)?;
+    SockRef::from(stream.socket()).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
     sockopt::set_socket_keepalive(stream.socket(), true)?;
     sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
 
@@ -68,7 +72,11 @@ impl Connection<'_> {
     fn poll_within_budget(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
         let next = self.poll_stint(cx);
         let holds_snapshot = self.session.holds_snapshot();
-        if matches!(next, Poll::Ready(Ok(Next::Close) | Err(_))) || self.account.report(self.memory(), holds_snapshot) {
+        if matches!(next, Poll::Ready(Ok(Next::Close) | Err(_))) {
+            return next;
+        } else if self.account.is_displaced() && !self.session.has_waits() {
+            return self.drop_for_memory(cx);
+        } else if self.account.report(self.memory(), holds_snapshot) {
             return next;
         }
         self.input.shrink();

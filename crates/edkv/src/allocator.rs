@@ -40,6 +40,13 @@ const LONG_DELAY_MS: c_long = 24 * 60 * 60 * 1000;
 
 struct Counting;
 
+/// What mimalloc sets aside for `size` bytes. It has four sizes to each power of two, and then counts in 64 KiB.
+#[inline]
+fn block_bytes(size: usize) -> i64 {
+    let step = (size.next_power_of_two() / 8).clamp(8, 64 << 10);
+    ((size + step - 1) & !(step - 1)) as i64
+}
+
 #[inline]
 fn count(bytes: i64) {
     let mut uncounted = UNCOUNTED.get() + bytes;
@@ -54,25 +61,25 @@ fn count(bytes: i64) {
 unsafe impl GlobalAlloc for Counting {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(layout.size() as i64);
+        count(block_bytes(layout.size()));
         unsafe { MiMalloc.alloc(layout) }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        count(layout.size() as i64);
+        count(block_bytes(layout.size()));
         unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        count(-(layout.size() as i64));
+        count(-block_bytes(layout.size()));
         unsafe { MiMalloc.dealloc(block, layout) }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        count(size as i64 - layout.size() as i64);
+        count(block_bytes(size) - block_bytes(layout.size()));
         unsafe { MiMalloc.realloc(block, layout, size) }
     }
 }
@@ -91,6 +98,15 @@ pub(crate) fn tune() -> Allocator {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    #[expect(unsafe_code, reason = "mimalloc has no safe wrapper of this")]
+    fn blocks_are_counted_at_their_real_size() {
+        for size in [8, 64, 65, 130, 1000, 4097, 65_600] {
+            // SAFETY: it has no preconditions.
+            assert_eq!(super::block_bytes(size), unsafe { libmimalloc_sys::mi_good_size(size) } as i64, "{size}");
+        }
+    }
+
     /// The number of an option is not part of mimalloc's interface, but the defaults there and beside it tell which it is.
     #[test]
     #[expect(unsafe_code, reason = "mimalloc has no safe wrapper of this")]

@@ -27,6 +27,8 @@ const INCLUDED_BYTES: u64 = 3 << 10;
 const TLS_BYTES: u64 = 16 << 10;
 /// Times without progress count as no less than the first of these, and no more than the second.
 const STALLS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
+/// When there is room for no more connections, one that has done nothing for this long gives its place to a new one.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -51,6 +53,7 @@ struct Charge {
     progressed_at: AtomicU64,
     holds_snapshot: AtomicBool,
     is_evicted: AtomicBool,
+    is_displaced: AtomicBool,
     task: Mutex<Waker>,
 }
 
@@ -72,10 +75,23 @@ impl Accounts {
     }
 }
 
+impl Open {
+    /// Tells an idle connection to close, if there is one. It takes the newest, because a client that leaks connections
+    /// has opened those, and the pools that were there before it have not.
+    fn displace_one(&self, now: Time) -> bool {
+        let is_idle =
+            |charge: &&Arc<Charge>| charge.stall(now) >= IDLE_AFTER && !charge.is_displaced.swap(true, Relaxed);
+        self.charges.values().rev().find(is_idle).inspect(|charge| charge.task.lock().wake_by_ref()).is_some()
+    }
+}
+
 impl Charge {
+    fn stall(&self, now: Time) -> Duration {
+        now - Time(self.progressed_at.load(Relaxed))
+    }
+
     fn greed(&self, now: Time) -> u128 {
-        let stall = (now - Time(self.progressed_at.load(Relaxed))).clamp(STALLS.0, STALLS.1);
-        u128::from(self.bytes.load(Relaxed)) * stall.as_millis()
+        u128::from(self.bytes.load(Relaxed)) * self.stall(now).clamp(STALLS.0, STALLS.1).as_millis()
     }
 
     fn evict(&self) {
@@ -132,11 +148,13 @@ impl Memory {
 }
 
 impl Account {
-    /// Opens an account, unless there are so many that their bases would leave too little for any request.
+    /// Opens an account, unless there are so many, all busy, that their bases would leave too little for any request.
     pub(crate) fn open(memory: &Arc<Memory>, has_tls: bool) -> Option<Arc<Self>> {
         let base_bytes = BASE_BYTES + if has_tls { TLS_BYTES } else { 0 };
         let mut open = memory.accounts.open.lock();
-        if open.base_bytes + base_bytes > memory.limit_for_clients() / 4 * 3 {
+        let (bases, eighth) = (open.base_bytes + base_bytes, memory.limit_for_clients() / 8);
+        // A displaced connection may take a while to close, so there is a little room for those.
+        if bases > 6 * eighth && (bases > 7 * eighth || !open.displace_one(clock::now().time)) {
             return None;
         }
         let charge = Arc::new(Charge {
@@ -144,6 +162,7 @@ impl Account {
             progressed_at: AtomicU64::new(clock::now().time.0),
             holds_snapshot: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
+            is_displaced: AtomicBool::new(false),
             task: Mutex::new(Waker::noop().clone()),
         });
         let id = open.next_id;
@@ -161,6 +180,11 @@ impl Account {
     /// Notes that the client has begun or finished a request, or has taken some of a reply.
     pub(crate) fn note_progress(&self, now: Time) {
         self.charge.progressed_at.store(now.0, Relaxed);
+    }
+
+    /// Whether a new connection has been given this one's place. Close it, once it waits for no verdict.
+    pub(crate) fn is_displaced(&self) -> bool {
+        self.charge.is_displaced.load(Relaxed)
     }
 
     /// What all connections together may still take.

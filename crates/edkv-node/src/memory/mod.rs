@@ -97,7 +97,12 @@ impl Memory {
     /// The limits on each replica, as things stand.
     #[inline]
     pub(crate) fn budget(&self) -> Budget {
-        self.shares().budget(self.replicas.get(), self.replica_count.load(Relaxed), self.heap_bytes())
+        let (shares, mut heap_bytes) = (self.shares(), self.heap_bytes());
+        // Connections answer for their own memory: greedy ones must not make the others' writes wait.
+        if heap_bytes > shares.heap() {
+            heap_bytes = heap_bytes.saturating_sub(self.accounts.total());
+        }
+        shares.budget(self.replicas.get(), self.replica_count.load(Relaxed), heap_bytes)
     }
 
     /// How many replicas a start may load side by side. It has the clients' share to do that in.

@@ -180,6 +180,11 @@ impl<'a> Session<'a> {
         replies.memory() + transaction.memory() + name.capacity() + in_progress
     }
 
+    /// Whether a command waits for a verdict.
+    pub(crate) fn has_waits(&self) -> bool {
+        self.replies.has_waits()
+    }
+
     /// Whether it keeps a snapshot of a shard alive, for a backup.
     pub(crate) fn holds_snapshot(&self) -> bool {
         matches!(self.salvage.as_deref(), Some(Salvage::Backup(_)))
@@ -194,7 +199,11 @@ impl<'a> Session<'a> {
     /// Tells the client why it is being dropped, unless earlier replies would have to go first.
     pub(crate) fn last_words(&self) -> &'static [u8] {
         let is_next = self.unsent().is_empty() && !self.replies.has_waits() && !self.has_overflowed();
-        if is_next { b"-OOM closing the connection that holds the most memory; see max_memory\r\n" } else { b"" }
+        if is_next {
+            b"-OOM closing this connection, because clients have used up their share of max_memory\r\n"
+        } else {
+            b""
+        }
     }
 
     /// Whether [`Self::run`] stopped only to let others run.

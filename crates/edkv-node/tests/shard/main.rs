@@ -1,5 +1,6 @@
 //! Shards on their own, with no sockets, threads or files.
 
+mod budget;
 mod clocks;
 mod group;
 mod impossible;

@@ -71,6 +71,43 @@ fn the_memory_limit_stops_only_growth() {
 }
 
 #[test]
+fn a_copy_of_a_hash_counts_in_full_and_a_rename_does_not() {
+    let mut leader = Leader::new();
+    leader.run(&format!("HSET h f {}", "v".repeat(100_000)));
+    leader.context.growth = Growth::UpTo(250_000);
+    assert_refused(&mut leader, "OOM", |leader| leader.exec(&["COPY h a", "COPY h b", "COPY h c"]));
+    assert_eq!(leader.exec(&["COPY h a", "COPY h b", "RENAME h c"]), "[1 1 OK]");
+}
+
+#[test]
+fn a_short_write_that_copies_much_waits_for_memory_and_a_delete_never_does() {
+    let mut leader = Leader::new();
+    leader.run("SETRANGE big 100000 v");
+    (0..200).for_each(|field| _ = leader.run(&format!("HSET h {field} v")));
+    leader.context.memory_room = 1000;
+    for line in ["EXPIRE big 100", "COPY big other", "HSET h 0 w"] {
+        assert_refused(&mut leader, "needs window", |leader| leader.run(line));
+    }
+    leader.context.memory_room = 0;
+    assert_eq!(leader.run("DEL big h"), "2");
+}
+
+#[test]
+fn the_old_versions_of_a_hash_are_counted_until_they_commit() {
+    let mut leader = Leader::new();
+    (0..200).for_each(|field| _ = leader.run(&format!("HSET h {field} v")));
+    leader.commit_all();
+    leader.run("HSET h 0 w");
+    let one = leader.store.undo_memory();
+    assert!(one > 200 * 24, "{one} bytes for a copy of a leaf");
+    leader.commit_all();
+    leader.exec(&["HSET h 0 x"; 100]);
+    assert!(leader.store.undo_memory() < 4 * one, "one transaction keeps one version");
+    leader.commit_all();
+    assert_eq!(leader.store.undo_memory(), 0);
+}
+
+#[test]
 fn memory_usage_counts_one_key() {
     let mut leader = Leader::new();
     leader.run("SETRANGE a 999 v");

@@ -15,6 +15,7 @@ mod first_cluster;
 mod impostors;
 mod keyspace;
 mod libraries;
+mod memory;
 mod monitoring;
 mod python;
 mod readme;

@@ -1,0 +1,208 @@
+//! `max_memory` bounds the process. Each test reads the peak from `/proc`.
+//!
+//! The bound is kept by waiting and by dropping, which take a moment, so the tests allow half as much again.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use edkv_lab::{Cluster, Connection, Flushes, Options, PATIENCE};
+use edkv_wire::resp::{Reply, encode_request};
+use edkv_wire::{ErrorReply, MAX_VALUE_BYTES, key_for_shard};
+
+use crate::support::{EDKV, Records, Router, address, bulk, led_by_a0, ok, single, start, wait_until};
+
+const MIB: usize = 1 << 20;
+/// With this `max_memory`, the keys may take 40 MiB and the process 100.
+const LIMIT: Option<u64> = Some(64 << 20);
+const MOST_MIB: u64 = 150;
+
+fn assert_peaks_within_bound(cluster: &Cluster, during: &str) -> Result<()> {
+    for node in cluster.nodes() {
+        let mib = node.peak_memory()? >> 20;
+        ensure!(mib <= MOST_MIB, "{} has held {mib} MiB, with {during}", node.id());
+    }
+    Ok(())
+}
+
+fn is_oom(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(error) if error.to_string().starts_with("OOM"))
+}
+
+fn requests(count: usize, command: &[&str]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_request(&mut bytes, command);
+    bytes.repeat(count)
+}
+
+/// Opens `count` connections, sends `bytes` on each unless it is closed first, and reads nothing.
+fn send_on_many(cluster: &Cluster, count: usize, bytes: &[u8]) -> Result<Vec<TcpStream>> {
+    let send = |_| {
+        let mut stream = TcpStream::connect(cluster.node("a0").addresses().client)?;
+        stream.set_write_timeout(Some(PATIENCE))?;
+        let _ = stream.write_all(bytes);
+        Ok(stream)
+    };
+    (0..count).map(send).collect()
+}
+
+/// Writes values of 1 MiB over all shards, each made durable, until one is refused. Returns their keys.
+fn fill(cluster: &Cluster, prefix: &str) -> Result<Vec<String>> {
+    let (mut router, value, shards) = (Router::new(cluster), "x".repeat(MIB), cluster.file().shards);
+    let mut keys = Vec::new();
+    loop {
+        let key = format!("{{{}}}{prefix}{}", key_for_shard(keys.len() as u32 % shards, shards), keys.len());
+        match router.call(&["ED.SET", &key, &value, "DURABLE"])? {
+            Reply::Array(_) | Reply::Error(ErrorReply::Unknown(_)) => keys.push(key),
+            reply if is_oom(&reply) => return Ok(keys),
+            reply => anyhow::bail!("{reply:?}"),
+        }
+        ensure!(keys.len() < 200, "no write is ever refused");
+    }
+}
+
+#[test]
+fn greedy_connections_are_dropped_and_a_modest_one_is_served() -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, ..single() })?;
+    let (node, large) = (cluster.node("a0"), "x".repeat(MAX_VALUE_BYTES));
+    let mut modest = node.connect()?;
+    assert_eq!(modest.call(&["SET", "large", &large])?, ok());
+    let watched: Vec<_> = (0..80).map(|number| format!("{{w}}{number:050000}")).collect();
+    let watch: Vec<_> = ["WATCH"].into_iter().chain(watched.iter().map(String::as_str)).collect();
+    let attacks = [
+        ("unread replies", requests(10, &["GET", "large"])),
+        ("replies behind a wait", requests(10, &["ED.GET", "large", "DURABLE"])),
+        ("half-sent requests", requests(1, &["SET", "k", &large])[..MAX_VALUE_BYTES].to_vec()),
+        ("open transactions", [requests(1, &["MULTI"]), requests(1, &["SET", "k", &large])].concat()),
+        ("watches", requests(1, &watch)),
+        ("names", requests(1, &["CLIENT", "SETNAME", &large])),
+    ];
+    for (attack, bytes) in attacks {
+        let _greedy = send_on_many(&cluster, 60, &bytes)?;
+        for _ in 0..100 {
+            assert_eq!(modest.call(&["SET", "small", attack])?, ok());
+            assert_eq!(modest.call(&["GET", "small"])?, bulk(attack));
+        }
+        assert_peaks_within_bound(&cluster, attack)?;
+        wait_until("room for a large reply", || Ok(node.connect()?.call(&["GET", "large"])? == bulk(&large)))?;
+    }
+    assert!(node.metric("edkv_clients_dropped_total")? >= 200.0);
+    Ok(())
+}
+
+#[test]
+fn a_reply_that_does_not_fit_is_refused_and_idle_connections_keep_no_buffers() -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, ..single() })?;
+    let (node, value) = (cluster.node("a0"), "x".repeat(200_000));
+    let mut client = node.connect()?;
+    assert_eq!(client.call(&["SET", "k", &value])?, ok());
+    let mget: Vec<_> = ["MGET"].into_iter().chain(["k"; 1000]).collect();
+    assert!(matches!(client.call(&mget)?, Reply::Error(_)));
+
+    let mut idle = Vec::new();
+    for _ in 0..400 {
+        idle.push(node.connect()?);
+        assert!(idle.last_mut().unwrap().call(&["PING", &value])? == bulk(&value));
+    }
+    for connection in idle.iter_mut().chain([&mut client]) {
+        assert_eq!(connection.call(&["STRLEN", "k"])?, Reply::Int(200_000));
+    }
+    assert!(node.metric("edkv_client_memory_bytes")? < (45 * MIB) as f64);
+    assert_peaks_within_bound(&cluster, "idle connections")
+}
+
+#[test]
+fn a_leader_refuses_growth_for_its_followers_and_the_limit_can_be_raised() -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, nodes_per_zone: 2, ..led_by_a0() })?;
+    // Zone b is left with one node, which holds the shards of both leaders.
+    let a0 = address(&cluster, "a0");
+    let edkv = |line: &str| {
+        let output = Command::new(EDKV).args(line.split(' ')).args(["--addr", &a0]).output()?;
+        ensure!(output.status.success(), "edkv {line}: {output:?}");
+        Ok(())
+    };
+    edkv("node drain b1")?;
+    wait_until("b0 to hold every shard", || Ok(cluster.node("b0").status()?.replicas.len() == 6))?;
+
+    let keys = fill(&cluster, "first")?;
+    assert!((32..56).contains(&keys.len()), "{} MiB were taken", keys.len());
+    let mut router = Router::new(&cluster);
+    assert_eq!(router.call(&["SET", &keys[0], &"y".repeat(MIB)])?, ok());
+    assert_eq!(router.call(&["STRLEN", &keys[0]])?, Reply::Int(MIB as i64));
+    assert_eq!(router.call(&["PEXPIRE", &keys[1], "3600000"])?, Reply::Int(1));
+    assert_peaks_within_bound(&cluster, "a follower of two leaders")?;
+
+    edkv("config set max_memory 128MiB")?;
+    wait_until("the new limit", || Ok(router.call(&["SET", "more", &"x".repeat(MIB)])? == ok()))
+}
+
+/// Sends the commands that `command` makes for the numbers from 0 up, on a connection of its own, until `is_over`.
+fn repeat(mut connection: Connection, is_over: &AtomicBool, command: impl Fn(usize) -> Vec<String>) -> Result<()> {
+    (0..)
+        .take_while(|_| !is_over.load(Ordering::Relaxed))
+        .try_for_each(|turn| connection.call(&command(turn)).map(drop))
+}
+
+#[test]
+fn windows_and_old_versions_stay_bounded_while_every_disk_is_slow() -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, shards: 32, ..led_by_a0() })?;
+    let (node, fields) = (cluster.node("a0"), (0..200).map(|field| field.to_string()).collect::<Vec<_>>());
+    let mut router = Router::new(&cluster);
+    fields.iter().try_for_each(|field| router.call(&["HSET", "hash", field, "0"]).map(drop))?;
+    let keys = fill(&cluster, "k")?;
+    cluster.nodes().iter().try_for_each(|node| node.set_flushes(Flushes::Slow(Duration::from_millis(150))))?;
+
+    let (is_over, value, flushes) = (AtomicBool::new(false), "y".repeat(MIB), node.status()?.flushes.count);
+    let commands: [&(dyn Fn(usize) -> Vec<String> + Sync); 3] = [
+        &|turn| vec!["SET".into(), keys[turn % keys.len()].clone(), value.clone()],
+        // These two are short, but each makes a new version of something large.
+        &|turn| vec!["EXPIRE".into(), keys[turn % keys.len()].clone(), (10_000 + turn).to_string()],
+        &|turn| vec!["HSET".into(), "hash".into(), fields[turn % fields.len()].clone(), "1".into()],
+    ];
+    std::thread::scope(|scope| {
+        let is_over = &is_over;
+        let clients = commands.map(|command| scope.spawn(move || repeat(node.connect()?, is_over, command)));
+        let waited = wait_until("twenty flushes", || Ok(node.status()?.flushes.count > flushes + 20));
+        is_over.store(true, Ordering::Relaxed);
+        clients.into_iter().try_for_each(|client| client.join().unwrap()).and(waited)
+    })?;
+    assert!(node.status()?.replicas.iter().any(|replica| replica.backpressure > 0));
+    assert_peaks_within_bound(&cluster, "slow disks")
+}
+
+#[test]
+fn a_backup_that_is_not_read_is_dropped_before_it_keeps_too_much_alive() -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, shards: 1, ..single() })?;
+    let (keys, mut router, mut backups) = (fill(&cluster, "k")?, Router::new(&cluster), Vec::new());
+    for version in ["1", "2", "3", "4", "5"] {
+        backups.push(cluster.node("a0").connect()?);
+        backups.last_mut().unwrap().call(&["ED.BACKUP", "BEGIN", "0"])?;
+        for key in &keys {
+            assert_eq!(router.call(&["SET", key, &version.repeat(MIB)])?, ok());
+        }
+    }
+    assert!(backups[0].call(&["PING"]).map_or(true, |reply| is_oom(&reply)));
+    assert_peaks_within_bound(&cluster, "backups that nobody reads")
+}
+
+#[test]
+fn a_start_holds_neither_the_log_nor_its_entries_in_memory() -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, ..single() })?;
+    let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
+    let records = |version| Records { numbers: 0..32, version, value_bytes: MIB };
+    // The log grows to twice the data before it is reclaimed. Stop when it is long.
+    let mut version = 0;
+    while node.status()?.log_bytes < 48 << 20 {
+        version += 1;
+        router.save(&records(version))?;
+    }
+    node.kill();
+    node.start()?;
+    node.wait_ready()?;
+    let mib = node.peak_memory()? >> 20;
+    assert!(mib <= 100, "{mib} MiB to load 32");
+    router.check(&records(version))
+}
