@@ -164,10 +164,10 @@ impl Log {
         })
     }
 
-    /// Notes that all that is committed has been applied, and forgets those entries that lie no later than `floor`.
-    pub(crate) fn note_applied(&mut self, floor: Index) {
-        let most = FORGET_AT_ONCE + 2 * self.commit().since(self.applied);
-        self.applied = self.commit();
+    /// Notes that the entries up to `through` have been applied, and forgets those entries that lie no later than `floor`.
+    pub(crate) fn note_applied(&mut self, through: Index, floor: Index) {
+        let most = FORGET_AT_ONCE + 2 * through.since(self.applied);
+        self.applied = through.clamp(self.applied, self.commit());
         self.forget(floor.min(self.base.index + most));
     }
 

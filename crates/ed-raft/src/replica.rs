@@ -136,12 +136,22 @@ impl Replica {
 
     /// Learns that every committed write has been applied, and frees the entries that nobody needs any more.
     pub fn applied(&mut self) {
+        self.applied_through(self.local.log.commit());
+    }
+
+    /// Whether every committed write has been applied. Until then the host must serve no client.
+    pub fn is_applied(&self) -> bool {
+        self.local.log.is_applied()
+    }
+
+    /// Like [`applied`](Self::applied), for a host that has got only as far as the committed entry at `index`.
+    pub fn applied_through(&mut self, index: Index) {
         let floor = match &self.role {
             Role::Follower(follower) => follower.floor,
             Role::Candidate(_) => Index(0),
             Role::Leader(leader) => leader.floor(&self.local),
         };
-        self.local.log.note_applied(floor.min(self.local.disk.flushed()));
+        self.local.log.note_applied(index, floor.min(self.local.disk.flushed()));
     }
 
     /// Keeps no more than `bytes` of the entries that are [retained](Self::retained_bytes), for a host that is short of

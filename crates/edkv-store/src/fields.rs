@@ -4,6 +4,7 @@
 use crate::effect::{Change, Field, decode, encode};
 use crate::record::{Record, Value};
 use crate::table::{Hasher, Table};
+use crate::work::{ELEMENT, TooMuchWork, Work};
 
 const MAX_PACKED_FIELDS: usize = 128;
 const MAX_PACKED_BYTES: usize = 8 << 10;
@@ -35,11 +36,13 @@ impl<'a> Fields<'a> {
         pair.map(|(_, value)| value)
     }
 
-    pub(crate) fn pairs(self) -> Box<dyn Iterator<Item = Pair<'a>> + 'a> {
-        match self {
+    /// All the fields, if there is `work` left to visit them.
+    pub(crate) fn pairs(self, work: &mut Work) -> Result<Box<dyn Iterator<Item = Pair<'a>> + 'a>, TooMuchWork> {
+        work.pay(self.len() * ELEMENT)?;
+        Ok(match self {
             Self::Packed(bytes) => Box::new(packed_pairs(bytes)),
             Self::Large(table) => Box::new(table.records().map(as_pair)),
-        }
+        })
     }
 
     /// The hash that these fields become under `change`, unless no field is left. Adds to `unshared` at least

@@ -4,7 +4,7 @@ use crate::keyspace::Undo;
 use crate::prefetch::PREFETCH_KEYS;
 use crate::record::Record;
 
-/// To free more of a hash than this may take a millisecond.
+/// To free more of large hashes than this may take a millisecond.
 const LARGE_BYTES: usize = 1 << 20;
 
 /// Memory that the store no longer needs. Drop it after letting go of the store's lock.
@@ -12,6 +12,8 @@ const LARGE_BYTES: usize = 1 << 20;
 pub struct Garbage {
     small: Vec<Record>,
     large: Vec<Undo>,
+    /// The bytes of large hashes that it has been given. Each field is freed by itself.
+    hash_bytes: usize,
 }
 
 impl Garbage {
@@ -27,7 +29,7 @@ impl Garbage {
 
     pub(crate) fn keep(&mut self, undo: Undo) {
         match undo {
-            undo if is_large(&undo) => self.large.push(undo),
+            undo if self.takes_long(&undo) => self.large.push(undo),
             Undo::Displaced { record, .. } => self.small.push(record),
             _ => {}
         }
@@ -35,14 +37,18 @@ impl Garbage {
 
     /// For a record that has just been looked at, and so is cheapest to free now.
     pub(crate) fn keep_if_large(&mut self, undo: Undo) {
-        if is_large(&undo) {
+        if self.takes_long(&undo) {
             self.large.push(undo);
         }
     }
-}
 
-fn is_large(undo: &Undo) -> bool {
-    matches!(undo, Undo::Cleared(_) | Undo::Displaced { record: Record::Large(_), bytes: LARGE_BYTES.., .. })
+    fn takes_long(&mut self, undo: &Undo) -> bool {
+        let Undo::Displaced { record: Record::Large(_), bytes, .. } = undo else {
+            return matches!(undo, Undo::Cleared(_));
+        };
+        self.hash_bytes += bytes;
+        self.hash_bytes >= LARGE_BYTES
+    }
 }
 
 impl Drop for Garbage {

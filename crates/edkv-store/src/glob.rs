@@ -1,35 +1,44 @@
 //! Redis's patterns, over bytes: `*`, `?`, `[a-z]`, `[^abc]`, and `\` to escape. The libraries for globs deal in
 //! paths or in UTF-8, and differ at the edges.
 
-/// Goes back only to the last `*`, so the time is at worst the product of the two lengths.
-pub(crate) fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
+use crate::work::{COMPARISON, TooMuchWork, Work};
+
+/// Goes back only to the last `*`, so the work is at worst the product of the two lengths.
+pub(crate) fn matches(mut pattern: &[u8], mut text: &[u8], work: &mut Work) -> Result<bool, TooMuchWork> {
     // The pattern after the last `*`, and the text that this `*` has not swallowed yet.
     let mut retry = None;
     loop {
+        work.pay(COMPARISON)?;
         if let [b'*', rest @ ..] = pattern {
             pattern = rest;
             retry = Some((pattern, text));
-        } else if text.is_empty() {
-            return pattern.is_empty();
-        } else if let Some(rest) = match_one(pattern, text[0]) {
-            (pattern, text) = (rest, &text[1..]);
+            continue;
+        }
+        let [byte, rest_of_text @ ..] = text else { return Ok(pattern.is_empty()) };
+        let (is_match, rest) = match_one(pattern, *byte);
+        work.pay(COMPARISON * (pattern.len() - rest.len()))?;
+        if is_match {
+            (pattern, text) = (rest, rest_of_text);
         } else if let Some((after_star, [_, unswallowed @ ..])) = retry {
             (pattern, text) = (after_star, unswallowed);
             retry = Some((pattern, text));
         } else {
-            return false;
+            return Ok(false);
         }
     }
 }
 
-/// What is left of `pattern` if its first element matches `byte`.
-fn match_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
+/// Whether the first element of `pattern` matches `byte`, and what follows that element.
+fn match_one(pattern: &[u8], byte: u8) -> (bool, &[u8]) {
     match pattern {
-        [] => None,
-        [b'?', rest @ ..] => Some(rest),
-        [b'[', b'^', class @ ..] => Some(search_class(class, byte)).filter(|(found, _)| !found).map(|(_, rest)| rest),
-        [b'[', class @ ..] => Some(search_class(class, byte)).filter(|(found, _)| *found).map(|(_, rest)| rest),
-        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => (*literal == byte).then_some(rest),
+        [] => (false, pattern),
+        [b'?', rest @ ..] => (true, rest),
+        [b'[', b'^', class @ ..] => {
+            let (found, rest) = search_class(class, byte);
+            (!found, rest)
+        }
+        [b'[', class @ ..] => search_class(class, byte),
+        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => (*literal == byte, rest),
     }
 }
 
@@ -53,7 +62,9 @@ fn search_class(mut class: &[u8], byte: u8) -> (bool, &[u8]) {
 mod tests {
     #[test]
     fn patterns_mean_what_they_do_in_redis() {
-        let matches = |pattern: &str, text: &str| super::matches(pattern.as_bytes(), text.as_bytes());
+        let matches = |pattern: &str, text: &str| {
+            super::matches(pattern.as_bytes(), text.as_bytes(), &mut Default::default()).unwrap()
+        };
         for (pattern, text) in
             [("*", ""), ("a*c", "abcbc"), ("?b", "ab"), ("[c-a]x", "bx"), ("[^a]", "b"), (r"\*", "*")]
         {

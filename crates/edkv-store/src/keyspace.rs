@@ -116,6 +116,11 @@ impl Keyspace {
         }
     }
 
+    /// Takes back the newest change, if there is one. Only [`Self::drop_speculation`] puts the other fields right.
+    pub(crate) fn undo_last(&mut self) -> bool {
+        self.undo_log.pop_back().map(|last| last.undo.play(&mut self.table)).is_some()
+    }
+
     pub(crate) fn drop_speculation(&mut self) {
         let emptied = Self::new(self.table.hasher());
         let Self { table, undo_log, .. } = std::mem::replace(self, emptied);

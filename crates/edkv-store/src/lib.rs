@@ -21,7 +21,7 @@
 //!
 //! From the top down: `store` is the front door; `commands` give Redis's replies and ask a `transaction` for
 //! changes; `effect` encodes those; `keyspace` applies them and remembers how to take them back; `table` holds
-//! the `record`s in a form that can be copied for free. Beside them, `prefetch` only makes things faster.
+//! the `record`s in a form that can be copied for free. Beside them, `work` bounds how long any of it takes, and `prefetch` only makes things faster.
 
 mod commands;
 mod effect;
@@ -39,6 +39,7 @@ mod store;
 mod table;
 mod transaction;
 mod watch;
+mod work;
 
 pub use commands::{COMMANDS, Spec, fits_arity, lookup};
 pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, split_chunk, validate};
@@ -49,3 +50,4 @@ pub use snapshot::Snapshot;
 pub use store::{CommitError, Store};
 pub use transaction::{Context, Growth, NeedsWindow, OUT_OF_MEMORY, Outcome, Transaction};
 pub use watch::Watch;
+pub use work::{TooMuchWork, Work};

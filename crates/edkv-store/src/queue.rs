@@ -40,6 +40,14 @@ impl<T: Clone> SharedQueue<T> {
         item
     }
 
+    pub(crate) fn pop_back(&mut self) -> Option<T> {
+        let item = self.newest.pop_back();
+        if self.newest.is_empty() {
+            self.newest = self.older.pop_back().map(Arc::unwrap_or_clone).unwrap_or_default();
+        }
+        item
+    }
+
     pub(crate) fn into_newest_first(self) -> impl Iterator<Item = T> {
         self.older.into_iter().flat_map(Arc::unwrap_or_clone).chain(self.newest).rev()
     }

@@ -9,14 +9,14 @@ use crate::glob;
 use crate::leaf::Slot;
 use crate::record::Record;
 use crate::table::Table;
+use crate::work::{ELEMENT, TooMuchWork, Work};
 
 /// Every cursor of [`Store::scan`](crate::Store::scan) fits in this many bits.
 pub const CURSOR_BITS: u32 = FINGERPRINT_BITS + POSITION_BITS;
 const FINGERPRINT_BITS: u32 = 20;
 const POSITION_BITS: u32 = 20;
-/// Bounds the time of one step. `COUNT` is only a hint.
+/// `COUNT` is only a hint. A step also ends early if its keys take much [`Work`].
 const MAX_COUNT: usize = 1000;
-/// Bounds it too: matching a key can take the product of the two lengths.
 const MAX_PATTERN_BYTES: usize = 1024;
 
 /// The options of a scan.
@@ -59,11 +59,19 @@ impl<'a> Scan<'a> {
         self.count.clamp(1, MAX_COUNT)
     }
 
-    pub(crate) fn matches(&self, key: &[u8]) -> bool {
-        self.pattern.is_none_or(|pattern| glob::matches(pattern, key))
+    pub(crate) fn matches(&self, key: &[u8], work: &mut Work) -> Result<bool, TooMuchWork> {
+        self.pattern.map_or(Ok(true), |pattern| glob::matches(pattern, key, work))
     }
 
-    pub(crate) fn step<'t>(&self, table: &'t Table, cursor: u64, mut found: impl FnMut(&'t Record)) -> u64 {
+    /// `reply_bytes` says how much of the reply a record that is found will take.
+    pub(crate) fn step<'t>(
+        &self,
+        table: &'t Table,
+        cursor: u64,
+        work: &mut Work,
+        reply_bytes: fn(&Record) -> usize,
+        mut found: impl FnMut(&'t Record),
+    ) -> Result<u64, TooMuchWork> {
         let position = |slot: &Slot| slot.hash.get() >> (u64::BITS - POSITION_BITS);
         let fingerprint = table.hasher().hash(b"cursor") >> (u64::BITS - FINGERPRINT_BITS);
         let start = if cursor >> POSITION_BITS == fingerprint { cursor % (1 << POSITION_BITS) } else { 0 };
@@ -76,16 +84,18 @@ impl<'a> Scan<'a> {
         let mut previous = start;
         for (seen, slot) in in_order.enumerate() {
             // Keys that share a position must be in one step, since no cursor lies between them.
-            if seen >= self.step_size() && position(slot) != previous {
-                return fingerprint << POSITION_BITS | position(slot);
+            if seen > 0 && (seen >= self.step_size() || work.should_pause()) && position(slot) != previous {
+                return Ok(fingerprint << POSITION_BITS | position(slot));
             }
+            work.pay(ELEMENT)?;
             previous = position(slot);
             let record = &slot.record;
             let has_type = self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(record.type_name().as_bytes()));
-            if has_type && self.matches(record.key()) {
+            if has_type && self.matches(record.key(), work)? {
+                work.pay(2 * reply_bytes(record))?;
                 found(record);
             }
         }
-        0
+        Ok(0)
     }
 }

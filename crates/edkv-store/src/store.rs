@@ -14,6 +14,7 @@ use crate::snapshot::Snapshot;
 use crate::table::Hasher;
 use crate::transaction::{Context, NeedsWindow, Outcome, Transaction, Workspace};
 use crate::watch::{Watch, Watches};
+use crate::work::{self, TooMuchWork, Work};
 
 /// One replica's copy of one shard's keys.
 pub struct Store {
@@ -101,14 +102,16 @@ impl Store {
     /// Takes the next committed effect. One that this store holds speculatively becomes permanent, and any other
     /// is applied. Indexes may have gaps, for the log's other kinds of entry.
     pub fn commit(&mut self, index: u64, effect: &Effect) -> Result<Garbage, CommitError> {
-        self.commit_all([(index, effect)].into_iter())
+        Ok(self.commit_all([(index, effect)].into_iter(), &mut { Work::UNLIMITED })?.0)
     }
 
-    /// The same for several, which is much faster than one at a time.
+    /// The same for several, which is much faster than one at a time. Once `work` is spent it applies no more, and
+    /// returns the index of the first that is left. Making speculation permanent is free.
     pub fn commit_all<'a>(
         &mut self,
         mut effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
-    ) -> Result<Garbage, CommitError> {
+        work: &mut Work,
+    ) -> Result<(Garbage, Option<u64>), CommitError> {
         let mut garbage = Garbage::default();
         while effects.clone().next().is_some() {
             if self.keyspace.oldest_speculation().is_none() {
@@ -118,16 +121,19 @@ impl Store {
                 match self.keyspace.oldest_speculation() {
                     Some(oldest) if oldest == index => self.keyspace.commit(index, &mut garbage),
                     Some(oldest) => return Err(CommitError::OutOfOrder { index, oldest }),
-                    None => self.apply(effect, &mut garbage)?,
+                    None if work.is_spent() => return Ok((garbage, Some(index))),
+                    None => self.apply(effect, work, &mut garbage)?,
                 }
             }
         }
-        Ok(garbage)
+        Ok((garbage, None))
     }
 
-    fn apply(&mut self, effect: &Effect, garbage: &mut Garbage) -> Result<(), Malformed> {
+    fn apply(&mut self, effect: &Effect, work: &mut Work, garbage: &mut Garbage) -> Result<(), Malformed> {
         validate(effect)?;
         for (change, encoded) in decode::<Change>(effect) {
+            // An entry is applied whole. Its leader has bounded it.
+            _ = work.pay(work::change(&self.keyspace.table, &change));
             let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
             garbage.keep_if_large(apply(&mut self.keyspace.table, &change, record));
         }
@@ -152,6 +158,18 @@ impl Store {
     pub fn drop_speculation(&mut self) {
         self.keyspace.drop_speculation();
         self.watches = Watches::default();
+    }
+
+    /// Takes back the newest speculative changes until `work` is spent. Returns true once it has done all of
+    /// [`Self::drop_speculation`]. Until then, nothing may be executed or committed.
+    pub fn undo(&mut self, work: &mut Work) -> bool {
+        while self.keyspace.undo_last() {
+            if work.pay(work::CHANGE).is_err() {
+                return false;
+            }
+        }
+        self.drop_speculation();
+        true
     }
 
     /// The committed state as it is now, to be read at leisure on any thread.
@@ -198,8 +216,14 @@ impl Store {
     /// loop over this, which can let go of the lock between steps.
     ///
     /// Like [`Self::len`], it shows what the log says: an expired key is listed until its delete is logged.
-    pub fn scan(&self, cursor: u64, scan: &Scan, mut found: impl FnMut(&[u8])) -> u64 {
-        scan.step(&self.keyspace.table, cursor, |record| found(record.key()))
+    pub fn scan(
+        &self,
+        cursor: u64,
+        scan: &Scan,
+        work: &mut Work,
+        mut found: impl FnMut(&[u8]),
+    ) -> Result<u64, TooMuchWork> {
+        scan.step(&self.keyspace.table, cursor, work, |record| record.key().len(), |record| found(record.key()))
     }
 
     /// How many keys there are, speculation included.

@@ -11,6 +11,7 @@ use crate::effect::{Change, Effect, Kind, MAX_EFFECT_BYTES, encode};
 use crate::keyspace::{Keyspace, Undo, apply};
 use crate::record::Record;
 use crate::table::Key;
+use crate::work::{self, TooMuchWork, Work};
 
 /// How much of each buffer is kept from one transaction to the next. A node may have a thousand stores.
 const KEPT_EFFECT_BYTES: usize = 4 << 10;
@@ -72,6 +73,8 @@ pub struct NeedsWindow;
 pub(crate) enum Abort {
     #[error(transparent)]
     Window(NeedsWindow),
+    #[error(transparent)]
+    Work(#[from] TooMuchWork),
     #[error("{0}")]
     Growth(&'static str),
     #[error("ERR key or field name exceeds maximum allowed size ({MAX_KEY_BYTES} bytes)")]
@@ -103,6 +106,9 @@ pub struct Transaction<'a> {
     workspace: &'a mut Workspace,
     context: Context,
     reply_start: usize,
+    /// How much of the output has been paid for.
+    reply_paid: usize,
+    work: Work,
     depends_on: u64,
     /// The bytes of values that were copied without being logged. They count towards the size of the effect, or a
     /// small `MULTI` could fill the memory of every replica.
@@ -130,6 +136,8 @@ impl<'a> Transaction<'a> {
             workspace,
             context,
             reply_start,
+            reply_paid: reply_start,
+            work: Work::LIMIT,
             depends_on: 0,
             copied: 0,
             rewritten: 0,
@@ -142,14 +150,25 @@ impl<'a> Transaction<'a> {
 
     /// Runs one command and writes its reply. As in Redis, one that fails does not stop those that follow.
     pub fn run(&mut self, spec: &Spec, args: &[&[u8]], out: &mut Writer) {
-        if self.abort.is_some() {
+        if self.is_aborted() {
             return;
         }
-        match spec.run(self, args, out).and_then(|()| Ok(self.check_reply(out)?)) {
+        let paid = self.pay(work::COMMAND + args.len() * work::ARGUMENT).map_err(Error::from);
+        match paid.and_then(|()| spec.run(self, args, out)).and_then(|()| Ok(self.check_reply(out)?)) {
             Ok(()) => {}
             Err(Error::Reply(text)) => out.error(text),
             Err(Error::Aborted(abort)) => self.abort = Some(abort),
         }
+    }
+
+    /// Pays for a command whose reply the caller writes.
+    pub fn count_command(&mut self) {
+        self.abort = self.abort.or(self.work.pay(work::CHANGE).err().map(Abort::Work));
+    }
+
+    /// Whether a limit has been met, so that no more commands will run.
+    pub fn is_aborted(&self) -> bool {
+        self.abort.is_some()
     }
 
     /// Deletes every key of the shard. Writes no reply.
@@ -188,12 +207,22 @@ impl<'a> Transaction<'a> {
         self.context.now_ms.saturating_add(self.context.uncertainty_ms)
     }
 
+    /// Call this before any work that is not a lookup, a change or a reply.
+    pub(crate) fn pay(&mut self, price: usize) -> Result<(), Abort> {
+        Ok(self.work.pay(price)?)
+    }
+
+    pub(crate) fn work(&mut self) -> &mut Work {
+        &mut self.work
+    }
+
     pub(crate) fn random(&mut self) -> &mut fastrand::Rng {
         &mut self.workspace.random
     }
 
     /// Reads a key. One that has expired is deleted first, since no client may see what the log does not say.
     pub(crate) fn get(&mut self, key: &[u8]) -> Result<Option<&Record>, Abort> {
+        self.pay(work::lookup(key))?;
         let key = self.keyspace.table.key(key);
         self.depends_on = self.depends_on.max(self.keyspace.last_write(key));
         if self.has_expired(key) {
@@ -222,6 +251,7 @@ impl<'a> Transaction<'a> {
         if self.rewritten > MAX_EFFECT_BYTES {
             return Err(Abort::Effect);
         }
+        self.pay(work::change(&self.keyspace.table, &change))?;
         self.append(change);
         if matches!(change.kind, Kind::Expiry | Kind::Copy)
             && let Some(Record::Packed(copy)) = self.keyspace.table.get(self.keyspace.table.key(change.key))
@@ -257,7 +287,9 @@ impl<'a> Transaction<'a> {
     }
 
     /// Commands whose reply can be much larger than the data call this as they go.
-    pub(crate) fn check_reply(&self, out: &Writer) -> Result<(), Abort> {
+    pub(crate) fn check_reply(&mut self, out: &Writer) -> Result<(), Abort> {
+        let paid = std::mem::replace(&mut self.reply_paid, out.len());
+        self.pay(2 * out.len().saturating_sub(paid))?;
         out.overflow().map_or(Ok(()), |overflow| Err(Abort::Reply(overflow)))
     }
 

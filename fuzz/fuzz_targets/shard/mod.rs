@@ -19,7 +19,7 @@ pub fn checked_contents(store: &mut Store) -> Contents {
 
 fn contents(store: &mut Store) -> Contents {
     let (scan, mut keys) = (Scan { pattern: None, type_name: None, count: 100 }, Vec::new());
-    let mut step = |cursor| Some(store.scan(cursor, &scan, |key| keys.push(key.to_vec()))).filter(|&next| next != 0);
+    let mut step = |cursor| Some(store.scan(cursor, &scan, &mut Default::default(), |key| keys.push(key.to_vec())).unwrap()).filter(|&next| next != 0);
     std::iter::successors(step(0), |&cursor| step(cursor)).for_each(drop);
     assert_eq!(keys.len(), store.len());
     keys.sort();

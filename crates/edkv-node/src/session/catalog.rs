@@ -7,6 +7,9 @@ use edkv_wire::resp::Writer;
 
 use super::{Args, Session, Stop, bad_input};
 
+/// The most names that `COMMAND INFO` takes: several times as many as there are commands.
+const MAX_DESCRIBED: usize = 1024;
+
 pub(super) type Run = for<'a> fn(&mut Session<'a>, Args) -> Result<(), Stop>;
 
 #[derive(Clone, Copy)]
@@ -155,6 +158,7 @@ impl Session<'_> {
                 out.array(CATALOG.len());
                 CATALOG.iter().for_each(|command| command.describe(out));
             }
+            (Some(b"info"), names) if names.len() > MAX_DESCRIBED => return Err(edkv_store::TooMuchWork.into()),
             (Some(b"info"), names) => {
                 out.array(names.len());
                 for name in names {

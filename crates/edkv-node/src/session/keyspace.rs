@@ -5,7 +5,7 @@
 //! smaller number. Each visit to a shard checks its lease, and looks at a bounded number of keys.
 
 use ed_raft::Refusal;
-use edkv_store::{CURSOR_BITS, Scan};
+use edkv_store::{CURSOR_BITS, Scan, TooMuchWork, Work};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, slot, slots_of};
 
@@ -68,12 +68,12 @@ impl Session<'_> {
     /// `ED.SCAN key cursor [SCAN's options]`: one step through the shard of `key`, wherever that is led.
     pub(super) fn scan_shard(&mut self, args: Args) -> Result<(), Stop> {
         let (cursor, scan) = cursor_and_options(&args[2..])?;
-        self.on_shard(slot(args[1]), false, |shard, now, out| {
-            let mut found = Found::for_reply_to(out);
-            let (next, _) = shard.scan(now, cursor, &scan, |key| found.add(key))?;
-            found.write(Some(next), out);
-            Ok(())
-        })
+        let (mut found, mut work) = (Found::for_reply_to(self.out()), Work::LIMIT);
+        let step =
+            |shard: &mut Shard, now, _: &mut Writer| shard.scan(now, cursor, &scan, &mut work, |key| found.add(key));
+        let (next, _) = self.on_shard(slot(args[1]), false, step)?;
+        found.write(Some(next?), self.out());
+        Ok(())
     }
 
     /// `SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]`
@@ -92,15 +92,15 @@ impl Session<'_> {
 
         let (mut place, mut found) = (upper % places, Found::for_reply_to(self.out()));
         // Small shards go several to a step, so that a scan of a few keys takes one call.
-        let mut looked_at = 0;
+        let (mut looked_at, mut work) = (0, Work::LIMIT);
         while let Some(&shard) = shards.get(place as usize) {
-            let size;
-            (within, size) = self.on_mastered(shard, false, |shard, now| {
-                Ok((shard.scan(now, within, &scan, |key| found.add(key))?.0, shard.count(now)?))
+            let (next, size) = self.on_mastered(shard, false, |shard, now| {
+                Ok((shard.scan(now, within, &scan, &mut work, |key| found.add(key))?.0, shard.count(now)?))
             })?;
+            within = next?;
             looked_at += size;
             place += u64::from(within == 0);
-            if within != 0 || looked_at >= scan.step_size() {
+            if within != 0 || looked_at >= scan.step_size() || work.should_pause() {
                 break;
             }
         }
@@ -129,8 +129,11 @@ impl Session<'_> {
 
     fn list_more(&mut self, shard: u32, pattern: &[u8], listing: &mut Listing) -> Result<(), Stop> {
         let scan = Scan { count: KEYS_AT_ONCE, ..options(&[b"match", pattern])? };
-        let step = |shard: &mut Shard, now| shard.scan(now, listing.cursor, &scan, |key| listing.found.add(key));
+        let step = |shard: &mut Shard, now| {
+            shard.scan(now, listing.cursor, &scan, &mut Work::default(), |key| listing.found.add(key))
+        };
         let (cursor, receipt) = self.on_mastered(shard, false, step)?;
+        let cursor = cursor?;
         if *listing.epoch.get_or_insert(receipt.epoch) != receipt.epoch {
             return Err(moved_away(shard));
         }
@@ -181,6 +184,12 @@ impl Session<'_> {
             Stop::Error(ErrorReply::Moved { .. }) => moved_away(shard),
             other => other,
         })
+    }
+}
+
+impl From<TooMuchWork> for Stop {
+    fn from(error: TooMuchWork) -> Self {
+        ErrorReply::parse(error.to_string().as_bytes()).into()
     }
 }
 

@@ -2,7 +2,7 @@
 //! cut can split it.
 
 use ed_raft::Refusal;
-use edkv_store::Watch;
+use edkv_store::{Watch, Work};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt, slot};
 
@@ -26,6 +26,8 @@ pub(super) struct Transaction {
     /// Whether one of them was refused, so that `EXEC` must fail.
     spoilt: bool,
     watches: Vec<Watch>,
+    /// What is left for watches. `EXEC` checks them all while it holds the shard.
+    watch_work: Work,
     /// The slot of every key that is queued or watched.
     slot: Option<u16>,
     bytes: usize,
@@ -107,10 +109,13 @@ impl Session<'_> {
         let (slot, keys) = (common_slot(args[1..].iter().copied())?, &args[1..]);
         // Whoever is redirected starts again elsewhere, and must not find this session tied to the slot.
         self.on_shard(slot, false, |shard, now, _| shard.serving(now))?;
+        let mut work = self.transaction.watch_work;
+        keys.iter().try_for_each(|key| work.pay_for_watch(key))?;
         self.transaction.admit(Some(slot), keys)?;
         let watch = |shard: &mut Shard, now, _: &mut Writer| keys.iter().map(|key| shard.watch_key(now, key)).collect();
         let watches: Vec<Watch> = self.on_shard(slot, false, watch)?;
         self.transaction.watches.extend(watches);
+        self.transaction.watch_work = work;
         self.out().ok();
         Ok(())
     }
@@ -252,10 +257,13 @@ fn run_all<'a>(queued: &'a [Queued], keys: &mut edkv_store::Transaction, out: &m
             Action::Receipted(spec) => {
                 open_pair(out, |out| keys.run(spec, &queued.args(), out)).then_some(Late::Receipt)
             }
-            Action::Mark => Some(Late::Mark),
+            Action::Mark => {
+                keys.count_command();
+                Some(Late::Mark)
+            }
             _ => Some(Late::Local(queued)),
         };
-        late.map(|late| (out.len(), late))
+        (!keys.is_aborted()).then(|| late.map(|late| (out.len(), late)))
     };
-    queued.iter().filter_map(run).collect()
+    queued.iter().map_while(run).flatten().collect()
 }

@@ -15,9 +15,10 @@ use super::{Shard, Urgency};
 
 impl Shard {
     /// Notes in the log that a checkpoint begins, and takes the shard's state, at almost no cost. It cannot while a
-    /// snapshot is arriving, since the checkpoint would replace the records of its first parts.
+    /// snapshot is arriving, since the checkpoint would replace the records of its first parts. Nor can it while
+    /// committed entries wait to be applied.
     pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
-        if self.incoming.is_some() || self.is_halted() {
+        if self.incoming.is_some() || self.is_halted() || !self.is_level() {
             return None;
         }
         self.gather_writes();

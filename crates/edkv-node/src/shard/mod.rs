@@ -5,6 +5,7 @@
 //! ([`Shard::receive`]) or news from the log ([`Shard::flushed`]). None of these waits for anything. Some time later it
 //! calls [`Shard::collect`], and then, with the shard's lock let go, [`Output::deliver`].
 
+mod applying;
 mod budget;
 mod checkpoint;
 mod moving;
@@ -23,7 +24,7 @@ mod wall_clock;
 use std::task::Waker;
 
 use ed_raft::{Body, Entry, LinkState, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
-use edkv_store::{Store, validate};
+use edkv_store::{Store, Work, validate};
 use serde::{Deserialize, Serialize};
 
 pub use self::budget::{Budget, Usage};
@@ -128,6 +129,8 @@ pub struct Shard {
     /// Committed state up to the replica's commit index, and the speculation of the term in `leading`.
     store: Store,
     leading: Option<Term>,
+    /// Whether the store still holds speculation of a term that has ended.
+    is_undoing: bool,
     steering: Steering,
     moving: Moving,
     reports: Reports,
@@ -183,10 +186,12 @@ impl Shard {
         self.reports.note_time(now);
         let is_routine =
             matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. }, _)) && self.is_serving(now);
+        let slice = self.slice(letter.is_express());
         match letter {
             _ if self.is_halted() => return,
             Letter::Raft(mut message, report) if message.header.from == from && can_apply(&message) => {
                 self.drop_excess_entries(&mut message);
+                self.limit_backlog(&mut message);
                 self.notice_history(message.header);
                 self.replica.step(now.time, message);
                 report.into_iter().for_each(|report| self.hear_report(now, from, report));
@@ -198,7 +203,7 @@ impl Shard {
             Letter::Dismissed(dismissal) => self.take_leave(dismissal),
             Letter::Pedigree(theirs) => self.compare_pedigrees(now, from, theirs),
         }
-        self.digest(now, is_routine);
+        self.digest(now, is_routine, slice);
     }
 
     /// The [express](Letter::is_express) letters, for a host that will send them before the next collection would.
@@ -225,7 +230,7 @@ impl Shard {
             let is_routine = self.is_serving(now);
             self.replica.flushed(now.time, token.write);
             self.parts_flushed(token);
-            self.digest(now, is_routine);
+            self.digest(now, is_routine, self.slice(false));
         }
     }
 
@@ -246,8 +251,8 @@ impl Shard {
 
     /// Follows news from a peer or the log. A leader that is serving need not hurry to reply to routine news. If it
     /// did, each answer would set off an append and each append an answer, however little there was to send.
-    fn digest(&mut self, now: Now, is_routine: bool) {
-        self.level_keys();
+    fn digest(&mut self, now: Now, is_routine: bool, slice: Work) {
+        self.level_keys(slice);
         self.wake_sleepers(now);
         if !is_routine || !self.is_serving(now) {
             self.stir(Urgency::News);
@@ -281,32 +286,15 @@ impl Shard {
     fn work(&mut self, now: Now, may_transfer: bool) -> Time {
         self.replica.tick(now.time);
         self.steer(now);
-        self.level_keys();
+        self.level_keys(self.slice(false));
         let expire_at = self.expire(now);
         let next_part_at = self.drive_transfers(now, may_transfer);
         self.gather_writes();
         let Output { messages, letters, .. } = &mut self.output;
         self.replica.poll_messages(now.time, messages);
         letters.splice(..0, messages.drain(..).map(|message| self.reports.attach(message)));
-        self.replica.deadline().min(expire_at).min(next_part_at)
-    }
-
-    /// Brings the keys level with the protocol. It must follow every step, before any client is served.
-    fn level_keys(&mut self) {
-        let leading = self.replica.leading();
-        if std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading) {
-            self.store.drop_speculation();
-        }
-        match self.store.commit_all(self.replica.unapplied().map(|(index, effect)| (index.0, effect))) {
-            Ok(garbage) if garbage.is_empty() => {}
-            Ok(garbage) if garbage.is_large() => self.output.garbage.push(Box::new(garbage)),
-            Ok(garbage) => self.output.displaced.push(garbage),
-            Err(error) => panic!("shard {} cannot apply a committed entry: {error}", self.number),
-        }
-        self.replica.applied();
-        self.is_making_room &= leading.is_some() && !self.replica.is_all_committed();
-        self.review_withholding();
-        self.review_clocks();
+        let level_at = if self.is_level() { Time::NEVER } else { now.time };
+        self.replica.deadline().min(level_at).min(expire_at).min(next_part_at)
     }
 
     /// Whether it only waits to be dropped, and stores and sends nothing more.

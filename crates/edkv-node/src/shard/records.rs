@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use ed_raft::{Boot, Config, Entry, Gap, History, NodeId, Replica, Stored, Write, WriteId};
 use edkv_log::{Batch, Log, Recovered};
-use edkv_store::{Malformed, Store};
+use edkv_store::{Malformed, Store, Work};
 use serde::{Deserialize, Serialize};
 
 use super::refounding::apply_all;
@@ -163,6 +163,7 @@ impl Shard {
             replica: Replica::start(start.node, start.config, replay.stored, boot, now.time),
             store: replay.store,
             leading: None,
+            is_undoing: false,
             steering: Steering::default(),
             moving: Moving::default(),
             reports: Reports::new(now),
@@ -181,7 +182,7 @@ impl Shard {
             refused_memory_room: None,
             rng,
         };
-        shard.level_keys();
+        shard.level_keys(Work::UNLIMITED);
         Ok(shard)
     }
 }

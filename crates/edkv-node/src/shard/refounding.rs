@@ -13,7 +13,7 @@
 //! has no say: if it were ahead, a recovery that was given up could come back and supersede the one that serves.
 
 use ed_raft::{Entry, Header, History, Index, NodeId, Payload, Term};
-use edkv_store::{Snapshot, Store};
+use edkv_store::{Snapshot, Store, Work};
 use edkv_wire::Receipt;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,8 @@ pub struct Export {
 
 impl Shard {
     /// Its durable state, if it has a history.
-    pub fn export(&self) -> Option<Export> {
+    pub fn export(&mut self) -> Option<Export> {
+        self.level_keys(Work::UNLIMITED);
         let receipt = self.replica.ledger().receipt().filter(|_| !self.is_halted())?;
         Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot() })
     }
@@ -89,7 +90,7 @@ impl Shard {
         let (id, write) = self.replica.poll_write().expect("a new history must be stored");
         self.last_write = id;
         self.output.log.push(LogEntry::Record(record(write)));
-        self.level_keys();
+        self.level_keys(Work::UNLIMITED);
         self.stir(Urgency::News);
         history
     }
@@ -132,6 +133,7 @@ impl Shard {
 
     /// A replica learns of a commit late, so its tail may hold puts that were confirmed as durable.
     fn keep_tail(&mut self) {
+        self.level_keys(Work::UNLIMITED);
         self.gather_writes();
         let image = self.replica.image();
         apply_all(&mut self.store, image.commit, &image.entries);
@@ -144,5 +146,7 @@ pub(super) fn apply_all(store: &mut Store, base: Index, entries: &[Entry]) {
         Payload::Data(effect) => Some((index, effect)),
         _ => None,
     });
-    store.commit_all(effects).unwrap_or_else(|error| panic!("cannot apply an entry after {base}: {error}"));
+    store
+        .commit_all(effects, &mut { Work::UNLIMITED })
+        .unwrap_or_else(|error| panic!("cannot apply an entry after {base}: {error}"));
 }

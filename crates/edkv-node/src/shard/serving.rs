@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ed_raft::{History, Index, Refusal, Term, Time};
-use edkv_store::{Context, NeedsWindow, Scan, Transaction, Watch};
+use edkv_store::{Context, NeedsWindow, Scan, TooMuchWork, Transaction, Watch, Work};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
@@ -55,10 +55,11 @@ impl Shard {
         now: Now,
         cursor: u64,
         scan: &Scan,
+        work: &mut Work,
         found: impl FnMut(&[u8]),
-    ) -> Result<(u64, Receipt), Refusal> {
+    ) -> Result<(Result<u64, TooMuchWork>, Receipt), Refusal> {
         let receipt = self.mark(now)?;
-        Ok((self.store.scan(cursor, scan, found), receipt))
+        Ok((self.store.scan(cursor, scan, work, found), receipt))
     }
 
     /// How many keys there are.

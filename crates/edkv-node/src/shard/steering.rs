@@ -81,7 +81,8 @@ impl Shard {
 
     pub(super) fn review_withholding(&mut self) {
         let closing = self.is_closing().then_some(Refusal::HandingOver);
-        self.withholding = closing.or_else(|| self.is_short_handed().then_some(Refusal::Settling));
+        self.withholding =
+            closing.or_else(|| (self.is_short_handed() || !self.is_level()).then_some(Refusal::Settling));
     }
 
     fn is_closing(&self) -> bool {

@@ -146,7 +146,7 @@ impl Shard {
             self.output.garbage.push(Box::new(over));
         }
 
-        if self.outgoing.is_none() && may_start {
+        if self.outgoing.is_none() && may_start && self.is_level() {
             self.outgoing = self.start_transfer(now);
         }
         self.outgoing.as_mut().map_or(Time::NEVER, |outgoing| outgoing.order(now.time, &mut self.output.parts))

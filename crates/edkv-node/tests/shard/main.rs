@@ -1,5 +1,6 @@
 //! Shards on their own, with no sockets, threads or files.
 
+mod applying;
 mod budget;
 mod clocks;
 mod group;

@@ -50,9 +50,9 @@ fn count_and_scan(shard: &Shard, now: Now) -> Result<(Vec<Option<i64>>, Receipt)
     let (count, scan) = (shard.count(now)?, Scan { pattern: None, type_name: None, count: 1 });
     let (mut cursor, mut found) = (0, 0);
     loop {
-        match shard.scan(now, cursor, &scan, |key| found += 1 << (key[1] - b'0'))? {
-            (0, receipt) => return Ok((vec![Some(count as i64), Some(found)], receipt)),
-            (next, _) => cursor = next,
+        match shard.scan(now, cursor, &scan, &mut Default::default(), |key| found += 1 << (key[1] - b'0'))? {
+            (Ok(0), receipt) => return Ok((vec![Some(count as i64), Some(found)], receipt)),
+            (next, _) => cursor = next.expect("a few short keys are little work"),
         }
     }
 }

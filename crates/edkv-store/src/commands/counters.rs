@@ -42,6 +42,7 @@ pub(super) fn add(old: i64, by: i64) -> Result<i64> {
 
 pub(super) fn incrbyfloat(call: Call) -> Result {
     let key = call.args[0];
+    call.transaction.pay(Float::PRICE)?;
     let (old, expires_at) = string(call.transaction, key)?;
     let (old, by) = Float::parse(old.unwrap_or(b"0")).zip(Float::parse(call.args[1])).ok_or(NOT_A_FLOAT)?;
     let sum = old.add(by)?;
@@ -60,6 +61,8 @@ pub(super) enum Float {
 impl Float {
     /// Bounds the digits and the exponent, and so the time that a sum can take.
     const MAX_DIGITS: usize = 400;
+    /// The [work](crate::work) of the longest sum.
+    pub(super) const PRICE: usize = 64 << 10;
     const DECIMALS: i64 = 17;
 
     pub(super) fn parse(text: &[u8]) -> Option<Self> {

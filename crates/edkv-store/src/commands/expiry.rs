@@ -134,6 +134,7 @@ struct Conditions {
 
 impl Conditions {
     fn parse(options: &[&[u8]]) -> Result<Self> {
+        const LONGEST_SHOWN: usize = 128;
         let mut all = Self::default();
         for option in options {
             match keyword(option).as_str() {
@@ -141,7 +142,10 @@ impl Conditions {
                 "xx" => all.had_one = true,
                 "gt" => all.later = true,
                 "lt" => all.sooner = true,
-                _ => return Err(Error::Reply(format!("ERR Unsupported option {}", option.escape_ascii()).into())),
+                _ => {
+                    let shown = option[..option.len().min(LONGEST_SHOWN)].escape_ascii();
+                    return Err(Error::Reply(format!("ERR Unsupported option {shown}").into()));
+                }
             }
         }
         if all.had_none && (all.had_one || all.later || all.sooner) {

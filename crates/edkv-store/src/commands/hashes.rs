@@ -1,5 +1,7 @@
 //! Hashes. A write logs only the fields that it changes.
 
+use std::collections::BTreeSet;
+
 use edkv_wire::resp::{Protocol, Writer};
 
 use super::arguments::{integer, keyword, pairs};
@@ -10,6 +12,7 @@ use crate::fields::{Fields, Pair, as_pair};
 use crate::record::{Record, Value};
 use crate::scan::Scan;
 use crate::transaction::{Transaction, check_sizes};
+use crate::work;
 
 /// The fields of a key. One that does not exist has none.
 fn fields_of(record: Option<&Record>) -> Result<Fields<'_>> {
@@ -20,31 +23,37 @@ fn fields_of(record: Option<&Record>) -> Result<Fields<'_>> {
     }
 }
 
-/// The fields of the first key.
-fn fields<'t>(transaction: &'t mut Transaction, args: &[&[u8]]) -> Result<Fields<'t>> {
-    fields_of(transaction.get(args[0])?)
+/// The first key's record, once a search of its fields has been paid for with each argument.
+fn hash(call: &mut Call) -> Result<Option<Record>> {
+    let record = call.transaction.get(call.args[0])?.cloned();
+    call.transaction.pay(call.args.len() * work::search(fields_of(record.as_ref())?))?;
+    Ok(record)
 }
 
-/// The value of the field that the second argument names.
-fn field<'t>(transaction: &'t mut Transaction, args: &[&[u8]]) -> Result<Option<&'t [u8]>> {
-    Ok(fields(transaction, args)?.get(args[1]))
+/// Gives `read` the value of the field that the second argument names.
+fn with_field<T>(call: &mut Call, read: impl FnOnce(Option<&[u8]>, &mut Writer) -> T) -> Result<T> {
+    call.transaction.pay(work::lookup(call.args[1]))?;
+    Ok(read(fields_of(hash(call)?.as_ref())?.get(call.args[1]), call.out))
 }
 
 /// Sets or removes fields of the first key. Returns by how many they grew or shrank.
 fn edit<'a>(call: &mut Call, edits: impl IntoIterator<Item = Field<'a>>) -> Result<i64> {
     let key = call.args[0];
-    let record = call.transaction.get(key)?;
-    let (old, expires_at) = (fields_of(record)?, record.and_then(Record::expires_at));
+    let record = hash(call)?;
+    let (old, expires_at) = (fields_of(record.as_ref())?, record.as_ref().and_then(Record::expires_at));
     let old_len = old.len();
     let mut body = Vec::new();
-    for edit in edits.into_iter().filter(|edit| edit.value.is_some() || old.get(edit.name).is_some()) {
-        check_sizes(edit.name, edit.value.unwrap_or_default().len())?;
-        encode(&edit, &mut body);
+    for edit in edits {
+        call.transaction.pay(4 * edit.name.len())?;
+        if edit.value.is_some() || old.get(edit.name).is_some() {
+            check_sizes(edit.name, edit.value.unwrap_or_default().len())?;
+            encode(&edit, &mut body);
+        }
     }
     if !body.is_empty() {
         call.transaction.write(Change::fields(key, &body, expires_at))?;
     }
-    Ok(fields(call.transaction, call.args)?.len().abs_diff(old_len) as i64)
+    Ok(fields_of(call.transaction.get(key)?)?.len().abs_diff(old_len) as i64)
 }
 
 fn set_field(call: &mut Call, value: &[u8]) -> Result<i64> {
@@ -70,7 +79,7 @@ pub(super) fn hmset(mut call: Call) -> Result {
 
 pub(super) fn hsetnx(mut call: Call) -> Result {
     let value = call.args[2];
-    let added = if field(call.transaction, call.args)?.is_none() { set_field(&mut call, value)? } else { 0 };
+    let added = if with_field(&mut call, |old, _| old.is_none())? { set_field(&mut call, value)? } else { 0 };
     call.out.int(added);
     Ok(())
 }
@@ -84,49 +93,49 @@ pub(super) fn hdel(mut call: Call) -> Result {
 
 pub(super) fn hincrby(mut call: Call) -> Result {
     let by = integer(call.args[2])?;
-    let old = field(call.transaction, call.args)?.unwrap_or(b"0");
-    let sum = add(integer(old).map_err(|_| Error::reply("ERR hash value is not an integer"))?, by)?;
+    let old = with_field(&mut call, |old, _| integer(old.unwrap_or(b"0")))?;
+    let sum = add(old.map_err(|_| Error::reply("ERR hash value is not an integer"))?, by)?;
     set_field(&mut call, itoa::Buffer::new().format(sum).as_bytes())?;
     call.out.int(sum);
     Ok(())
 }
 
 pub(super) fn hincrbyfloat(mut call: Call) -> Result {
+    call.transaction.pay(Float::PRICE)?;
     let by @ Float::Finite(_) = Float::parse(call.args[2]).ok_or(NOT_A_FLOAT)? else {
         return Err(Error::reply("ERR value is NaN or Infinity"));
     };
-    let old = field(call.transaction, call.args)?.unwrap_or(b"0");
-    let sum = Float::parse(old).ok_or(Error::reply("ERR hash value is not a float"))?.add(by)?;
+    let old = with_field(&mut call, |old, _| Float::parse(old.unwrap_or(b"0")))?;
+    let sum = old.ok_or(Error::reply("ERR hash value is not a float"))?.add(by)?;
     set_field(&mut call, sum.as_bytes())?;
     call.out.bulk(sum.as_bytes());
     Ok(())
 }
 
-pub(super) fn hget(call: Call) -> Result {
-    bulk_or_nil(call.out, field(call.transaction, call.args)?);
+pub(super) fn hget(mut call: Call) -> Result {
+    with_field(&mut call, |value, out| bulk_or_nil(out, value))
+}
+
+pub(super) fn hexists(mut call: Call) -> Result {
+    with_field(&mut call, |value, out| out.int(value.is_some().into()))
+}
+
+pub(super) fn hstrlen(mut call: Call) -> Result {
+    with_field(&mut call, |value, out| out.int(value.unwrap_or_default().len() as i64))
+}
+
+pub(super) fn hlen(mut call: Call) -> Result {
+    let len = fields_of(hash(&mut call)?.as_ref())?.len();
+    call.out.int(len as i64);
     Ok(())
 }
 
-pub(super) fn hexists(call: Call) -> Result {
-    call.out.int(field(call.transaction, call.args)?.is_some().into());
-    Ok(())
-}
-
-pub(super) fn hstrlen(call: Call) -> Result {
-    call.out.int(field(call.transaction, call.args)?.unwrap_or_default().len() as i64);
-    Ok(())
-}
-
-pub(super) fn hlen(call: Call) -> Result {
-    call.out.int(fields(call.transaction, call.args)?.len() as i64);
-    Ok(())
-}
-
-pub(super) fn hmget(call: Call) -> Result {
-    let record = call.transaction.get(call.args[0])?.cloned();
+pub(super) fn hmget(mut call: Call) -> Result {
+    let record = hash(&mut call)?;
     let (fields, names) = (fields_of(record.as_ref())?, &call.args[1..]);
     call.out.array(names.len());
     for name in names {
+        call.transaction.pay(4 * name.len())?;
         bulk_or_nil(call.out, fields.get(name));
         call.transaction.check_reply(call.out)?;
     }
@@ -145,11 +154,11 @@ pub(super) fn hvals(call: Call) -> Result {
     list(call, Writer::array, |out, (_, value)| out.bulk(value))
 }
 
-fn list(call: Call, header: fn(&mut Writer, usize), element: fn(&mut Writer, Pair)) -> Result {
-    let record = call.transaction.get(call.args[0])?.cloned();
+fn list(mut call: Call, header: fn(&mut Writer, usize), element: fn(&mut Writer, Pair)) -> Result {
+    let record = hash(&mut call)?;
     let fields = fields_of(record.as_ref())?;
     header(call.out, fields.len());
-    for pair in fields.pairs() {
+    for pair in fields.pairs(call.transaction.work())? {
         element(call.out, pair);
         call.transaction.check_reply(call.out)?;
     }
@@ -161,18 +170,21 @@ fn write_pair(out: &mut Writer, (name, value): Pair) {
     out.bulk(value);
 }
 
-pub(super) fn hscan(call: Call) -> Result {
+pub(super) fn hscan(mut call: Call) -> Result {
     let cursor = str::from_utf8(call.args[1]).ok().and_then(|cursor| cursor.parse().ok());
     let cursor = cursor.ok_or(Error::reply("ERR invalid cursor"))?;
-    let fields = fields(call.transaction, call.args)?;
+    let record = hash(&mut call)?;
+    let (fields, work) = (fields_of(record.as_ref())?, call.transaction.work());
     // Redis does not look at the options if the key is missing.
     let options = if matches!(fields, Fields::Packed([])) { &[] } else { &call.args[2..] };
     let scan @ Scan { type_name: None, .. } = Scan::from_options(options)? else { return Err(Error::SYNTAX) };
     let mut found = Vec::new();
     let next = match fields {
-        Fields::Large(table) => scan.step(table, cursor, |field| found.push(as_pair(field))),
+        Fields::Large(table) => scan.step(table, cursor, work, Record::memory, |field| found.push(as_pair(field)))?,
         Fields::Packed(_) => {
-            found.extend(fields.pairs().filter(|(name, _)| scan.matches(name)));
+            for pair in fields.pairs(work)? {
+                found.extend(scan.matches(pair.0, work)?.then_some(pair));
+            }
             0
         }
     };
@@ -183,9 +195,8 @@ pub(super) fn hscan(call: Call) -> Result {
     Ok(())
 }
 
-/// Takes time in proportion to the size of the hash, like `HGETALL`.
-pub(super) fn hrandfield(call: Call) -> Result {
-    /// A negative count allows repeats, so nothing else bounds it.
+pub(super) fn hrandfield(mut call: Call) -> Result {
+    /// Redis has this error for an absurd count. The limit on work is met sooner.
     const MAX_REPEATS: i64 = 1 << 20;
     let count = call.args.get(1).map(|count| integer(count)).transpose()?;
     let with_values = match call.args {
@@ -196,8 +207,8 @@ pub(super) fn hrandfield(call: Call) -> Result {
     if count.is_some_and(|count| count < -MAX_REPEATS) {
         return Err(Error::reply("ERR value is out of range"));
     }
-    let record = call.transaction.get(call.args[0])?.cloned();
-    let picks = pick(fields_of(record.as_ref())?.pairs().collect(), count.unwrap_or(1), call.transaction.random());
+    let record = hash(&mut call)?;
+    let picks = pick(fields_of(record.as_ref())?, count.unwrap_or(1), call.transaction)?;
     if count.is_none() {
         bulk_or_nil(call.out, picks.first().map(|(name, _)| *name));
         return Ok(());
@@ -217,11 +228,29 @@ pub(super) fn hrandfield(call: Call) -> Result {
     Ok(())
 }
 
-fn pick<'a>(mut pairs: Vec<Pair<'a>>, count: i64, random: &mut fastrand::Rng) -> Vec<Pair<'a>> {
-    if count < 0 {
-        return (count..0).filter_map(|_| random.choice(&pairs).copied()).collect();
+/// A negative `count` allows repeats.
+fn pick<'a>(fields: Fields<'a>, count: i64, transaction: &mut Transaction) -> Result<Vec<Pair<'a>>> {
+    /// A hash with fewer fields is listed, which makes every field equally likely.
+    const MIN_SAMPLED: usize = 4096;
+    let wanted = count.unsigned_abs() as usize;
+    if let Fields::Large(table) = fields
+        && table.len() >= MIN_SAMPLED.max(wanted.saturating_mul(8))
+    {
+        let (mut picks, mut hashes) = (Vec::new(), BTreeSet::new());
+        while picks.len() < wanted {
+            transaction.pay(work::CHANGE)?;
+            let leaf = table.leaf(transaction.random().u64(..)).0;
+            let slot = leaf.slots().nth(transaction.random().usize(..leaf.len().max(1)));
+            picks.extend(slot.filter(|slot| count < 0 || hashes.insert(slot.hash)).map(|slot| as_pair(&slot.record)));
+        }
+        return Ok(picks);
     }
-    random.shuffle(&mut pairs);
-    pairs.truncate(count as usize);
-    pairs
+    let mut pairs: Vec<_> = fields.pairs(transaction.work())?.collect();
+    if count < 0 {
+        transaction.pay(wanted * work::ELEMENT)?;
+        return Ok((count..0).filter_map(|_| transaction.random().choice(&pairs).copied()).collect());
+    }
+    transaction.random().shuffle(&mut pairs);
+    pairs.truncate(wanted);
+    Ok(pairs)
 }

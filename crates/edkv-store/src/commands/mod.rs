@@ -20,6 +20,7 @@ use edkv_wire::resp::Writer;
 pub(crate) use self::arguments::{integer, keyword};
 pub use self::specs::{COMMANDS, Spec, fits_arity, lookup};
 use crate::transaction::{Abort, Transaction};
+use crate::work::TooMuchWork;
 
 /// One run of one command.
 struct Call<'a, 'store> {
@@ -39,6 +40,12 @@ pub(crate) enum Error {
     /// The whole transaction fails.
     #[error(transparent)]
     Aborted(#[from] Abort),
+}
+
+impl From<TooMuchWork> for Error {
+    fn from(error: TooMuchWork) -> Self {
+        Self::Aborted(error.into())
+    }
 }
 
 type Result<T = ()> = std::result::Result<T, Error>;

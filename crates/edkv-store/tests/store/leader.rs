@@ -119,7 +119,9 @@ pub(crate) type Contents = BTreeMap<String, (Value, Option<u64>)>;
 pub(crate) fn keys(store: &Store, options: &str) -> Vec<String> {
     let (scan, mut keys, mut cursor) = (Scan::parse(&split(options)).unwrap(), Vec::new(), 0);
     loop {
-        cursor = store.scan(cursor, &scan, |key| keys.push(String::from_utf8_lossy(key).into_owned()));
+        cursor = store
+            .scan(cursor, &scan, &mut Default::default(), |key| keys.push(String::from_utf8_lossy(key).into_owned()))
+            .unwrap();
         if cursor == 0 {
             keys.sort();
             return keys;

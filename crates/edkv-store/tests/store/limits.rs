@@ -5,7 +5,7 @@ use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::leader::{Leader, contents};
 
-fn assert_refused(leader: &mut Leader, reason: &str, attempt: impl FnOnce(&mut Leader) -> String) {
+pub(crate) fn assert_refused(leader: &mut Leader, reason: &str, attempt: impl FnOnce(&mut Leader) -> String) {
     let before = (contents(&mut leader.store), leader.context.index);
     let reply = attempt(leader);
     assert!(reply.contains(reason) && !reply.starts_with('['), "{reply:.100}");
@@ -38,7 +38,7 @@ fn small_requests_that_would_take_much_memory() {
     for line in ["APPEND big v", "EXPIRE big 100", "COPY big other REPLACE"] {
         assert_refused(&mut leader, "one log entry", |leader| leader.exec(&[line; 5]));
     }
-    assert_refused(&mut leader, "the reply exceeds", |leader| leader.run(&format!("MGET{}", " big".repeat(10_000))));
+    assert_refused(&mut leader, "too much work", |leader| leader.run(&format!("MGET{}", " big".repeat(10_000))));
 }
 
 #[test]

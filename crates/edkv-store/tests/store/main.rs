@@ -7,3 +7,4 @@ mod model;
 mod scanning;
 mod specs;
 mod speculation;
+mod work;

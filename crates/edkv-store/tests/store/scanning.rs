@@ -14,7 +14,8 @@ fn assert_scan_misses_nothing(mut between: impl FnMut(&mut Leader, usize)) {
     let scan = Scan { pattern: Some(b"stays:*"), type_name: None, count: 50 };
     let (mut found, mut cursor) = (BTreeSet::new(), 0);
     for step in 0.. {
-        cursor = leader.store.scan(cursor, &scan, |key| _ = found.insert(key.to_vec()));
+        cursor =
+            leader.store.scan(cursor, &scan, &mut Default::default(), |key| _ = found.insert(key.to_vec())).unwrap();
         assert!(cursor < 1 << CURSOR_BITS);
         if cursor == 0 {
             break;

@@ -160,9 +160,9 @@ fn a_long_batch_commits_as_its_entries_would_one_by_one() {
     let effects = std::mem::take(&mut leader.uncommitted);
     let batch = || effects.iter().map(|(index, effect)| (*index, effect));
     let (mut at_once, mut one_by_one) = (Store::new(2), Store::new(3));
-    at_once.commit_all(batch()).unwrap();
+    at_once.commit_all(batch(), &mut Default::default()).unwrap();
     batch().for_each(|(index, effect)| drop(one_by_one.commit(index, effect).unwrap()));
-    leader.store.commit_all(batch()).unwrap();
+    leader.store.commit_all(batch(), &mut Default::default()).unwrap();
     leader.store.drop_speculation();
 
     assert_eq!(one_by_one.len(), 711);

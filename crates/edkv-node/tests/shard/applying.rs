@@ -1,0 +1,51 @@
+//! A replica with much to apply or to undo does it a slice at a time, and serves nobody meanwhile.
+
+use edkv_wire::resp::Writer;
+
+use crate::group::Group;
+
+const KEYS: usize = 50_000;
+
+impl Group {
+    fn put_keys(&mut self) {
+        let mset = edkv_store::lookup(b"mset").unwrap();
+        for first in (0..KEYS).step_by(5000) {
+            let keys: Vec<_> = (first..first + 5000).map(|key| (key as u16).to_le_bytes()).collect();
+            let args: Vec<&[u8]> =
+                [&b"mset"[..]].into_iter().chain(keys.iter().flat_map(|key| [&key[..], b""])).collect();
+            self.shards[0].execute(self.now, &mut Writer::default(), |keys, out| keys.run(mset, &args, out)).unwrap();
+        }
+        assert_eq!(self.shards[0].store().len(), KEYS);
+    }
+
+    /// Ticks until `node` has so many keys. Returns whether it was seen part of the way there.
+    fn changes_by_steps(&mut self, node: usize, keys: usize) -> bool {
+        let mut was_seen = false;
+        for _ in 0..2000 {
+            self.tick();
+            let shard = &mut self.shards[node];
+            if shard.store().len() == keys {
+                return was_seen;
+            } else if (1..KEYS).contains(&shard.store().len()) {
+                assert!(shard.serving(self.now).is_err() && shard.begin_checkpoint().is_none());
+                was_seen = true;
+            }
+        }
+        panic!("node {node} has {} keys", self.shards[node].store().len());
+    }
+}
+
+#[test]
+fn a_follower_applies_a_long_backlog_in_slices() {
+    let mut group = Group::new();
+    group.put_keys();
+    assert!(group.changes_by_steps(1, KEYS));
+}
+
+#[test]
+fn a_leader_that_steps_down_undoes_a_long_tail_in_slices() {
+    let mut group = Group::new();
+    group.cut_off.insert(0);
+    group.put_keys();
+    assert!(group.changes_by_steps(0, 0));
+}

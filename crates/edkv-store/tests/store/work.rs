@@ -1,0 +1,132 @@
+//! No call does more than a bounded amount of work. A command that needs more gets one error, and changes nothing.
+
+use std::collections::BTreeSet;
+
+use edkv_store::{Scan, Store, TooMuchWork, Work};
+
+use crate::leader::{Leader, contents, split};
+use crate::limits::assert_refused;
+
+fn line(command: &str, count: usize, arguments: impl Fn(usize) -> String) -> String {
+    (0..count).fold(command.to_owned(), |line, i| line + " " + &arguments(i))
+}
+
+fn fill_hash(leader: &mut Leader, key: &str, thousands: usize) {
+    for batch in 0..thousands {
+        assert_eq!(
+            leader.run(&line(&format!("HSET {key}"), 1000, |i| format!("driver:{batch}:{i} 12.50,48.85"))),
+            "1000"
+        );
+        leader.commit_all();
+    }
+}
+
+/// The sizes that docs/commands.md promises.
+#[test]
+fn commands_of_the_documented_sizes_run() {
+    let mut leader = Leader::new();
+    fill_hash(&mut leader, "hash", 100);
+    leader.run("SETRANGE long 3999999 v");
+    let key = |i| format!("{{driver}}:{i:020}");
+    for line in [
+        "HGETALL hash".into(),
+        line("MSET", 5000, |i| format!("{} {i:0100}", key(i))),
+        line("MGET", 25_000, key),
+        line("DEL", 5000, key),
+        line("HSET hash", 4000, |i| format!("{} {i:0100}", key(i))),
+        line("MGET", 8, |_| "long".into()),
+    ] {
+        assert!(!leader.run(&line).starts_with("ERR"), "{line:.20}");
+    }
+    assert!(leader.exec(&(0..5000).map(|i| format!("SET {} {i:0100}", key(i))).collect::<Vec<_>>()).starts_with('['));
+    assert!(leader.exec(&["HINCRBY hash count 1"; 1000]).starts_with('['));
+}
+
+#[test]
+fn every_kind_of_heavy_command_or_transaction_is_refused_whole() {
+    let mut leader = Leader::new();
+    leader.run("SETRANGE long 999999 v");
+    leader.run(&line("HSET small", 128, |i| format!("{i} v")));
+    leader.run(&format!("HSET names {} v", "a".repeat(8000)));
+    let long_key = "k".repeat(60_000);
+    for line in [
+        line("MSET", 20_000, |i| format!("{i} v")),
+        line("EXISTS", 100_000, |i| i.to_string()),
+        line("EXISTS", 1000, |_| long_key.clone()),
+        line("HSET new", 100_000, |i| format!("{i} v")),
+        line("HMGET small", 100_000, |_| "x".into()),
+        line("HDEL small", 100_000, |_| "x".into()),
+        line("SET k v", 1_000_000, |_| "NX".into()),
+        format!("HSCAN names 0 MATCH *{}b", "a".repeat(1000)),
+        "HRANDFIELD small -1000000".into(),
+    ] {
+        assert_refused(&mut leader, "too much work", |leader| leader.run(&line));
+    }
+    for (line, times) in [
+        ("GET long", 100),
+        ("GET missing", 100_000),
+        ("INCR counter", 20_000),
+        ("INCRBYFLOAT float 1.5", 5000),
+        ("HGETALL small", 5000),
+        ("HSET small 1 w", 10_000),
+    ] {
+        let lines: Vec<_> = ["SET first 1"].into_iter().chain(vec![line; times]).collect();
+        assert_refused(&mut leader, "too much work", |leader| leader.exec(&lines));
+    }
+}
+
+#[test]
+fn a_hash_too_large_to_list_can_be_scanned_sampled_and_renamed() {
+    let mut leader = Leader::new();
+    fill_hash(&mut leader, "hash", 140);
+    for line in ["HGETALL hash", "HKEYS hash", "HVALS hash", "HRANDFIELD hash 100000"] {
+        assert!(leader.run(line).contains("HSCAN"), "{line}");
+    }
+    assert!(leader.run("HSCAN hash 0 COUNT 1000").split(' ').count() > 2000);
+    let sample = leader.run("HRANDFIELD hash 1000");
+    assert_eq!(sample.trim_matches(['[', ']']).split(' ').collect::<BTreeSet<_>>().len(), 1000);
+    assert_eq!(leader.run("HRANDFIELD hash -1000").split(' ').count(), 1000);
+    assert_eq!(leader.exec(&["RENAME hash other", "HLEN other"]), "[OK 140000]");
+}
+
+#[test]
+fn a_scan_of_costly_keys_takes_more_steps_and_misses_none() {
+    let mut leader = Leader::new();
+    (0..20).for_each(|key| _ = leader.run(&format!("SET {}b{key} v", "a".repeat(20_000))));
+    let step = |near_misses: usize, cursor, found: &mut usize| {
+        let options = format!("COUNT 1000 MATCH *{}b*", "a".repeat(near_misses));
+        leader.store.scan(cursor, &Scan::parse(&split(&options)).unwrap(), &mut Work::default(), |_| *found += 1)
+    };
+    let (mut cursor, mut found, mut steps) = (0, 0, 0);
+    while steps == 0 || cursor != 0 {
+        (cursor, steps) = (step(10, cursor, &mut found).unwrap(), steps + 1);
+    }
+    assert!(found == 20 && steps >= 5, "{found} keys in {steps} steps");
+    assert_eq!(step(1000, 0, &mut found), Err(TooMuchWork));
+}
+
+#[test]
+fn small_entries_that_are_much_work_are_applied_and_undone_a_few_at_a_time() {
+    let (mut leader, mut follower) = (Leader::new(), Store::new(2));
+    leader.run("SETRANGE long 99999 v");
+    (0..500).for_each(|i| _ = leader.run(&format!("EXPIRE long {}", 100 + i)));
+    let (mut next, mut slices) = (Some(0), 0);
+    while let Some(first) = next {
+        let effects = leader.uncommitted.iter().filter(|it| it.0 >= first).map(|(index, effect)| (*index, effect));
+        (next, slices) = (follower.commit_all(effects, &mut Work::new(1 << 20)).unwrap().1, slices + 1);
+    }
+    assert!(slices > 100);
+    assert!(contents(&mut follower) == contents(&mut leader.store));
+
+    let slices = (1..).find(|_| leader.store.undo(&mut Work::new(100 << 10)));
+    assert!(slices > Some(10) && leader.store.is_empty());
+}
+
+#[test]
+fn many_middling_hashes_are_freed_elsewhere_like_one_large_one() {
+    let mut leader = Leader::new();
+    (0..30).for_each(|key| fill_hash(&mut leader, &key.to_string(), 1));
+    leader.run(&line("DEL", 30, |key| key.to_string()));
+    let (index, effect) = leader.uncommitted.pop_front().unwrap();
+    assert!(leader.store.commit(index, &effect).unwrap().is_large());
+}
