@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::thread::ThreadId;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edkv_secure::Stream;
 use edkv_wire::resp::Allowance;
@@ -18,6 +18,7 @@ use crate::audit::Who;
 use crate::buffer::ReadBuffer;
 use crate::memory::Account;
 use crate::node::Node;
+use crate::pacing::{Pacer, Rest, Run};
 use crate::session::Session;
 use crate::{clock, crew};
 
@@ -42,7 +43,8 @@ pub(crate) async fn attend(
 
     let who = Who::at(stream.socket().peer_addr()?);
     let session = Session::new(&node, who, account.clone());
-    let mut connection = Connection { stream, input, session, account, thread: None, at_end: false };
+    let (pacer, rest) = (&node.pacer, Rest::default());
+    let mut connection = Connection { stream, input, session, account, pacer, rest, thread: None, at_end: false };
     while poll_fn(|cx| connection.poll_within_budget(cx)).await? == Next::Yield {
         tokio::task::yield_now().await;
     }
@@ -54,6 +56,8 @@ struct Connection<'a> {
     input: ReadBuffer,
     session: Session<'a>,
     account: Arc<Account>,
+    pacer: &'a Pacer,
+    rest: Rest,
     /// The thread that gave it its last stint.
     thread: Option<ThreadId>,
     /// Whether the client has sent all that it will. It may still be waiting for replies.
@@ -100,20 +104,24 @@ impl Connection<'_> {
         if std::mem::replace(&mut self.thread, thread) != thread {
             // With no descriptor to spare, the old thread goes on watching the socket. That is only slower.
             let _ = self.stream.move_here();
+            self.rest.move_here();
             self.session.wake_through(cx.waker().clone());
             self.account.wake_through(cx.waker().clone());
         }
 
         let mut has_had_enough = false;
         loop {
-            let consumed = crew::running(|| self.session.run(self.input.unread()));
-            self.input.consume(consumed);
+            let is_resting = self.run(cx);
             if self.session.has_overflowed() {
                 return self.drop_for_memory(cx);
             }
 
             let was_backed_up = self.session.is_backed_up();
-            if self.poll_write(cx)?.is_ready() && !was_backed_up && self.session.is_finished(self.at_end) {
+            let is_written = self.poll_write(cx)?.is_ready();
+            if is_resting {
+                return Poll::Pending;
+            }
+            if is_written && !was_backed_up && self.session.is_finished(self.at_end) {
                 return Poll::Ready(Ok(Next::Close));
             }
             if has_had_enough || self.session.is_yielding() || (was_backed_up && !self.session.is_backed_up()) {
@@ -131,6 +139,21 @@ impl Connection<'_> {
             self.session.begin_batch(continues);
             has_had_enough = self.input.is_full();
         }
+    }
+
+    /// Answers the waits that are over and, unless the connection is [resting](crate::pacing), runs its requests. Returns
+    /// whether it is resting now.
+    fn run(&mut self, cx: &mut Context) -> bool {
+        let input = if self.rest.is_pending(cx) { &[] } else { self.input.unread() };
+        let began = Instant::now();
+        let run = Run::begin(began);
+        let (consumed, commands) = self.session.run(input);
+        let took = began.elapsed();
+        self.input.consume(consumed);
+        crew::count_running(took);
+        let Some(rest) = self.pacer.rest_after(run, took, commands) else { return self.rest.is_some() };
+        self.rest = rest;
+        self.rest.is_pending(cx)
     }
 
     fn poll_write(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {

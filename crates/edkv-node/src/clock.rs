@@ -13,6 +13,11 @@ pub(crate) fn now() -> Now {
     Now { time, unix_ms: UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64) }
 }
 
+/// A clock that is nearly free to read, and moves in steps of a few milliseconds.
+pub(crate) fn coarse() -> Duration {
+    Duration::from_nanos(nanos(ClockId::MonotonicCoarse))
+}
+
 /// The processor time that the calling thread has used.
 pub(crate) fn worked() -> Duration {
     Duration::from_nanos(nanos(ClockId::ThreadCPUTime))

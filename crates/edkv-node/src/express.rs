@@ -3,6 +3,7 @@
 //! When a lane, a peer or the network is overloaded, seconds of entries can pile up, mostly in the kernel, where nothing
 //! can pass them. An election would then erase acknowledged puts, and add to the load. So the few letters that keep or
 //! find a leader have a connection to each peer that is otherwise silent, and a thread that is otherwise idle.
+//! That thread waits for no shard's lock: see [`crate::shard_lock`].
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -57,10 +58,10 @@ pub(crate) async fn run(node: Arc<Node>, Queue(mut queue): Queue) {
             }
             () = &mut look => {
                 look.set(sleep(node.settings().timing.lease / LOOKS_IN_A_LEASE));
-                let now = clock::now();
-                links.review(now.time);
-                node.each_group(|shard| (shard.number(), shard.pulse(now)))
-                    .for_each(|(shard, letters)| node.express.send_all(shard, letters));
+                links.review(clock::now().time);
+                for group in 0..=node.registry_number() {
+                    node.post(group, true, |shard| shard.pulse(clock::now()));
+                }
             }
         }
     }

@@ -4,12 +4,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ed_raft::{NodeId, Term};
 use edkv_cluster::{Duty, Placement, Settings};
 use edkv_wire::status::{NodeStatus, ReplicaStatus};
-use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
 use crate::clock;
@@ -17,11 +16,13 @@ use crate::express::Express;
 use crate::lane::Lanes;
 use crate::memory::{Memory, UNCOUNTED_BYTES, UsageCell};
 use crate::metrics::Metrics;
+use crate::pacing::Pacer;
 use crate::peers::Outsiders;
 use crate::placing::{Availability, Host, Leaders};
 use crate::security::Security;
 use crate::serve::Options;
-use crate::shard::{Now, Shard, Shortage, Urgency, Usage};
+use crate::shard::{Letter, Now, Shard, Shortage, Urgency, Usage};
+use crate::shard_lock::{Locked, ShardLock};
 use crate::storage::LogQueue;
 
 /// A disk is taken to have stopped when a write has waited for so many leases.
@@ -49,6 +50,7 @@ pub(crate) struct Node {
     pub(crate) outsiders: Outsiders,
     pub(crate) availability: Availability,
     pub(crate) metrics: Metrics,
+    pub(crate) pacer: Pacer,
     pub(crate) memory: Arc<Memory>,
     pub(crate) stopping: AtomicBool,
     /// Rung when the node learns that it has been removed from the cluster.
@@ -59,28 +61,18 @@ pub(crate) struct Node {
 #[derive(Default)]
 #[repr(align(64))]
 struct Berth {
-    /// Nobody holds this for more than some tens of microseconds, and nobody holds two.
-    shard: Mutex<Option<Box<Shard>>>,
+    /// Nobody holds this for longer than a command's [work](edkv_store::Work) takes, and nobody holds two.
+    shard: ShardLock<Option<Box<Shard>>, Job>,
     /// The shard's part of the node's `memory`. It changes only under the lock.
     counted: UsageCell,
 }
 
-impl Berth {
-    /// Spins for up to `linger` before it sleeps. A sleeper may take a millisecond to wake, and the lock is now and then
-    /// handed straight to it, so that every other thread soon waits as well.
-    fn lock(&self, linger: Duration) -> MutexGuard<'_, Option<Box<Shard>>> {
-        let mut since = None;
-        loop {
-            if let Some(held) = self.shard.try_lock() {
-                return held;
-            }
-            if since.get_or_insert_with(Instant::now).elapsed() >= linger {
-                return self.shard.lock();
-            }
-            std::hint::spin_loop();
-        }
-    }
-}
+/// Work on a replica that has had to wait for its lock. It returns the express letters to send.
+type Job = Box<dyn FnOnce(&mut Shard) -> Vec<(NodeId, Letter)> + Send>;
+type LockedBerth<'a> = Locked<'a, Option<Box<Shard>>, Job>;
+
+/// The replica's lock is held by a command, or by a thread that has lost its core.
+pub(crate) struct Busy;
 
 impl Node {
     /// A node that holds no replica yet.
@@ -100,6 +92,7 @@ impl Node {
             availability: Availability::new(placement.shards.len() as u32),
             outsiders: Outsiders::default(),
             metrics: Metrics::default(),
+            pacer: Pacer::default(),
             memory: Arc::new(Memory::new(options.allocator, placement.settings.max_memory)),
             stopping: AtomicBool::new(false),
             removed: Notify::new(),
@@ -136,9 +129,41 @@ impl Node {
         self.shards
     }
 
-    /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its lane if that left work to do.
+    /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its lane if that left work to do. It waits
+    /// for the lock, so it is not for the lanes or the express thread.
     pub(crate) fn with_shard<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
-        let (result, woken, before, after) = self.visit(shard, UNCOUNTED_BYTES, |shard| {
+        self.visit_and_stir(shard, self.berths.get(shard as usize)?.shard.lock(self.linger), visit)
+    }
+
+    /// Runs `job` on the replica and sends the express letters that it returns. If the lock is busy, its next holder
+    /// does that. A job that `may_be_lost` is dropped if too many are waiting.
+    pub(crate) fn post(
+        &self,
+        shard: u32,
+        may_be_lost: bool,
+        job: impl FnOnce(&mut Shard) -> Vec<(NodeId, Letter)> + Send + 'static,
+    ) {
+        let Some(Berth { shard: lock, .. }) = self.berths.get(shard as usize) else { return };
+        if let Some(locked) = lock.lock_briefly(self.linger) {
+            self.express.send_all(shard, self.visit_and_stir(shard, locked, job).unwrap_or_default());
+        } else if lock.defer(Box::new(job), may_be_lost) {
+            self.lanes.stir(shard, Urgency::News);
+        }
+    }
+
+    /// For the shard's lane, which needs no telling. If the replica is [`Busy`], the lane must try again soon.
+    pub(crate) fn collect_from<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Result<Option<T>, Busy> {
+        let locked = self.berths[shard as usize].shard.lock_for_lane(self.linger).ok_or(Busy)?;
+        Ok(self.visit(shard, locked, 0, visit))
+    }
+
+    /// Looks at a replica, unless that would mean waiting for its lock.
+    pub(crate) fn glance_at<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
+        self.berths[shard as usize].shard.try_lock()?.as_deref().map(look)
+    }
+
+    fn visit_and_stir<T>(&self, shard: u32, locked: LockedBerth, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+        let (result, woken, before, after) = self.visit(shard, locked, UNCOUNTED_BYTES, |shard| {
             let before = shard.urgency();
             (visit(shard), shard.take_woken(), before, shard.urgency())
         })?;
@@ -149,26 +174,22 @@ impl Node {
         Some(result)
     }
 
-    /// The same, for the lane itself.
-    pub(crate) fn with_shard_quietly<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
-        self.visit(shard, 0, visit)
-    }
-
-    /// Looks at a replica, unless that would mean waiting for its lock.
-    pub(crate) fn glance_at<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
-        self.berths[shard as usize].shard.try_lock()?.as_deref().map(look)
-    }
-
-    fn visit<T>(&self, shard: u32, uncounted: u64, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
-        let berth = self.berths.get(shard as usize)?;
-        let mut held = berth.lock(self.linger);
+    /// The lane was told to come when the backlog began, so no job in that needs to tell it again.
+    fn visit<T>(
+        &self,
+        number: u32,
+        (mut held, backlog): LockedBerth,
+        uncounted: u64,
+        visit: impl FnOnce(&mut Shard) -> T,
+    ) -> Option<T> {
         let shard = held.as_deref_mut()?;
         // The registry is small, and must work on a full node: it is through the registry that `max_memory` is raised.
         if shard.number() != self.registry_number() {
             shard.set_budget(self.memory.budget());
         }
+        backlog.into_iter().for_each(|job| self.express.send_all(number, job(shard)));
         let result = visit(shard);
-        self.memory.charge(&berth.counted, shard.usage(), uncounted);
+        self.memory.charge(&self.berths[number as usize].counted, shard.usage(), uncounted);
         Some(result)
     }
 
@@ -307,16 +328,16 @@ impl Host for Node {
 
     fn adopt(&self, shard: Shard) {
         let number = shard.number();
-        let replaced = self.berths[number as usize].shard.lock().replace(Box::new(shard));
+        let replaced = self.berths[number as usize].shard.lock(self.linger).0.replace(Box::new(shard));
         self.memory.count_replicas(replaced.is_none().into());
         // A start must count each replica before it loads the next.
-        self.with_shard_quietly(number, |_| ());
+        self.visit(number, self.berths[number as usize].shard.lock(self.linger), 0, |_| ());
         self.lanes.stir(number, Urgency::News);
     }
 
     fn disown(&self, group: u32) {
         let berth = &self.berths[group as usize];
-        let mut held = berth.shard.lock();
+        let (mut held, _) = berth.shard.lock(self.linger);
         let gone = held.take();
         self.memory.charge(&berth.counted, Usage::default(), 0);
         self.memory.count_replicas(-i64::from(gone.is_some()));

@@ -17,12 +17,9 @@ thread_local! {
     static RUNNING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// Calls `run`, and counts that as time spent on commands.
-pub(crate) fn running<T>(run: impl FnOnce() -> T) -> T {
-    let began = Instant::now();
-    let result = run();
-    RUNNING.set(RUNNING.get() + began.elapsed());
-    result
+/// Counts `time` as spent on commands.
+pub(crate) fn count_running(time: Duration) {
+    RUNNING.set(RUNNING.get() + time);
 }
 
 /// One connection's use of its thread, from when it is polled until it has to wait or lets others run.

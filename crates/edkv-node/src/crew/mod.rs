@@ -22,7 +22,7 @@ use edkv_timer::Linger;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-pub(crate) use self::load::running;
+pub(crate) use self::load::count_running;
 use self::load::{Load, Meter, Stint};
 use self::rota::{Plan, Rota};
 use crate::threads::{self, Slice};

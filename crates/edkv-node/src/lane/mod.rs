@@ -27,6 +27,7 @@ use crate::clock;
 use crate::node::Node;
 use crate::peers::{Hearing, Links};
 use crate::shard::{FlushToken, Now, Output, Shard};
+use crate::shard_lock::BRIEF_WAIT;
 
 /// The most snapshots that a lane sends at once. They share its connections with everything else.
 const MAX_TRANSFERS: usize = 2;
@@ -112,7 +113,10 @@ impl Lane {
     fn read_inbox(&mut self) {
         let (inbox, now) = (self.node.lanes.inbox(self.number), clock::now());
         for (shard, token) in inbox.take_flushed() {
-            self.node.with_shard(shard, |shard| shard.flushed(now, token));
+            self.node.post(shard, false, move |shard| {
+                shard.flushed(now, token);
+                Vec::new()
+            });
         }
         for (shard, due) in inbox.take_stirred() {
             // One that has gone to another lane since was stirred again there, and collected from in full.
@@ -173,7 +177,7 @@ impl Lane {
         // Snapshots are spread over all the lanes, and the parts of each must take one connection.
         let transfer_lane = lanes.dealt_to(number, lanes.count());
         let may_transfer = round.transfers < MAX_TRANSFERS && transfer_lane == self.number;
-        round.transfers -= usize::from(charge.is_transferring);
+        let was_transferring = charge.is_transferring;
         let under_lock = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
             round.longest_wait = round.longest_wait.max(waited);
@@ -189,7 +193,11 @@ impl Lane {
             charge.is_transferring = shard.is_transferring();
             (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
         };
-        let collected = self.node.with_shard_quietly(number, under_lock);
+        let Ok(collected) = self.node.collect_from(number, under_lock) else {
+            charge.due = clock::now().time + BRIEF_WAIT;
+            return Some(self.number);
+        };
+        round.transfers -= usize::from(was_transferring);
         // A replica that has gone leads no longer, and that is news too.
         let leadership = collected.map(|(leadership, _)| leadership).unwrap_or_default();
         leadership.report(number, lanes.replace_leadership(number, leadership), &self.node);

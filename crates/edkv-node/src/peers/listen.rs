@@ -37,18 +37,15 @@ pub(crate) async fn listen_to(
         while let Some((frame, size)) = Frame::decode(input.unread()).map_err(io::Error::other)? {
             input.consume(size);
             match frame {
-                Frame::Letter { shard, letter } if letter.is_express() => {
-                    let answers = node.with_shard(shard, |shard| {
-                        shard.receive(now, caller, letter);
-                        shard.take_express()
-                    });
-                    node.express.send_all(shard, answers.unwrap_or_default());
-                }
                 Frame::Letter { shard, letter } => {
-                    if let Some(lane) = lane {
+                    let is_express = letter.is_express();
+                    if let Some(lane) = lane.filter(|_| !is_express) {
                         node.lanes.note_heard_on(shard, lane);
                     }
-                    node.with_shard(shard, |shard| shard.receive(now, caller, letter));
+                    node.post(shard, true, move |shard| {
+                        shard.receive(now, caller, letter);
+                        if is_express { shard.take_express() } else { Vec::new() }
+                    });
                 }
                 Frame::News(news) => news.tell(&*node),
                 Frame::Served(ages) => node.availability.merge(now.time, ages),

@@ -44,6 +44,8 @@ use crate::shard::Now;
 
 /// How long a command is held, unless the client says otherwise with `ED.HOLD`.
 const DEFAULT_HOLD: Duration = Duration::from_millis(200);
+/// A pipeline that has run for this long lets the other connections of its thread run.
+const LONGEST_RUN: Duration = Duration::from_millis(2);
 
 /// A request: the command's name, and then its arguments.
 type Args<'a> = &'a [&'a [u8]];
@@ -124,14 +126,15 @@ impl<'a> Session<'a> {
         self.bell.wake_through(waker);
     }
 
-    /// Answers the waits that are over, and runs the requests in `input`. Returns how much of it is finished with.
-    pub(crate) fn run(&mut self, input: &[u8]) -> usize {
+    /// Answers the waits that are over, and runs the requests in `input`. Returns how many bytes of it are
+    /// finished with, and how many commands it ran.
+    pub(crate) fn run(&mut self, input: &[u8]) -> (usize, u32) {
         if self.is_held || self.replies.has_waits() {
             self.is_held &= !std::mem::take(&mut self.is_yielding);
             self.answer_bell();
         }
         if input.is_empty() || !self.wants_input() {
-            return 0;
+            return (0, 0);
         }
         self.now = clock::now();
         self.batch.began.get_or_insert(self.now.time);
@@ -139,9 +142,18 @@ impl<'a> Session<'a> {
 
         let (mut parser, mut consumed, mut seen) = (self.parser.take().unwrap_or_default(), 0, 0);
         let is_new_request = parser.is_between_requests();
+        let (mut commands, mut began) = (0, None);
         while self.wants_input() {
             match parser.parse(&input[consumed..]) {
                 Ok(Some(request)) => {
+                    if commands > 0 || request.wire.len() < input.len() {
+                        let time = clock::coarse();
+                        if time - *began.get_or_insert(time) >= LONGEST_RUN {
+                            (self.is_held, self.is_yielding) = (true, true);
+                            break;
+                        }
+                    }
+                    commands += 1;
                     // A lone request has nothing to overlap with.
                     if consumed >= seen && consumed + request.wire.len() < input.len() {
                         seen = consumed + self.look_ahead(&input[consumed..]);
@@ -160,7 +172,7 @@ impl<'a> Session<'a> {
         if consumed > 0 || is_new_request {
             self.account.note_progress(self.now.time);
         }
-        consumed
+        (consumed, commands)
     }
 
     pub(crate) fn wants_input(&self) -> bool {

@@ -12,6 +12,7 @@ mod dev;
 mod disk;
 mod executor;
 mod first_cluster;
+mod heavy_commands;
 mod impostors;
 mod keyspace;
 mod libraries;
