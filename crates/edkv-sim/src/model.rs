@@ -117,6 +117,11 @@ impl Keys {
         self.those(|key| key.expires_ms.is_some_and(|deadline| deadline < now_ms))
     }
 
+    /// A bit for each key that has no value.
+    pub(crate) fn absent(&self) -> u8 {
+        self.those(|key| key.value.is_none())
+    }
+
     fn those(&self, is_one: impl Fn(&Key) -> bool) -> u8 {
         (0..).zip(&self.0).map(|(place, key)| u8::from(is_one(key)) << place).sum()
     }

@@ -189,11 +189,13 @@ impl Bare {
         self.apply_committed();
         let own = self.speculative.filter(|(term, _)| *term == committed.epoch);
         let mut keys = own.map_or(self.committed, |(_, keys)| keys);
+        // A read logs nothing, so the next write says which keys it found gone. Its own clock may be earlier.
+        let gone = keys.overdue(io.now_ms) | keys.absent();
         let outcome = keys.run(steps, self.replica.last().index + 1, io.now_ms);
         let receipt = if outcome.wrote {
             // Watches are the leader's own affair.
             let steps: Vec<_> = steps.iter().filter(|step| !matches!(step, Step::IfUnchanged(_))).collect();
-            let mut data = postcard::to_stdvec(&(&steps, io.now_ms)).expect("steps encode");
+            let mut data = postcard::to_stdvec(&(&steps, io.now_ms, gone)).expect("steps encode");
             data.resize(data.len() + steps[0].padding(), 0);
             self.replica.propose(io.now, data.into())?
         } else {
@@ -205,8 +207,8 @@ impl Bare {
 
     fn apply_committed(&mut self) {
         for (index, data) in self.replica.unapplied() {
-            let (steps, now_ms): (Vec<Step>, u64) = postcard::from_bytes(data).expect("entries decode");
-            self.committed.run(&steps, index, now_ms);
+            let (steps, now_ms, gone): (Vec<Step>, u64, u8) = postcard::from_bytes(data).expect("entries decode");
+            self.committed.run_expiring(&steps, index, now_ms, gone);
         }
         self.replica.applied();
     }
