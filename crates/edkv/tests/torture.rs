@@ -65,6 +65,7 @@ scenarios![
     old_disk,
     damaged_log,
     full_disk,
+    greedy,
     drain,
     interrupted_moves,
     replace,

@@ -38,6 +38,21 @@ pub(super) fn no_backpressure(span: Range<Nanos>) -> impl FnOnce(&Report) -> Lin
     }
 }
 
+/// Expects that every call made within `span` succeeds; unless `has_memory`, a put may be rejected instead. Pinned
+/// clients are not counted: they do not wait for room in the window.
+pub(super) fn all_are_served(
+    claim: &'static str,
+    span: Range<Nanos>,
+    has_memory: bool,
+) -> impl FnOnce(&Report) -> Line {
+    move |report| {
+        let within = |op: &Op| !matches!(op.caller, Caller::Pinned(_)) && span.contains(&op.sent);
+        let is_put = |op: &Op| matches!(op.call, Call::Put(_) | Call::DurablePut(_));
+        let is_excused = |op: &Op| !has_memory && is_put(op) && op.outcome == Outcome::Rejected;
+        none_of(report, claim, within, |op| !op.succeeded() && !is_excused(op))
+    }
+}
+
 pub(super) fn backpressure(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line {
     move |report| {
         let refused = report.count(|op| span.contains(&op.sent) && op.outcome == Outcome::Backpressure);

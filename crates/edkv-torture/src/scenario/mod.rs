@@ -2,13 +2,14 @@
 //!
 //! A scenario is a script that hurts the cluster through a `Stage`, and says what it expects beyond the promises.
 //! The scripts are grouped by what they strike: `processes`, the `network`, `disks`, `clocks`, and `changes` to the
-//! cluster. Those in `salvage` back it up, restore it and recover it.
+//! cluster. Those in `salvage` back it up, restore it and recover it. In `greed`, other clients do the harm.
 
 mod aim;
 mod changes;
 mod clocks;
 mod disks;
 mod expect;
+mod greed;
 mod network;
 mod processes;
 mod salvage;
@@ -36,7 +37,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 23] = [
+pub static ALL: [Scenario; 24] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("will", "Nodes are killed, and their executors tell the others", processes::will),
@@ -55,6 +56,7 @@ pub static ALL: [Scenario; 23] = [
     Scenario::new("old-disk", "A node returns with an old copy of its disk", disks::old),
     Scenario::new("damaged-log", "A node returns with a damaged log", disks::damaged),
     Scenario::new("full-disk", "A node's disk fills up", disks::full),
+    Scenario::new("greedy", "Some clients ask for too much time and memory", greed::greedy).arranged(greed::for_greedy),
     Scenario::new("drain", "A node is added, another drained and refilled, and one removed", changes::drain)
         .arranged(changes::for_drain),
     Scenario::new("interrupted-moves", "Nodes crash in the middle of moves", changes::interrupted)
