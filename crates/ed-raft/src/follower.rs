@@ -26,6 +26,8 @@ pub(crate) struct Follower {
     pub(crate) floor: Index,
     /// Whether the leader has said [farewell](Body::Farewell).
     pub(crate) is_spared: bool,
+    /// What the leader last said in a [`Body::Draining`].
+    pub(crate) leaders_progress: u64,
 }
 
 impl Follower {

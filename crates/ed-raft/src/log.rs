@@ -73,6 +73,10 @@ impl Log {
         self.base
     }
 
+    pub(crate) fn is_all_committed(&self) -> bool {
+        self.commit() == self.last().index
+    }
+
     pub(crate) fn commit(&self) -> Index {
         self.ledger.last().index
     }

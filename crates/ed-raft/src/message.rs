@@ -62,6 +62,11 @@ pub enum Body {
     Pulse(Stamp),
     /// From a leader to a follower that is retiring: a majority will be left without it.
     Farewell,
+    /// From a leader to a follower that is retiring: stay, for the term is ending and its last entries need a majority.
+    Draining {
+        /// See [`Replica::progress`](crate::Replica::progress).
+        progress: u64,
+    },
 }
 
 impl Body {
@@ -69,9 +74,11 @@ impl Body {
     /// long should let these pass the rest, or a group that is merely overloaded will hold elections.
     pub fn is_express(&self) -> bool {
         match self {
-            Self::Pulse(_) | Self::Canvass(_) | Self::Vote { .. } | Self::Outdated => true,
+            Self::Pulse(_) | Self::Canvass(_) | Self::Vote { .. } | Self::Outdated | Self::Draining { .. } => true,
+            // Followers that have not heard it when their promises end would record a cut.
+            Self::Release { successor, .. } => successor.is_none(),
             Self::Answer(answer) => answer.outcome == Outcome::Present,
-            Self::Append(_) | Self::Release { .. } | Self::Farewell => false,
+            Self::Append(_) | Self::Farewell => false,
         }
     }
 }

@@ -268,6 +268,16 @@ impl Replica {
         follower.leader.is_none() || follower.is_spared || self.local.is_released_from(self.term())
     }
 
+    /// A number that changes whenever the group gets nearer to letting a retiring replica stop, and only so often.
+    pub fn progress(&self) -> u64 {
+        let within_term = match &self.role {
+            Role::Follower(follower) => follower.leaders_progress,
+            Role::Candidate(_) => 0,
+            Role::Leader(leader) => leader.progress(&self.local),
+        };
+        within_term.wrapping_add(self.term().0)
+    }
+
     /// Begins a change of members. It is done when the [`ledger`](Self::ledger)'s roster shows it. A member that has
     /// been removed is not told: its host must stop it.
     pub fn change(&mut self, now: Time, change: Change) -> Result<(), ChangeError> {

@@ -67,6 +67,7 @@ impl Role {
                 self.on_release(local, now, release, successor)
             }
             (Body::Farewell, Self::Follower(follower)) => follower.is_spared = true,
+            (Body::Draining { progress }, Self::Follower(follower)) => follower.leaders_progress = progress,
             _ => {}
         }
     }

@@ -45,7 +45,7 @@ pub mod shard;
 mod shard_lock;
 mod startup;
 mod steward;
-mod stopping;
+pub mod stopping;
 mod storage;
 mod threads;
 

@@ -109,6 +109,9 @@ pub enum Error {
     /// The disk failed or filled up. Nothing was confirmed that rests on the failed write.
     #[error("stopping, because the disk cannot be written: {0}; make room or replace it, and start the node again")]
     Disk(edkv_log::Error),
+    /// It was told to stop, and could not get a majority to confirm all that it had acknowledged.
+    #[error("stopped with {0} acknowledged writes that no majority confirmed; start the node again, and sync")]
+    Unconfirmed(u64),
     /// The operating system refused something else.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -165,13 +168,14 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
                 () = signalled() => {}
                 () = node.removed.notified() => tracing::warn!("{}", Error::Removed(node.me.id.clone())),
             }
-            stop(&node).await;
+            let outcome = stop(&node).await;
             executor.into_iter().for_each(Executor::dismiss);
+            outcome
         };
         tokio::select! {
             Some(error) = disk_failure.recv() => Err(Error::Disk(error)),
             Err(error) = steward.run() => Err(Error::Disk(error.into())),
-            () = told_to_stop => Ok(()),
+            outcome = told_to_stop => outcome,
         }
     })
 }

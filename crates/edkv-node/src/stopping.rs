@@ -1,52 +1,111 @@
 //! Stopping in good order, so that no put is lost and no sync fails.
 //!
-//! Each replica first *retires*, and a leader hands over as soon as it has a successor. One that finds none is then
-//! *closed*: it serves nobody, and ends its term once all that it acknowledged has committed. Every wait has a limit,
-//! because the other nodes may be gone already.
+//! Every replica [retires](Shard::retire), and the node stays until no group needs it. There is one limit: the node
+//! gives up when the groups that it waits for have made no progress for a long time. [`Stopping`] decides, with no I/O.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use ed_raft::Time;
+use tokio::time::sleep;
 
+use crate::clock;
 use crate::node::Node;
-use crate::shard::Shard;
+use crate::serve::Error;
+use crate::shard::{Shard, StopStatus};
 
-/// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost.
-pub(crate) async fn stop(node: &Node) {
+/// A stop gives up after this long without progress, or after so many leases if that is longer.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
+const STALL_LIMIT_IN_LEASES: u32 = 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Decides when a node whose replicas are retiring may exit.
+pub struct Stopping {
+    lease: Duration,
+    /// The sum of [`StopStatus::progress`] over the groups that still need the node, and when that last changed.
+    progress: u64,
+    progressed_at: Time,
+    /// Since when no group has needed the node. A new term, won with its vote, may need it again.
+    retired_at: Option<Time>,
+}
+
+impl Stopping {
+    /// For a node that was told to stop at `now`.
+    pub fn new(now: Time, lease: Duration) -> Self {
+        Self { lease, progress: 0, progressed_at: now, retired_at: None }
+    }
+
+    /// Whether to exit now. `log_backlog` is the age of the oldest write that the node has yet to flush.
+    pub fn may_exit(&mut self, now: Time, groups: &[StopStatus], log_backlog: Option<Duration>) -> bool {
+        let mut waiting = groups.iter().filter(|group| !group.has_retired).peekable();
+        self.retired_at = waiting.peek().is_none().then(|| self.retired_at.unwrap_or(now));
+        let progress = waiting.fold(0, |sum: u64, group| sum.wrapping_add(group.progress));
+        if std::mem::replace(&mut self.progress, progress) != progress {
+            self.progressed_at = now;
+        }
+        // In that half lease, requests on their way get a redirection, and the last records are given to the log.
+        let done_at = self.retired_at.map(|since| since + self.lease / 2).filter(|&done_at| now >= done_at);
+        done_at.is_some_and(|done_at| log_backlog.is_none_or(|age| age < now - done_at))
+            || now - self.progressed_at >= STALL_LIMIT.max(self.lease * STALL_LIMIT_IN_LEASES)
+    }
+}
+
+/// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost. Fails if writes
+/// that the node acknowledged are not known to have survived.
+pub(crate) async fn stop(node: &Node) -> Result<(), Error> {
     tracing::info!("stopping");
     node.stopping.store(true, Ordering::Relaxed);
-    let lease = node.settings().timing.lease;
-    let has_retired = || node.each_group(|shard| shard.has_retired()).all(|retired| retired);
-
-    node.each_group(Shard::retire).for_each(drop);
-    // A replica that has just started is no use as a successor for a lease, so wait for several.
-    if node.placement().copies() > 1 {
-        wait_until(lease * 8, has_retired).await;
+    let mut stopping = Stopping::new(clock::now().time, node.settings().timing.lease);
+    loop {
+        // A move may give the node a new replica meanwhile.
+        let retire = |shard: &mut Shard| {
+            shard.retire();
+            shard.stop_status()
+        };
+        let groups: Vec<StopStatus> = node.each_group(retire).collect();
+        if stopping.may_exit(clock::now().time, &groups, node.log.backlog()) {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
     }
-    node.each_group(Shard::close).for_each(drop);
-    wait_until(lease * 4, has_retired).await;
-    node.each_shard(warn_of_unreplicated).for_each(drop);
-    // Requests that are on their way get a redirection, where a closed connection would leave their outcome unknown.
-    sleep(lease / 2).await;
-    // A term may have begun meanwhile, on a vote that this node gave just before it retired.
-    wait_until(lease * 4, has_retired).await;
-    wait_until(lease * 4, || node.log.is_flushed()).await;
-}
-
-fn warn_of_unreplicated(shard: &mut Shard) {
-    if let writes @ 1.. = shard.unreplicated() {
-        tracing::warn!(
-            shard = shard.number(),
-            writes,
-            "stopping with writes that no majority confirmed: they may be lost"
-        );
+    match node.each_shard(report_unconfirmed).sum() {
+        0 => Ok(()),
+        writes => Err(Error::Unconfirmed(writes)),
     }
 }
 
-async fn wait_until(limit: Duration, condition: impl Fn() -> bool) {
-    let deadline = Instant::now() + limit;
-    while !condition() && Instant::now() < deadline {
-        sleep(Duration::from_millis(2)).await;
+fn report_unconfirmed(shard: &mut Shard) -> u64 {
+    let (writes, shard) = (shard.stop_status().unconfirmed, shard.number());
+    if writes > 0 {
+        tracing::warn!(shard, writes, "stopping with writes that no majority confirmed: they may be lost");
+    }
+    writes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second in which a node exits, given its one group's progress in each second, or `None` once that has retired.
+    fn exits_in(progress: impl Fn(u64) -> Option<u64>, log_backlog: impl Fn(u64) -> Option<u64>) -> Option<u64> {
+        let mut stopping = Stopping::new(Time::ZERO, Duration::from_millis(200));
+        (0..1000).find(|&second| {
+            let progress = progress(second);
+            let group = StopStatus { has_retired: progress.is_none(), progress: progress.unwrap_or(0), unconfirmed: 0 };
+            let now = Time::ZERO + Duration::from_secs(second);
+            stopping.may_exit(now, &[group], log_backlog(second).map(Duration::from_secs))
+        })
+    }
+
+    #[test]
+    fn a_stop_waits_for_as_long_as_there_is_progress() {
+        assert_eq!(exits_in(|second| (second < 500).then_some(second / 9), |_| None), Some(501));
+        assert_eq!(exits_in(|second| Some(second.min(30)), |_| None), Some(40));
+    }
+
+    #[test]
+    fn a_stop_waits_for_its_own_records_and_not_for_later_ones() {
+        assert_eq!(exits_in(|_| None, |_| Some(3)), Some(4));
+        assert_eq!(exits_in(|_| None, Some), Some(10));
     }
 }

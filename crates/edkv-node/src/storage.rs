@@ -64,12 +64,7 @@ impl LogQueue {
         }
     }
 
-    /// Whether all that was submitted is on disk.
-    pub(crate) fn is_flushed(&self) -> bool {
-        self.backlog().is_none()
-    }
-
-    /// The age of the oldest submission that is not.
+    /// The age of the oldest submission that is not on disk.
     pub(crate) fn backlog(&self) -> Option<Duration> {
         let pending = self.pending.lock();
         pending.flushing_since.or(pending.waiting_since).map(|since| since.elapsed())

@@ -15,7 +15,8 @@ use crate::{Body, ChangeError, Message, NodeId, Phase, Release, Time};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Handover {
     successor: NodeId,
-    pub(super) began: Time,
+    /// When the handover began, or last had entries to wait for.
+    pub(super) waiting_since: Time,
 }
 
 impl Leader {
@@ -39,7 +40,7 @@ impl Leader {
         if !self.successors(local, now).contains(&successor) {
             return Err(ChangeError::NotReady);
         }
-        self.handover = Some(Handover { successor, began: now });
+        self.handover = Some(Handover { successor, waiting_since: now });
         self.round_wanted = true;
         local.learn(Some(Release(local.log.last())));
         Ok(())
@@ -58,12 +59,30 @@ impl Leader {
         retiring > 0 && 2 * staying <= local.log.roster().voters().count()
     }
 
-    /// A farewell for each follower that is retiring, if the group can do without them.
+    /// Tells each follower that is retiring whether the group can do without it, or is draining with its help.
     pub(super) fn farewells(&self, local: &Local, now: Time) -> impl Iterator<Item = Message> {
         let retiring = self.followers.iter().filter(|(_, progress)| progress.phase == Phase::Retiring);
-        let can_spare = move || self.handover.is_none() && self.has_fit_majority(local, now, local.log.roster());
-        let spared = retiring.filter(move |(_, progress)| progress.is_alive(local, now) && can_spare());
-        spared.map(|(&id, _)| local.message(id, Body::Farewell))
+        retiring.filter_map(move |(&id, progress)| {
+            if self.is_handing_over() || self.is_deserted(local, now) {
+                return Some(local.message(id, Body::Draining { progress: self.progress(local) }));
+            }
+            let can_spare = progress.is_alive(local, now) && self.has_fit_majority(local, now, local.log.roster());
+            can_spare.then(|| local.message(id, Body::Farewell))
+        })
+    }
+
+    /// Grows as the log reaches disks. Once the leader takes no more writes, it can grow only so far.
+    pub(crate) fn progress(&self, local: &Local) -> u64 {
+        let followers = self.followers.values().map(|progress| progress.flushed.0);
+        followers.fold(local.disk.flushed().0, u64::wrapping_add)
+    }
+
+    /// A successor has a limited time, but that runs only once the tail has committed: to give up earlier would leave
+    /// the tail to an election.
+    pub(super) fn review_handover(&mut self, local: &Local, now: Time) {
+        if let Some(handover) = self.handover.as_mut().filter(|_| !local.log.is_all_committed()) {
+            handover.waiting_since = now;
+        }
     }
 
     pub(crate) fn is_handing_over(&self) -> bool {

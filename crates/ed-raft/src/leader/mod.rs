@@ -191,11 +191,10 @@ impl Leader {
     /// When it will step down, unless a quorum answers or its successor takes over first.
     pub(crate) fn step_down_at(&self, local: &Local) -> Time {
         let last_contact = self.confirmed.map_or(self.elected_at, |stamp| stamp.sent);
-        match self.handover {
-            Some(handover) => handover.began.min(last_contact) + local.config.patience(),
-            None if self.was_replaceable(local, last_contact) => last_contact + local.config.patience(),
-            None => last_contact + local.config.longest_lapse(),
-        }
+        let is_replaceable = self.was_replaceable(local, last_contact);
+        let limit = if is_replaceable { local.config.patience() } else { local.config.longest_lapse() };
+        let handover = self.handover.filter(|_| local.log.is_all_committed());
+        (last_contact + limit).min(handover.map_or(Time::NEVER, |it| it.waiting_since + local.config.patience()))
     }
 
     /// Whether the followers were a quorum by themselves at some time in the lease before `then`. If not, to step down

@@ -11,6 +11,7 @@ impl Leader {
     pub(crate) fn poll_messages(&mut self, local: &mut Local, now: Time, out: &mut Vec<Message>) {
         // A host that is behind may have read its clock before the pulses. A later round must not win a shorter lease.
         let now = now.max(self.pulsed_at);
+        self.review_handover(local, now);
         let is_heartbeat = now >= self.heartbeat_at;
         if is_heartbeat {
             self.heartbeat_at = now.next_multiple_of(local.config.heartbeat);
@@ -107,6 +108,7 @@ impl Leader {
             Outcome::Present => {}
         }
         self.admit(local, sender.from, incarnation);
+        self.review_handover(local, now);
         self.advance_commit(local);
         self.confirm(local, Stamp { round: self.round, sent: now, lease: local.config.lease });
     }

@@ -86,6 +86,6 @@ fn kind_of(packet: &Packet) -> &'static str {
         Body::Vote { pre: false, .. } => "votes",
         Body::Release { .. } => "releases",
         Body::Outdated => "outdated",
-        Body::Farewell => "farewells",
+        Body::Farewell | Body::Draining { .. } => "farewells",
     }
 }

@@ -40,6 +40,7 @@ use self::reports::Reports;
 pub use self::reports::{Report, Shortage};
 pub use self::restoring::RestoreError;
 use self::steering::Steering;
+pub use self::steering::StopStatus;
 use self::transfer::{Incoming, Outgoing, PartCounts};
 pub use self::transfer::{Part, TransferId};
 pub use self::waiting::{Awaited, Question, Verdict, Wait};

@@ -141,6 +141,7 @@ impl Shard {
 
     fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {
         let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
+        self.steering.last_write = Some(receipt);
         self.stir(Urgency::Writes);
         self.for_client(receipt)
     }

@@ -1,7 +1,7 @@
 //! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping or that the
 //! shard is [moving](super::moving) from.
 
-use ed_raft::{Config, Index, NodeId, Refusal, Release, Term, Time};
+use ed_raft::{Config, Fate, Index, NodeId, Receipt, Refusal, Release, Term, Time};
 
 use super::{Now, Shard, Urgency};
 
@@ -9,6 +9,20 @@ use super::{Now, Shard, Urgency};
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
 /// A leader that the shard is moving from waits this many leases for its home node, before it settles for another.
 const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
+/// A retiring leader serves for this many leases while it looks for a successor. A replica that has just started is no
+/// use for one lease, and may have to catch up.
+const LEASES_TO_FIND_A_SUCCESSOR: u32 = 8;
+
+/// How far a [retiring](Shard::retire) replica has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StopStatus {
+    /// Whether the group no longer needs the replica, and the fate of all that it acknowledged is known.
+    pub has_retired: bool,
+    /// See [`Replica::progress`](ed_raft::Replica::progress).
+    pub progress: u64,
+    /// How many of the writes that it acknowledged are not known to have committed, or were lost since it retired.
+    pub unconfirmed: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Steering {
@@ -19,12 +33,13 @@ pub(super) struct Steering {
     /// Since when a move has waited for nothing but this leader to hand over.
     in_the_way_since: Option<Time>,
     stage: Stage,
+    retiring_since: Option<Time>,
     /// Whether it leads a group that is being stopped. It then does as if it were closed.
     is_deserted: bool,
     /// The last term that this replica handed over.
     handed_over: Option<Term>,
-    /// The last term in which it served.
-    led: Option<Term>,
+    /// The last write that it acknowledged.
+    pub(super) last_write: Option<Receipt>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,14 +64,27 @@ impl Shard {
         self.replica.configure(Config { favoured: home == self.replica.id(), ..self.replica.config().clone() });
     }
 
-    /// The first step of stopping: hand over as soon as another replica is fit, and take no leadership back.
+    /// Prepares to stop: hands over as soon as another replica is fit, and takes no leadership back. A leader that finds
+    /// no successor soon is [closed](Self::close).
     pub fn retire(&mut self) {
         self.advance(Stage::Retiring);
     }
 
-    /// The second step, for a leader that has found no successor: stop serving, and end the term with nothing lost.
+    /// Stops serving, and ends the term once all that it acknowledged has committed.
     pub fn close(&mut self) {
         self.advance(Stage::Closed);
+    }
+
+    /// How far it has got with retiring.
+    pub fn stop_status(&self) -> StopStatus {
+        let ledger = self.replica.ledger();
+        let (unconfirmed, is_open) = self.steering.last_write.map_or((0, false), |write| match ledger.fate(write) {
+            _ if self.is_halted() || ledger.history() != Some(write.history) => (0, false),
+            Fate::Durable => (0, false),
+            Fate::Lost(cut) => (write.index.since(cut.last), false),
+            Fate::Open => (write.index.since(ledger.last().index), true),
+        });
+        StopStatus { has_retired: self.has_retired() && !is_open, progress: self.replica.progress(), unconfirmed }
     }
 
     /// Whether its group no longer needs it, and it knows that any successor that it named has settled or given up.
@@ -66,17 +94,17 @@ impl Shard {
         self.is_halted() || (self.replica.may_stop() && self.steering.handed_over.is_none_or(is_succeeded))
     }
 
-    /// How many entries it added as a leader that are not known to have committed, and that no later epoch has judged.
-    pub fn unreplicated(&self) -> u64 {
-        let (last, committed) = (self.replica.last(), self.replica.ledger().last());
-        if self.steering.led == Some(last.term) { last.index.0 - committed.index.0 } else { 0 }
-    }
-
     fn advance(&mut self, stage: Stage) {
-        self.steering.stage = self.steering.stage.max(stage);
-        self.replica.retire();
-        self.review_withholding();
-        self.stir(Urgency::News);
+        if self.steering.stage == Stage::Running {
+            // An earlier loss is no fault of this stop's.
+            self.steering.last_write.take_if(|write| self.replica.ledger().fate(*write) != Fate::Open);
+        }
+        if self.steering.stage < stage {
+            self.steering.stage = stage;
+            self.replica.retire();
+            self.review_withholding();
+            self.stir(Urgency::News);
+        }
     }
 
     pub(super) fn review_withholding(&mut self) {
@@ -91,21 +119,28 @@ impl Shard {
 
     pub(super) fn steer(&mut self, now: Now) {
         self.take_bearings(now);
-        if self.replica.leading().is_none() || !self.should_give_up_the_lead(now) {
-            return;
-        }
-        if let Some(successor) = self.successor(now) {
-            if self.replica.hand_over(now.time, successor).is_ok() {
-                self.steering.handed_over = Some(self.replica.term());
-                self.steering.next_handover = now.time + self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
+        let is_released = |shard: &Self| shard.replica.serving(now.time) == Err(Refusal::HandingOver);
+        if self.replica.leading().is_some() && !is_released(self) && self.should_give_up_the_lead(now) {
+            if let Some(successor) = self.successor(now) {
+                if self.replica.hand_over(now.time, successor).is_ok() {
+                    self.steering.next_handover = now.time + self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
+                }
+            } else if self.is_closing() && self.replica.is_all_committed() {
+                self.replica.abdicate(now.time);
             }
-        } else if self.is_closing() && self.replica.is_all_committed() {
-            self.replica.abdicate(now.time);
+        }
+        if is_released(self) {
+            self.steering.handed_over = Some(self.replica.term());
         }
     }
 
     fn take_bearings(&mut self, now: Now) {
-        self.steering.led = self.steering.led.max(self.leading.filter(|&term| term == self.replica.ledger().epoch()));
+        let patience = self.replica.config().lease * LEASES_TO_FIND_A_SUCCESSOR;
+        if self.steering.stage == Stage::Retiring
+            && now.time - *self.steering.retiring_since.get_or_insert(now.time) >= patience
+        {
+            self.close();
+        }
         // When the whole cluster is stopping, the followers must hear the release before they go.
         self.steering.is_deserted = self.replica.is_deserted(now.time);
         let is_in_the_way = self.leading.is_some() && self.heirs().is_some();

@@ -83,6 +83,7 @@ impl Display for Words<'_, Message> {
                 write!(f, "released at {} to {successor:?}", Words(last))
             }
             Body::Farewell => f.write_str("farewell"),
+            Body::Draining { progress } => write!(f, "draining, at {progress}"),
             Body::Outdated => f.write_str("outdated"),
             Body::Pulse(stamp) => write!(f, "round {}: pulse", stamp.round),
         }

@@ -91,7 +91,9 @@ fn run_cluster(args: Args) -> Result<()> {
     let outcome = cluster.stop_all();
     let farewell = format!("stopped; the data stays in {}", cluster.dir().display());
     drop(cluster);
+    let is_clean = outcome.is_ok();
     last_request.answer(outcome.map(|()| farewell));
+    anyhow::ensure!(is_clean, "a node did not stop cleanly");
     Ok(())
 }
 

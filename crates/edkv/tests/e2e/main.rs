@@ -13,6 +13,7 @@ mod disk;
 mod executor;
 mod first_cluster;
 mod heavy_commands;
+mod handovers;
 mod impostors;
 mod keyspace;
 mod libraries;

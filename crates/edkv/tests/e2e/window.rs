@@ -108,7 +108,8 @@ fn a_leader_that_is_stopped_without_a_majority_says_what_it_leaves_unreplicated(
     let options = Options { window: Window { entries: 3, ..WIDE }, ..with_window(WIDE) };
     let cluster = start(Options { timing: Timing { lease: Duration::from_secs(1), ..options.timing }, ..options })?;
     fill_window(&cluster, "here")?;
-    cluster.home_node(0).stop()?;
+    assert!(cluster.home_node(0).stop().is_err());
+    assert_eq!(cluster.home_node(0).wait_for_exit()?.code(), Some(1));
     let log = cluster.home_node(0).log();
     let warnings: Vec<&str> = log.lines().filter(|line| line.contains("may be lost")).collect();
     assert!(matches!(warnings[..], [line] if line.contains("shard=0 writes=3")), "{log}");
