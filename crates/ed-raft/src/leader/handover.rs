@@ -34,16 +34,43 @@ impl Leader {
 
     pub(crate) fn hand_over(&mut self, local: &mut Local, now: Time, successor: NodeId) -> Result<(), ChangeError> {
         self.serving(local, now)?;
+        if self.draining.is_some() {
+            return Err(ChangeError::Busy);
+        }
         if successor == local.id || !local.log.roster().is_voter(successor) {
             return Err(ChangeError::Inapplicable);
         }
         if !self.successors(local, now).contains(&successor) {
             return Err(ChangeError::NotReady);
         }
-        self.handover = Some(Handover { successor, waiting_since: now });
-        self.round_wanted = true;
-        local.learn(Some(Release(local.log.last())));
+        self.draining = Some(Handover { successor, waiting_since: now });
+        self.review_handover(local, now);
         Ok(())
+    }
+
+    /// Takes a handover on: from draining to the release, or back to taking writes if the successor does not catch up.
+    ///
+    /// The successor has a limited time, but that runs only once the tail has committed. To give up earlier would leave
+    /// the tail to an election.
+    pub(super) fn review_handover(&mut self, local: &mut Local, now: Time) {
+        if let Some(handover) = self.draining.as_mut().or(self.handover.as_mut())
+            && !local.log.is_all_committed()
+        {
+            handover.waiting_since = now;
+        }
+        let Some(draining) = self.draining else { return };
+        if self.may_release(local, draining.successor) {
+            self.handover = self.draining.take();
+            self.round_wanted = true;
+            local.learn(Some(Release(local.log.last())));
+        } else if now >= draining.waiting_since + local.config.patience() {
+            self.draining = None;
+        }
+    }
+
+    /// Whether every election that can follow the release will keep the whole log.
+    fn may_release(&self, local: &Local, successor: NodeId) -> bool {
+        local.log.is_all_committed() && self.lag(local, successor) == Some(0)
     }
 
     pub(crate) fn is_deserted(&self, local: &Local, now: Time) -> bool {
@@ -63,7 +90,7 @@ impl Leader {
     pub(super) fn farewells(&self, local: &Local, now: Time) -> impl Iterator<Item = Message> {
         let retiring = self.followers.iter().filter(|(_, progress)| progress.phase == Phase::Retiring);
         retiring.filter_map(move |(&id, progress)| {
-            if self.is_handing_over() || self.is_deserted(local, now) {
+            if self.draining.or(self.handover).is_some() || self.is_deserted(local, now) {
                 return Some(local.message(id, Body::Draining { progress: self.progress(local) }));
             }
             let can_spare = progress.is_alive(local, now) && self.has_fit_majority(local, now, local.log.roster());
@@ -75,14 +102,6 @@ impl Leader {
     pub(crate) fn progress(&self, local: &Local) -> u64 {
         let followers = self.followers.values().map(|progress| progress.flushed.0);
         followers.fold(local.disk.flushed().0, u64::wrapping_add)
-    }
-
-    /// A successor has a limited time, but that runs only once the tail has committed: to give up earlier would leave
-    /// the tail to an election.
-    pub(super) fn review_handover(&mut self, local: &Local, now: Time) {
-        if let Some(handover) = self.handover.as_mut().filter(|_| !local.log.is_all_committed()) {
-            handover.waiting_since = now;
-        }
     }
 
     pub(crate) fn is_handing_over(&self) -> bool {

@@ -25,7 +25,7 @@ pub enum ChangeError {
     /// Only a leader that is serving can begin one.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// The last change of the roster has not committed yet.
+    /// The last change of the roster has not committed yet, or a handover has begun.
     #[error("an earlier change has not committed yet")]
     Busy,
     /// It names a member that is there already, is not there, or is the leader itself.

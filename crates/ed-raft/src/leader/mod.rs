@@ -93,6 +93,8 @@ pub(crate) struct Leader {
     speculation: VecDeque<(Index, Time)>,
     /// See [`Replica::narrow_window`](crate::Replica::narrow_window).
     pub(crate) is_narrow: bool,
+    /// While set, the leader takes no writes, and waits for its tail to spread before it releases the term.
+    draining: Option<Handover>,
     /// Once set, the leader appends nothing and serves nobody.
     handover: Option<Handover>,
 }
@@ -111,6 +113,7 @@ impl Leader {
             pulsed_at: Time::ZERO,
             speculation: VecDeque::new(),
             is_narrow: false,
+            draining: None,
             handover: None,
         };
         leader.track_members(local);
@@ -149,6 +152,9 @@ impl Leader {
     }
 
     pub(crate) fn room(&self, local: &Local, now: Time) -> usize {
+        if self.draining.is_some() {
+            return 0;
+        }
         let (tail, window) = (self.tail(local, now), self.window(local));
         // The followers can commit without this replica's own disk, which must not fall behind without limit.
         let unflushed = local.log.bytes(local.disk.flushed(), local.log.last().index);

@@ -108,8 +108,8 @@ impl Leader {
             Outcome::Present => {}
         }
         self.admit(local, sender.from, incarnation);
-        self.review_handover(local, now);
         self.advance_commit(local);
+        self.review_handover(local, now);
         self.confirm(local, Stamp { round: self.round, sent: now, lease: local.config.lease });
     }
 
