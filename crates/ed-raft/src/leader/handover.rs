@@ -4,6 +4,9 @@
 //! down the same pipe. The successor campaigns as soon as it has both, with no pre-vote and no lease to wait out, and
 //! can then record that the epoch ended whole. The pause is about two and a half round trips.
 //!
+//! With more than three voters, the others could elect a shorter log by themselves. So there the leader first *drains*:
+//! it takes no writes until its tail has committed. That adds a round trip, and can be called off.
+//!
 //! When a whole group is being stopped there is no successor, and the release must reach a majority while there still is
 //! one. So a follower that is retiring waits for one of two words: a *farewell*, if a majority will be left without it,
 //! and otherwise the release. Votes then carry that release to whoever leads next.
@@ -69,8 +72,12 @@ impl Leader {
     }
 
     /// Whether every election that can follow the release will keep the whole log.
+    ///
+    /// The successor campaigns, and so deposes this leader, only once it holds the whole log. If the two are a majority,
+    /// every winner needs the vote of one of them, and there is nothing to wait for. That saves a round trip.
     fn may_release(&self, local: &Local, successor: NodeId) -> bool {
-        local.log.is_all_committed() && self.lag(local, successor) == Some(0)
+        let are_a_majority = local.log.roster().voters().count() <= 3;
+        are_a_majority || (local.log.is_all_committed() && self.lag(local, successor) == Some(0))
     }
 
     pub(crate) fn is_deserted(&self, local: &Local, now: Time) -> bool {
