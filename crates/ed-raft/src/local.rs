@@ -28,6 +28,8 @@ pub(crate) struct Local {
     pub(crate) interregnum: Interregnum,
     /// Whether its host is about to stop it.
     pub(crate) retiring: bool,
+    /// The latest term whose leader is known to have stepped down with no successor.
+    pub(crate) abdicated: Option<Term>,
     /// See [`Replica::wills_used`](crate::Replica::wills_used).
     pub(crate) wills_used: u64,
     /// It promised the leader of this term not to vote or campaign until this time.
@@ -67,6 +69,7 @@ impl Local {
             campaign_at: Time::NEVER,
             interregnum: Interregnum::default(),
             retiring: false,
+            abdicated: None,
             wills_used: 0,
             promise: (Term(0), Time::ZERO),
             starting_until: now + hard.lease,
@@ -124,8 +127,10 @@ impl Local {
         let lease = asked.min(self.stored_lease());
         self.promise = (self.term(), self.promise.1.max(now + lease));
         self.interregnum = Interregnum::default();
-        self.campaign_after(self.promise.1);
-        // A leader's will can overtake the last things that it said.
+        // A leader's last release, or its will, can overtake the last things that it said.
+        if self.abdicated != Some(self.term()) {
+            self.campaign_after(self.promise.1);
+        }
         if self.hard.release == Some(Release::posthumous(self.term())) {
             self.campaign_at = now;
         }
@@ -194,6 +199,10 @@ impl Local {
     pub(crate) fn await_campaign(&mut self, now: Time) {
         let limit = self.config.stagger * (1 << self.interregnum.campaigns.min(MAX_BACKOFF));
         self.campaign_at = now + limit + self.up_to(limit);
+    }
+
+    pub(crate) fn can_back_off(&self) -> bool {
+        self.interregnum.campaigns <= MAX_BACKOFF
     }
 
     /// Whether a vote or a canvass has yet to leave, because it is not on disk.

@@ -84,6 +84,10 @@ impl Role {
             Self::Leader(leader) if now >= leader.step_down_at(local) => self.abdicate(local, now),
             Self::Leader(_) => local.store_lease(now, local.config.lease),
             _ if now >= local.campaign_at && local.waits_for_disk() => self.wait_for_disk(local, now),
+            // A retiring replica begins no other campaign, so it gives its voters' disks all the time that it can.
+            Self::Candidate(own) if now >= local.campaign_at && !own.pre && local.retiring && local.can_back_off() => {
+                self.wait_for_disk(local, now)
+            }
             _ if now >= local.campaign_at => self.campaign(local, now, true),
             Self::Candidate(candidate) if now >= candidate.canvass_at => candidate.canvass(local, now),
             _ => {}
@@ -179,7 +183,10 @@ impl Role {
             // Nobody knows who has the best log, so all try at once, and their pre-votes sort it out.
             None if release == Release::posthumous(local.term()) && local.interregnum.stood_back => {}
             None if release == Release::posthumous(local.term()) => local.campaign_at = now,
-            None => local.campaign_after(now),
+            None => {
+                local.abdicated = Some(local.term());
+                local.campaign_after(now);
+            }
         }
     }
 

@@ -5,7 +5,8 @@
 //! can then record that the epoch ended whole. The pause is about two and a half round trips.
 //!
 //! With more than three voters, the others could elect a shorter log by themselves. So there the leader first *drains*:
-//! it takes no writes until its tail has committed. That adds a round trip, and can be called off.
+//! it takes no writes until its tail has committed. That adds a round trip, and can be called off. A long tail is drained
+//! in any group, since reads and syncs can go on meanwhile.
 //!
 //! When a whole group is being stopped there is no successor, and the release must reach a majority while there still is
 //! one. So a follower that is retiring waits for one of two words: a *farewell*, if a majority will be left without it,
@@ -13,7 +14,7 @@
 
 use super::Leader;
 use crate::local::Local;
-use crate::{Body, ChangeError, Message, NodeId, Phase, Release, Time};
+use crate::{Append, Body, ChangeError, Message, NodeId, Phase, Release, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Handover {
@@ -62,11 +63,12 @@ impl Leader {
             handover.waiting_since = now;
         }
         let Some(draining) = self.draining else { return };
-        if self.may_release(local, draining.successor) {
+        let is_running = self.followers.get(&draining.successor).is_some_and(|it| it.phase == Phase::Running);
+        if is_running && self.may_release(local, draining.successor) {
             self.handover = self.draining.take();
             self.round_wanted = true;
             local.learn(Some(Release(local.log.last())));
-        } else if now >= draining.waiting_since + local.config.patience() {
+        } else if !is_running || now >= draining.waiting_since + local.config.patience() {
             self.draining = None;
         }
     }
@@ -77,7 +79,8 @@ impl Leader {
     /// every winner needs the vote of one of them, and there is nothing to wait for. That saves a round trip.
     fn may_release(&self, local: &Local, successor: NodeId) -> bool {
         let are_a_majority = local.log.roster().voters().count() <= 3;
-        are_a_majority || (local.log.is_all_committed() && self.lag(local, successor) == Some(0))
+        let is_tail_short = local.log.bytes(local.log.commit(), local.log.last().index) <= local.config.batch_bytes;
+        (are_a_majority && is_tail_short) || (local.log.is_all_committed() && self.lag(local, successor) == Some(0))
     }
 
     pub(crate) fn is_deserted(&self, local: &Local, now: Time) -> bool {
@@ -129,8 +132,13 @@ impl Leader {
 
     /// Tells the followers that it is giving up, so that any that can still hear it need not wait out their promises.
     pub(crate) fn abdicate(&self, local: &mut Local) {
+        let (previous, commit, floor) = (local.log.last(), local.log.commit(), self.floor(local));
         for &id in self.followers.keys() {
-            local.send(id, Body::Release { release: Release(local.log.last()), successor: None });
+            // The previous leader may be waiting to stop until it hears that this epoch began.
+            if let Some(stamp) = self.confirmed.filter(|_| self.round_wanted) {
+                local.send(id, Body::Append(Append { stamp, previous, entries: Vec::new(), commit, floor }));
+            }
+            local.send(id, Body::Release { release: Release(previous), successor: None });
         }
     }
 }
