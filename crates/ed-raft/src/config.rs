@@ -44,6 +44,16 @@ impl Config {
         self.lease * 10
     }
 
+    /// The size of a [probe](crate::Body::Probe). A leader that moves less than this in five leases is stalled.
+    pub fn probe_bytes(&self) -> u64 {
+        self.batch_bytes / 2
+    }
+
+    /// How soon a probe must be acknowledged: twice as fast as a stall, so that no replica is both fit and stalled.
+    pub(crate) fn probe_limit(&self) -> Duration {
+        self.lease * 5 / 2
+    }
+
     /// How long a follower may stay behind before it is a straggler.
     pub(crate) fn longest_behind(&self) -> Duration {
         self.lease * 5

@@ -51,6 +51,12 @@ impl Disk {
         WriteId(self.issued.0 + u64::from(self.hard.as_ref() != Some(hard)))
     }
 
+    /// Has the hard state written again, and returns that write.
+    pub(crate) fn rewrite(&mut self) -> WriteId {
+        self.hard = None;
+        WriteId(self.issued.0 + 1)
+    }
+
     pub(crate) fn has_completed(&self, id: WriteId) -> bool {
         id <= self.completed
     }

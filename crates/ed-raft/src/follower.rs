@@ -77,7 +77,8 @@ impl Follower {
         needed
     }
 
-    pub(crate) fn on_flushed(&mut self) {
+    /// A flush or a probe has ended, and the leader should hear of it.
+    pub(crate) fn on_news(&mut self) {
         self.owes_answer = true;
     }
 

@@ -35,6 +35,7 @@
 //! 3. Apply a proposal to speculative state only, and drop that state whenever [`Replica::leading`] changes.
 //! 4. Call [`Replica::serving`] before showing that state to anyone.
 //! 5. Tell the truth in [`Boot`], and let nobody send a [`Replica::will`] while its process can still run.
+//! 6. Pad each [`Body::Probe`], and call [`Replica::note_received`]. Only the choice of leader depends on these.
 //!
 //! ```
 //! use ed_raft::{Boot, Config, Fate, History, NodeId, Passage, Replica, Stored, Time};
@@ -78,6 +79,7 @@ mod ledger;
 mod local;
 mod log;
 mod message;
+mod probe;
 mod replica;
 mod role;
 mod roster;
@@ -89,7 +91,7 @@ pub use entry::{Data, Ending, Entry, Payload};
 pub use ids::{History, Incarnation, Index, NodeId, Position, Term, Time};
 pub use leader::{Barrier, Change, ChangeError, LinkState, Passage, Refusal, Tail};
 pub use ledger::{Cut, Epoch, Fate, Ledger, Receipt, SyncError};
-pub use message::{Answer, Append, Body, Canvass, Header, Message, Offer, Outcome, Phase, Release, Stamp};
+pub use message::{Answer, Append, Body, Canvass, Header, Message, Offer, Outcome, Phase, Release, StallReport, Stamp};
 pub use replica::{Replica, RoleName};
 pub use roster::{Admission, Member, Roster, Standing, Status};
 pub use storage::{Boot, Gap, HardState, Stored, Write, WriteId};

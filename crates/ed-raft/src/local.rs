@@ -1,9 +1,11 @@
 //! The state that a replica has in every role: its log, its disk, its promises and its outbox.
 
+use std::mem::discriminant;
 use std::time::Duration;
 
 use crate::disk::Disk;
 use crate::log::Log;
+use crate::probe::Prober;
 use crate::{
     Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Ledger, Message, NodeId, Payload, Phase,
     Position, Release, Roster, Standing, Status, Stored, Term, Time, WriteId,
@@ -28,6 +30,9 @@ pub(crate) struct Local {
     pub(crate) interregnum: Interregnum,
     /// Whether its host is about to stop it.
     pub(crate) retiring: bool,
+    pub(crate) prober: Prober,
+    /// See [`Replica::note_received`](crate::Replica::note_received).
+    pub(crate) received: u64,
     /// The latest term whose leader is known to have stepped down with no successor.
     pub(crate) abdicated: Option<Term>,
     /// See [`Replica::wills_used`](crate::Replica::wills_used).
@@ -69,6 +74,8 @@ impl Local {
             campaign_at: Time::NEVER,
             interregnum: Interregnum::default(),
             retiring: false,
+            prober: Prober::default(),
+            received: 0,
             abdicated: None,
             wills_used: 0,
             promise: (Term(0), Time::ZERO),
@@ -156,6 +163,10 @@ impl Local {
         }
     }
 
+    pub(crate) fn promised_until(&self) -> Time {
+        self.promise.1
+    }
+
     pub(crate) fn is_starting(&self, now: Time) -> bool {
         now < self.starting_until
     }
@@ -164,6 +175,7 @@ impl Local {
         match (self.retiring, self.is_starting(now)) {
             (true, _) => Phase::Retiring,
             (false, true) => Phase::Starting,
+            (false, false) if self.prober.probation.is_some() => Phase::Probation,
             (false, false) => Phase::Running,
         }
     }
@@ -207,7 +219,7 @@ impl Local {
 
     /// Whether a vote or a canvass has yet to leave, because it is not on disk.
     pub(crate) fn waits_for_disk(&self) -> bool {
-        self.outbox.iter().any(|&(needs, _)| !self.disk.has_completed(needs))
+        self.outbox.iter().any(|(needs, it)| !self.disk.has_completed(*needs) && it.body.is_express())
     }
 
     pub(crate) fn random(&mut self) -> u64 {
@@ -278,6 +290,12 @@ impl Local {
         if self.outbox.len() < MAX_OUTBOX {
             self.outbox.push((needs, self.message(to, body)));
         }
+    }
+
+    /// Queues a message behind a write that is made only to test the disk. It replaces any earlier one of its kind.
+    pub(crate) fn send_after_a_flush(&mut self, to: NodeId, body: Body) {
+        self.outbox.retain(|(_, it)| it.to != to || discriminant(&it.body) != discriminant(&body));
+        self.outbox.push((self.disk.rewrite(), self.message(to, body)));
     }
 
     /// Moves those queued messages to `out` that are `wanted` and no longer wait for the disk.

@@ -67,6 +67,25 @@ pub enum Body {
         /// See [`Replica::progress`](crate::Replica::progress).
         progress: u64,
     },
+    /// From a leader whose entries have been waiting for long: what is reaching the follower, and could it do better?
+    Stalled,
+    /// The answer to that.
+    StallReport(StallReport),
+    /// From a replica that wants to know whether it could lead, with the time at which it began to find out. The host
+    /// sends it the way that entries go, behind [`Config::probe_bytes`](crate::Config::probe_bytes) of padding. Probes
+    /// that take one connection within a lease may share their padding.
+    Probe(Time),
+    /// The answer to that, once the sender has flushed a write.
+    ProbeAck(Time),
+}
+
+/// What a follower tells a leader that is [stalled](Body::Stalled).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StallReport {
+    /// See [`Replica::note_received`](crate::Replica::note_received).
+    pub received: u64,
+    /// Whether the follower has just passed a [probe](Body::Probe).
+    pub can_lead: bool,
 }
 
 impl Body {
@@ -75,10 +94,11 @@ impl Body {
     pub fn is_express(&self) -> bool {
         match self {
             Self::Pulse(_) | Self::Canvass(_) | Self::Vote { .. } | Self::Outdated | Self::Draining { .. } => true,
+            Self::Stalled | Self::StallReport(_) => true,
             // Followers that have not heard it when their promises end would record a cut.
             Self::Release { successor, .. } => successor.is_none(),
             Self::Answer(answer) => answer.outcome == Outcome::Present,
-            Self::Append(_) | Self::Farewell => false,
+            Self::Append(_) | Self::Farewell | Self::Probe(_) | Self::ProbeAck(_) => false,
         }
     }
 }
@@ -149,6 +169,8 @@ pub enum Phase {
     Starting,
     /// It can vote, and could take over.
     Running,
+    /// It can vote, but it stalled as a leader, and has passed no [probe](Body::Probe) since.
+    Probation,
     /// Its host is about to stop it.
     Retiring,
 }

@@ -79,6 +79,12 @@ impl Replica {
         }
     }
 
+    /// Tells it, before a [`Body::Stalled`], how many bytes of entries and snapshots the host has ever read from the sender,
+    /// for any group. Messages that are still arriving count, so that one huge entry on a slow link shows as progress.
+    pub fn note_received(&mut self, bytes: u64) {
+        self.local.received = bytes;
+    }
+
     /// Whether a voter has been answering this leader for a long time without catching up.
     pub fn has_straggler(&self, now: Time) -> bool {
         self.as_leader().is_ok_and(|leader| leader.has_straggler(&self.local, now))

@@ -13,7 +13,10 @@ use crate::candidate::{self, Candidate};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::Local;
-use crate::{Answer, Body, Canvass, Header, Message, NodeId, Offer, Outcome, Refusal, Release, Stamp, Time};
+use crate::probe::Probation;
+use crate::{
+    Answer, Body, Canvass, Header, Message, NodeId, Offer, Outcome, Refusal, Release, StallReport, Stamp, Time,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Role {
@@ -29,6 +32,21 @@ impl Role {
         }
         // A replica with no history listens to anyone, but a release or a pulse counts only within its own.
         let is_own_history = header.history == local.log.history();
+        // Probes belong to no term.
+        match (&body, &mut *self) {
+            (Body::Probe(_), Self::Leader(leader)) if leader.is_stalled() => return,
+            (&Body::Probe(began), _) if local.log.roster().is_voter(header.from) => {
+                return local.send_after_a_flush(header.from, Body::ProbeAck(began));
+            }
+            (Body::Probe(_), _) => return,
+            (&Body::ProbeAck(began), role) => {
+                if let Self::Follower(follower) = role {
+                    follower.on_news();
+                }
+                return local.on_probe_ack(now, header, began);
+            }
+            _ => {}
+        }
         if let Body::Canvass(canvass) = &body {
             local.learn(canvass.release.filter(|_| is_own_history));
             // A promise covers the candidate's term too: taking it up would depose the leader.
@@ -66,6 +84,12 @@ impl Role {
             (Body::Release { release, successor }, Self::Follower(_)) if is_own_history => {
                 self.on_release(local, now, release, successor)
             }
+            (Body::Stalled, Self::Follower(_)) => {
+                local.probe(now);
+                let report = StallReport { received: local.received, can_lead: local.can_lead(now) };
+                local.send(header.from, Body::StallReport(report));
+            }
+            (Body::StallReport(it), Self::Leader(leader)) => leader.on_stall_report(local, now, header.from, it),
             (Body::Farewell, Self::Follower(follower)) => follower.is_spared = true,
             (Body::Draining { progress }, Self::Follower(follower)) => follower.leaders_progress = progress,
             _ => {}
@@ -82,7 +106,13 @@ impl Role {
     pub(crate) fn tick(&mut self, local: &mut Local, now: Time) {
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(local) => self.abdicate(local, now),
-            Self::Leader(_) => local.store_lease(now, local.config.lease),
+            Self::Leader(leader) => {
+                local.store_lease(now, local.config.lease);
+                if leader.review_stall(local, now) {
+                    self.abdicate(local, now);
+                    local.begin_probation(Probation::StandsBack(now));
+                }
+            }
             _ if now >= local.campaign_at && local.waits_for_disk() => self.wait_for_disk(local, now),
             // A retiring replica begins no other campaign, so it gives its voters' disks all the time that it can.
             Self::Candidate(own) if now >= local.campaign_at && !own.pre && local.retiring && local.can_back_off() => {
@@ -122,7 +152,7 @@ impl Role {
     pub(crate) fn on_flushed(&mut self, local: &mut Local, now: Time) {
         local.try_prove();
         match self {
-            Self::Follower(follower) => follower.on_flushed(),
+            Self::Follower(follower) => follower.on_news(),
             Self::Candidate(_) => self.tally(local, now),
             Self::Leader(leader) => leader.advance_commit(local),
         }
@@ -140,7 +170,10 @@ impl Role {
     /// Becomes a follower of nobody. A leader thereby releases its term, if only to itself: should it win the next
     /// one, its epoch will have ended whole.
     fn stand_down(&mut self, local: &mut Local, now: Time) {
-        if let Self::Leader(_) = self {
+        if let Self::Leader(leader) = self {
+            if let Some(probation) = leader.probation(local, now) {
+                local.begin_probation(probation);
+            }
             local.learn(Some(Release(local.log.last())));
             local.await_campaign(now);
         }
@@ -153,6 +186,9 @@ impl Role {
         }
         let Self::Follower(follower) = self else { unreachable!("a leader follows nobody in its own term") };
         follower.hear(leader);
+        if local.prober.probation.is_some() {
+            local.probe(now);
+        }
         follower
     }
 
@@ -201,7 +237,11 @@ impl Role {
     }
 
     fn campaign(&mut self, local: &mut Local, now: Time, pre: bool) {
-        if local.is_bound(now) || (pre && local.retiring) || !local.log.roster().is_voter(local.id) {
+        let stands_back = pre && local.stands_back(now);
+        if stands_back {
+            local.probe(now);
+        }
+        if stands_back || local.is_bound(now) || (pre && local.retiring) || !local.log.roster().is_voter(local.id) {
             *self = Self::Follower(Follower::default());
             return local.await_campaign(now);
         }

@@ -17,7 +17,7 @@ use crate::lane::Lanes;
 use crate::memory::{Memory, UNCOUNTED_BYTES, UsageCell};
 use crate::metrics::Metrics;
 use crate::pacing::Pacer;
-use crate::peers::Outsiders;
+use crate::peers::{Outsiders, ReceivedBytes};
 use crate::placing::{Availability, Host, Leaders};
 use crate::security::Security;
 use crate::serve::Options;
@@ -45,6 +45,7 @@ pub(crate) struct Node {
     berths: Vec<Berth>,
     pub(crate) lanes: Lanes,
     pub(crate) express: Express,
+    pub(crate) received: ReceivedBytes,
     pub(crate) log: LogQueue,
     pub(crate) leaders: Leaders,
     pub(crate) outsiders: Outsiders,
@@ -87,6 +88,7 @@ impl Node {
             berths: placement.groups().map(|_| Berth::default()).collect(),
             lanes,
             express,
+            received: ReceivedBytes::default(),
             log: LogQueue::default(),
             leaders: Leaders::new(placement.groups().count()),
             availability: Availability::new(placement.shards.len() as u32),

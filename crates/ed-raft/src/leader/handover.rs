@@ -32,6 +32,7 @@ impl Leader {
         }
         let fit = roster.voters().filter(|member| member.id != local.id && self.is_fit(local, now, member));
         let mut successors: Vec<NodeId> = fit.map(|member| member.id).collect();
+        successors.retain(|id| self.followers[id].phase == Phase::Running);
         successors.sort_by_key(|&id| (self.lag(local, id), self.followers[&id].round_trip));
         successors
     }
@@ -108,9 +109,9 @@ impl Leader {
         })
     }
 
-    /// Grows as the log reaches disks. Once the leader takes no more writes, it can grow only so far.
+    /// Changes as the log reaches followers and disks. Once the leader takes no more writes, it can change only so often.
     pub(crate) fn progress(&self, local: &Local) -> u64 {
-        let followers = self.followers.values().map(|progress| progress.flushed.0);
+        let followers = self.followers.values().flat_map(|it| [it.flushed.0, it.reported.map_or(0, |it| it.received)]);
         followers.fold(local.disk.flushed().0, u64::wrapping_add)
     }
 

@@ -79,7 +79,10 @@ impl Leader {
         let is_close = progress.flushed >= local.log.base().index
             && local.log.bytes(progress.flushed, commit) <= local.config.batch_bytes;
         let is_proved = progress.standing.is_some_and(|standing| member.is_proved_by(standing));
-        is_proved && is_close && progress.is_alive(local, now) && progress.phase == Phase::Running
+        is_proved
+            && is_close
+            && progress.is_alive(local, now)
+            && matches!(progress.phase, Phase::Running | Phase::Probation)
     }
 
     pub(super) fn has_fit_majority(&self, local: &Local, now: Time, roster: &Roster) -> bool {

@@ -2,11 +2,13 @@
 //!
 //! This file holds what clients see: the lease, the window and barriers. [`replication`] sends the log, using a
 //! [`progress`] for each follower. [`membership`] changes the roster, and [`handover`] ends the term in good order.
+//! [`stall`] ends it if a follower would do better.
 
 mod handover;
 mod membership;
 mod progress;
 mod replication;
+mod stall;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,6 +17,7 @@ use self::handover::Handover;
 pub use self::membership::{Change, ChangeError};
 pub use self::progress::LinkState;
 use self::progress::Progress;
+use self::stall::Stall;
 use crate::local::{Interregnum, Local};
 use crate::{Data, Ending, Entry, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time, Window};
 
@@ -93,6 +96,7 @@ pub(crate) struct Leader {
     speculation: VecDeque<(Index, Time)>,
     /// See [`Replica::narrow_window`](crate::Replica::narrow_window).
     pub(crate) is_narrow: bool,
+    stall: Stall,
     /// While set, the leader takes no writes, and waits for its tail to spread before it releases the term.
     draining: Option<Handover>,
     /// Once set, the leader appends nothing and serves nobody.
@@ -113,6 +117,7 @@ impl Leader {
             pulsed_at: Time::ZERO,
             speculation: VecDeque::new(),
             is_narrow: false,
+            stall: Stall::default(),
             draining: None,
             handover: None,
         };
@@ -152,7 +157,7 @@ impl Leader {
     }
 
     pub(crate) fn room(&self, local: &Local, now: Time) -> usize {
-        if self.draining.is_some() {
+        if self.draining.is_some() || self.stall.is_resigning {
             return 0;
         }
         let (tail, window) = (self.tail(local, now), self.window(local));

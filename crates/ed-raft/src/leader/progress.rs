@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::stall::Reported;
 use crate::local::Local;
 use crate::log::Log;
 use crate::{Index, Phase, Position, Stamp, Standing, Time};
@@ -48,6 +49,7 @@ pub(super) struct Progress {
     behind_since: Option<Time>,
     /// The snapshot that it is getting, or is catching up from.
     pub(super) transfer: Option<Transfer>,
+    pub(super) reported: Option<Reported>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -75,6 +77,7 @@ impl Progress {
             rewound_in_round: 0,
             behind_since: None,
             transfer: None,
+            reported: None,
         }
     }
 

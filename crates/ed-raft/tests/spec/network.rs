@@ -7,7 +7,7 @@ use ed_raft::{Body, NodeId};
 use crate::host::Packet;
 
 /// The names by which a script can pick packets.
-const KINDS: [&str; 13] = [
+const KINDS: [&str; 15] = [
     "messages",
     "entries",
     "heartbeats",
@@ -21,6 +21,8 @@ const KINDS: [&str; 13] = [
     "outdated",
     "farewells",
     "snapshots",
+    "reports",
+    "probes",
 ];
 
 /// Picks packets of one kind on one link.
@@ -85,6 +87,8 @@ fn kind_of(packet: &Packet) -> &'static str {
         Body::Vote { pre: true, .. } => "pre-votes",
         Body::Vote { pre: false, .. } => "votes",
         Body::Release { .. } => "releases",
+        Body::Stalled | Body::StallReport(_) => "reports",
+        Body::Probe(_) | Body::ProbeAck(_) => "probes",
         Body::Outdated => "outdated",
         Body::Farewell | Body::Draining { .. } => "farewells",
     }

@@ -112,6 +112,7 @@ impl Group {
                     |id| LinkState { is_congested: congested.contains(&id), waits_its_turn: waiting.contains(&id) };
                 hosts.get_mut(&id(host)).expect("the host exists").call(|replica, _| replica.note_links(link_to));
             }
+            ["received", bytes, "at", host] => _ = self.host(id(host)).call(|it, _| it.note_received(number(bytes))),
             ["stragglers", "at", host] => {
                 let has_one = self.host(id(host)).call(|replica, now| replica.has_straggler(now)) == Some(true);
                 self.story.push(format!("{host} has {} straggler", if has_one { "a" } else { "no" }));

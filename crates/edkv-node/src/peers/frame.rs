@@ -28,6 +28,8 @@ pub enum Frame {
     Served(Ages),
     /// The sender's own addresses, for the registry's leader.
     Addresses(NodeEntry),
+    /// Makes the [probes](Letter::is_probe) behind it as hard to deliver as entries are.
+    Padding(Vec<u8>),
 }
 
 impl Frame {

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{LinkState, NodeId, Time};
+use ed_raft::{Config, LinkState, NodeId, Time};
 use edkv_secure::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
@@ -57,6 +57,8 @@ struct Link {
     closed: Notify,
     /// When the peer may be caught up, after the connection was last lost and made again.
     turn_at: Cell<Time>,
+    /// Until when probes may share the last padding.
+    padded_until: Cell<Time>,
 }
 
 impl Links {
@@ -66,12 +68,17 @@ impl Links {
 
     /// Queues a letter until the next [`Self::send_queued`].
     pub(crate) fn queue(&mut self, to: NodeId, shard: u32, letter: Letter) {
+        let probe = letter.is_probe().then(|| (clock::now().time, self.node.settings().timing.lease));
         let link = self.to(to);
         let mut queued = link.queued.borrow_mut();
         // Entries are bounded by the windows, but heartbeats are not. A part of a snapshot is never sent again.
         let is_stuck = || clock::now().time - link.taken_at.get() > STUCK_AFTER;
         let is_futile = queued.len() >= CONGESTED_BYTES && !matches!(letter, Letter::Part { .. }) && is_stuck();
         if queued.len() < MAX_QUEUED_BYTES && !is_futile {
+            if let Some((now, lease)) = probe.filter(|&(now, _)| now >= link.padded_until.get()) {
+                link.padded_until.set(now + lease);
+                Frame::Padding(vec![0; Config::default().probe_bytes() as usize]).encode(&mut queued);
+            }
             Frame::Letter { shard, letter }.encode(&mut queued);
         }
     }
@@ -118,15 +125,22 @@ impl Link {
         let carrying = async {
             let mut is_back = false;
             loop {
-                let (stream, _) = dial(&node, peer, lane, || drop(self.queued.take())).await;
+                let (stream, _) = dial(&node, peer, lane, || self.drop_queued()).await;
                 if std::mem::replace(&mut is_back, true) {
                     self.turn_at.set(clock::now().time + wait_for_turn(peer, node.placement().nodes.len()));
                 }
                 let Err(error) = self.pump(&node, stream).await;
+                self.drop_queued();
                 tracing::debug!("lost a connection to node {peer}: {error}");
             }
         };
         tokio::select! { () = carrying => {}, () = self.closed.notified() => {} }
+    }
+
+    /// No probe may arrive without its padding.
+    fn drop_queued(&self) {
+        self.queued.take();
+        self.padded_until.take();
     }
 
     async fn pump(&self, node: &Node, mut stream: Stream) -> io::Result<std::convert::Infallible> {

@@ -1,10 +1,13 @@
 //! Reading what a peer sends.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ed_raft::NodeId;
 use edkv_secure::Stream;
+use parking_lot::Mutex;
 
 use super::addresses::take_announcement;
 use super::{Frame, Hearing};
@@ -13,6 +16,12 @@ use crate::clock;
 use crate::node::Node;
 
 const READ_BYTES: usize = 256 << 10;
+/// An unfinished frame of which this much has come is taken to carry data.
+const LARGER_THAN_A_HEARTBEAT: usize = 1 << 10;
+
+/// How many bytes of entries and snapshots have been read from each peer, on all of its connections.
+#[derive(Default)]
+pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<AtomicU64>>>);
 
 /// Hands each frame from `caller` to whatever it is for, until the connection ends. `lane` is the thread that
 /// listens, unless that is the express one.
@@ -27,6 +36,9 @@ pub(crate) async fn listen_to(
     let mut unfinished = None;
     let mut placements = node.placements();
     placements.mark_changed();
+    let received = node.received.0.lock().entry(caller).or_default().clone();
+    // This connection's bytes of data in whole frames, and how many it has added to `received`.
+    let (mut in_whole_frames, mut counted) = (0, 0);
     while input.fill(&mut stream).await? > 0 {
         // A caller that has been removed since its handshake takes no further part.
         if placements.has_changed().is_ok_and(|it| it) && placements.borrow_and_update().node(caller.0).is_none() {
@@ -42,11 +54,15 @@ pub(crate) async fn listen_to(
                     if let Some(lane) = lane.filter(|_| !is_express) {
                         node.lanes.note_heard_on(shard, lane);
                     }
+                    in_whole_frames += if letter.carries_data() { size } else { 0 };
+                    let received = received.load(Relaxed);
                     node.post(shard, true, move |shard| {
+                        shard.note_received(received);
                         shard.receive(now, caller, letter);
                         if is_express { shard.take_express() } else { Vec::new() }
                     });
                 }
+                Frame::Padding(_) => {}
                 Frame::News(news) => news.tell(&*node),
                 Frame::Served(ages) => node.availability.merge(now.time, ages),
                 Frame::Addresses(entry) => take_announcement(&node, caller, entry),
@@ -57,6 +73,10 @@ pub(crate) async fn listen_to(
                 hearing = Hearing::begin(now.time);
             }
         }
+        let arriving = Some(input.unread().len()).filter(|&bytes| bytes >= LARGER_THAN_A_HEARTBEAT).unwrap_or(0);
+        let new = (in_whole_frames + arriving).saturating_sub(counted);
+        counted += new;
+        received.fetch_add(new as u64, Relaxed);
         // After a full buffer, the next read will probably not wait.
         unfinished = input.is_full().then_some(hearing);
     }

@@ -27,6 +27,6 @@ pub(crate) use self::handshake::{Caller, answer};
 pub(crate) use self::hearing::Hearing;
 pub(crate) use self::inquiry::{Inquirer, Outsiders};
 pub(crate) use self::links::Links;
-pub(crate) use self::listen::listen_to;
+pub(crate) use self::listen::{ReceivedBytes, listen_to};
 pub(crate) use self::opening::is_call_for;
 pub(crate) use self::will::Executor;

@@ -95,6 +95,19 @@ impl Letter {
     pub fn is_express(&self) -> bool {
         matches!(self, Self::Raft(message, _) if message.body.is_express())
     }
+
+    /// Whether the host must pad it. See [`Body::Probe`].
+    pub fn is_probe(&self) -> bool {
+        matches!(self, Self::Raft(Message { body: Body::Probe(_), .. }, _))
+    }
+
+    /// Whether it counts for [`Shard::note_received`].
+    pub fn carries_data(&self) -> bool {
+        match self {
+            Self::Raft(Message { body: Body::Append(append), .. }, _) => !append.entries.is_empty(),
+            letter => matches!(letter, Self::Part { .. }),
+        }
+    }
 }
 
 /// Stands for all that a shard had given to the log at some moment. It comes back through [`Shard::flushed`].
@@ -238,6 +251,11 @@ impl Shard {
     /// See [`Replica::note_links`]. Call it before collecting.
     pub fn note_links(&mut self, link_to: impl Fn(NodeId) -> LinkState) {
         self.replica.note_links(link_to);
+    }
+
+    /// See [`Replica::note_received`]. Call it before receiving an express letter.
+    pub fn note_received(&mut self, bytes: u64) {
+        self.replica.note_received(bytes);
     }
 
     /// See [`Replica::narrow_window`]. Call it before collecting.

@@ -63,7 +63,7 @@ impl Process {
         match frame {
             Frame::Letter { shard, letter } => _ = node.with_shard(shard, |it| it.receive(node.now(), from, letter)),
             Frame::News(news) => news.tell(node),
-            Frame::Served(_) | Frame::Addresses(_) => unreachable!("the simulator sends none"),
+            Frame::Served(_) | Frame::Padding(_) | Frame::Addresses(_) => unreachable!("the simulator sends none"),
         }
     }
 

@@ -84,6 +84,7 @@ impl Display for Words<'_, Message> {
             }
             Body::Farewell => f.write_str("farewell"),
             Body::Draining { progress } => write!(f, "draining, at {progress}"),
+            Body::Stalled | Body::StallReport(_) | Body::Probe(_) | Body::ProbeAck(_) => write!(f, "{body:?}"),
             Body::Outdated => f.write_str("outdated"),
             Body::Pulse(stamp) => write!(f, "round {}: pulse", stamp.round),
         }

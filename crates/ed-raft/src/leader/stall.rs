@@ -1,0 +1,121 @@
+//! A leader that makes no progress gives way to a follower that could.
+//!
+//! Pulses keep a leader's lease while its entries wait, and that is right in an overload: an election would erase writes
+//! and cure nothing. So a leader resigns only on evidence of both kinds.
+//!
+//! - **It is stalled.** An entry has waited eight leases, either for the leader's own disk, or to commit while hardly
+//!   any bytes reached a quorum. One huge entry on a slow link is therefore no stall.
+//! - **Another would do better.** A follower has passed a [probe](crate::probe) without the leader's help, and the stall
+//!   has outlasted that. When every disk or link is slow, none passes.
+//!
+//! If the followers can commit its tail, the leader lets them, and nothing is lost.
+
+use super::Leader;
+use crate::local::Local;
+use crate::probe::Probation;
+use crate::{Body, Index, NodeId, StallReport, Time};
+
+/// A leader asks its followers for reports once an entry has waited so many leases.
+const LEASES_BEFORE_ASKING: u32 = 3;
+/// It resigns no sooner than so many leases later. That is also the span over which it counts bytes.
+const LEASES_OF_ASKING: u32 = 5;
+/// A fault that all share may end a moment earlier for a follower, so its probe must have passed this long ago.
+const LEASES_SINCE_THE_PROBE: u32 = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Stall {
+    commit: Wait,
+    flush: Wait,
+    /// Set while it is asking for reports.
+    inquiry: Option<Inquiry>,
+    /// Whether it takes no more writes, so that it can resign with none lost.
+    pub(super) is_resigning: bool,
+}
+
+/// An entry that the commit index, or the leader's own disk, has yet to reach, and since when.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Wait(Option<(Index, Time)>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Inquiry {
+    next_question: Time,
+    /// When it began, or a quorum had last received enough bytes.
+    moved_at: Time,
+}
+
+/// What a follower has said during an inquiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Reported {
+    pub(super) received: u64,
+    /// What `received` was at [`Inquiry::moved_at`].
+    baseline: u64,
+    can_lead_since: Option<Time>,
+}
+
+impl Wait {
+    /// Returns since when it has been waiting, or `now`.
+    fn update(&mut self, now: Time, reached: Index, last: Index) -> Time {
+        self.0 = self.0.filter(|&(goal, _)| reached < goal).or((reached < last).then_some((last, now)));
+        self.0.map_or(now, |(_, since)| since)
+    }
+}
+
+impl Leader {
+    /// Returns whether it should resign now.
+    pub(crate) fn review_stall(&mut self, local: &mut Local, now: Time) -> bool {
+        let (lease, last) = (local.config.lease, local.log.last().index);
+        let commit_wait = now - self.stall.commit.update(now, local.log.commit(), last);
+        let flush_wait = now - self.stall.flush.update(now, local.disk.flushed(), last);
+        if commit_wait.max(flush_wait) < lease * LEASES_BEFORE_ASKING {
+            if self.stall.inquiry.take().is_some() {
+                self.followers.values_mut().for_each(|progress| progress.reported = None);
+            }
+            // Its disk may have crawled on, but the tail is about to commit.
+            return self.stall.is_resigning && local.log.is_all_committed();
+        }
+
+        let inquiry = self.stall.inquiry.get_or_insert(Inquiry { next_question: now, moved_at: now });
+        if now >= inquiry.next_question {
+            inquiry.next_question = now + lease / 2;
+            self.followers.keys().for_each(|&id| local.send(id, Body::Stalled));
+        }
+        let is_link_stalled = now - inquiry.moved_at >= lease * LEASES_OF_ASKING;
+        let mut passes = self.followers.values().filter_map(|progress| progress.reported?.can_lead_since);
+        let has_better = passes.any(|since| now - since >= lease * LEASES_SINCE_THE_PROBE);
+        let is_too_long = |wait| has_better && wait >= lease * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING);
+        self.stall.is_resigning |= is_too_long(flush_wait);
+        (self.stall.is_resigning && local.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
+    }
+
+    /// What follows if it loses the lead now. A link that is too narrow can starve the lease too, before any inquiry
+    /// has ended, so a leader that loses two terms in quick succession is taken to be at fault.
+    pub(crate) fn probation(&self, local: &Local, now: Time) -> Option<Probation> {
+        let is_again = local.prober.probation.is_some() && now - self.elected_at < local.config.longest_lapse();
+        let probation = if is_again { Probation::StandsBack(now) } else { Probation::MayCampaign };
+        (!local.log.is_all_committed() && !self.is_handing_over()).then_some(probation)
+    }
+
+    /// Whether it is asking for reports. It then acknowledges no probe, since its followers must do without it.
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.stall.inquiry.is_some()
+    }
+
+    pub(crate) fn on_stall_report(&mut self, local: &Local, now: Time, from: NodeId, report: StallReport) {
+        let Some(progress) = self.followers.get_mut(&from).filter(|_| self.stall.inquiry.is_some()) else { return };
+        let (earlier, received) = (progress.reported, report.received);
+        progress.reported = Some(Reported {
+            received,
+            baseline: earlier.map_or(received, |earlier| earlier.baseline.min(received)),
+            can_lead_since: report.can_lead.then(|| earlier.and_then(|it| it.can_lead_since).unwrap_or(now)),
+        });
+
+        // A leader that is being stopped takes no more writes soon, so it can afford to crawl to the end of its tail.
+        let enough = if local.retiring { 1 } else { local.config.probe_bytes() };
+        let moved = self.agreed(local, u64::MAX, |progress| progress.reported.map(|it| it.received - it.baseline));
+        if let Some(inquiry) = self.stall.inquiry.as_mut().filter(|_| moved >= Some(enough)) {
+            inquiry.moved_at = now;
+            let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
+            reports.for_each(|reported| reported.baseline = reported.received);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Finding out whether a replica could lead, without an election.
+//!
+//! A follower sends only small answers, so it may look well though it could not replicate anything. A *probe* rehearses
+//! a commit: the replica flushes a write, sends a large message the way that entries go, and each peer flushes a write
+//! and acknowledges. The probe *passes* if a quorum has done so in time. One test thus covers disks, links and threads.
+//!
+//! A follower probes when its leader is [stalled](crate::leader), and while it is on *probation*: after it has lost the
+//! lead with entries that it could not commit. Until it passes, it is handed no term. No promise rests on any of this.
+
+use std::collections::BTreeMap;
+
+use crate::local::Local;
+use crate::{Body, Header, NodeId, Phase, Standing, Time};
+
+/// The pause between probes doubles with each that fails, so many times at most. Probes load a link that is narrow.
+const MAX_BACKOFF: u32 = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Prober {
+    /// When the latest probe began, which also names it.
+    began: Time,
+    acknowledged: BTreeMap<NodeId, Standing>,
+    passed_at: Option<Time>,
+    failures: u32,
+    next_at: Time,
+    pub(crate) probation: Option<Probation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Probation {
+    /// Its quorum fell silent, which may be no fault of its own. If it wins again, its tail survives.
+    MayCampaign,
+    /// It is known to be at fault, and its longer log would win it every election. So it campaigns only when the others
+    /// have had long enough, since this time or their last leader, to elect one of themselves.
+    StandsBack(Time),
+}
+
+impl Local {
+    pub(crate) fn begin_probation(&mut self, probation: Probation) {
+        self.prober = Prober { probation: Some(probation), ..Prober::default() };
+    }
+
+    /// Whether its probation forbids it to campaign.
+    pub(crate) fn stands_back(&self, now: Time) -> bool {
+        let Some(Probation::StandsBack(since)) = self.prober.probation else { return false };
+        now < since.max(self.promised_until()) + self.config.longest_lapse()
+    }
+
+    /// Whether its latest probe, or the one before, has passed.
+    pub(crate) fn can_lead(&self, now: Time) -> bool {
+        let is_recent = |passed_at| now - passed_at < self.config.probe_limit() * 3;
+        self.prober.passed_at.is_some_and(is_recent) && self.phase(now) == Phase::Running
+    }
+
+    /// Begins a probe, unless it is too soon after the last.
+    pub(crate) fn probe(&mut self, now: Time) {
+        let Prober { next_at, failures, .. } = self.prober;
+        if now < next_at || self.retiring || !self.log.roster().is_voter(self.id) {
+            return;
+        }
+        let failures = if now - next_at > self.config.longest_lapse() { 0 } else { failures };
+        let pause = self.config.probe_limit() * (1 << failures.min(MAX_BACKOFF));
+        // Groups that share a clock then probe together, and so share the padding.
+        self.prober.next_at = (now + pause).next_multiple_of(pause * 2);
+        (self.prober.began, self.prober.failures) = (now, failures + 1);
+        self.prober.acknowledged.clear();
+        let peers: Vec<NodeId> = self.log.roster().voters().map(|it| it.id).filter(|&id| id != self.id).collect();
+        peers.into_iter().for_each(|id| self.send_after_a_flush(id, Body::Probe(now)));
+    }
+
+    pub(crate) fn on_probe_ack(&mut self, now: Time, sender: Header, began: Time) {
+        if began != self.prober.began || now - began > self.config.probe_limit() {
+            return;
+        }
+        self.prober.acknowledged.extend([(self.id, self.standing()), (sender.from, sender.standing)]);
+        let word = |id| self.prober.acknowledged.get(&id).map(|&standing| (standing, ()));
+        if self.log.roster().agreed(word).is_some() {
+            let next_at = began + self.config.probe_limit() * 2;
+            self.prober = Prober { passed_at: Some(now), next_at, ..Prober::default() };
+        }
+    }
+}
