@@ -3,6 +3,7 @@
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::Local;
+use crate::probe::Probation;
 use crate::role::Role;
 use crate::{
     Barrier, Body, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, LinkState, Message, NodeId, Offer,
@@ -261,6 +262,11 @@ impl Replica {
     /// should stop serving, and [`abdicate`](Self::abdicate) as soon as everything has committed.
     pub fn is_deserted(&self, now: Time) -> bool {
         self.as_leader().is_ok_and(|leader| leader.is_deserted(&self.local, now))
+    }
+
+    /// Asks to be handed no term until it has passed a [probe](Body::Probe).
+    pub fn begin_probation(&mut self) {
+        self.local.prober.probation.get_or_insert(Probation::MayCampaign);
     }
 
     /// Prepares to be stopped: it takes part in no election but a handover, and asks not to be the successor.

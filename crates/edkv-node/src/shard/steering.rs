@@ -60,7 +60,10 @@ impl Shard {
 
     /// Names the node that should lead.
     pub fn set_home(&mut self, home: NodeId) {
-        self.steering.home = Some(home);
+        // A restart cures no disk or link, and the process has forgotten if it lost the lead to one.
+        if self.steering.home.replace(home).is_none() && home == self.replica.id() {
+            self.replica.begin_probation();
+        }
         self.replica.configure(Config { favoured: home == self.replica.id(), ..self.replica.config().clone() });
     }
 
@@ -88,7 +91,7 @@ impl Shard {
     }
 
     /// Whether its group no longer needs it, and it knows that any successor that it named has settled or given up.
-    pub fn has_retired(&self) -> bool {
+    fn has_retired(&self) -> bool {
         let (committed, released) = (self.replica.ledger().last(), self.replica.release().map(|Release(end)| end));
         let is_succeeded = |term| committed.term > term || released.is_some_and(|end| end.term > term);
         self.is_halted() || (self.replica.may_stop() && self.steering.handed_over.is_none_or(is_succeeded))

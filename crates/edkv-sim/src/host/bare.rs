@@ -78,6 +78,7 @@ impl Host for Bare {
     }
 
     fn receive(&mut self, _: NodeId, packet: Packet, io: &mut Io<Packet>) {
+        self.replica.note_received(io.received);
         match packet {
             Packet::Message(message) => self.replica.step(io.now, message),
             Packet::Snapshot(snapshot) => {
@@ -254,6 +255,10 @@ impl Bare {
 impl super::Packet for Packet {
     fn is_control(&self) -> bool {
         matches!(self, Self::Message(message) if message.body.is_express())
+    }
+
+    fn is_probe(&self) -> bool {
+        matches!(self, Self::Message(Message { body: ed_raft::Body::Probe(_), .. }))
     }
 
     fn payload_bytes(&self) -> u64 {

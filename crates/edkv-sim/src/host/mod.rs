@@ -5,7 +5,6 @@ mod bare_disk;
 mod commands;
 mod node;
 mod node_disk;
-mod stopping;
 
 use std::fmt::Display;
 
@@ -94,6 +93,8 @@ pub(crate) trait Packet: Clone + Display {
     fn is_control(&self) -> bool;
     /// The size of the entries or keys in it.
     fn payload_bytes(&self) -> u64;
+    /// Whether it is padded to the size of a probe.
+    fn is_probe(&self) -> bool;
 }
 
 fn entry_bytes(message: &Message) -> u64 {
@@ -140,6 +141,8 @@ pub(crate) struct Io<P> {
     pub(crate) now_ms: u64,
     /// A bit for each peer for which much is queued.
     pub(crate) congested: u32,
+    /// With a packet, how many bytes of entries and keys have come from its sender, whole or in part.
+    pub(crate) received: u64,
     pub(crate) rng: Rng,
     pub(crate) tally: Tally,
     pub(crate) packets: Vec<(NodeId, P)>,

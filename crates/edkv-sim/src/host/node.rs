@@ -12,11 +12,11 @@ use edkv_log::{Batch, Chores, Log, Options};
 use edkv_node::shard::{
     Awaited, Checkpoint, FlushToken, Letter, Now, Output, Part, Question, Shard, Start, Target, Verdict, Wait,
 };
+use edkv_node::stopping::Stopping;
 use fastrand::Rng;
 
 use super::commands::{self, Connection};
 use super::node_disk::NodeDisk;
-use super::stopping::Stopping;
 use super::{Exit, Host, Io, Ticket, entry_bytes};
 use crate::Count;
 use crate::dice::Dice;
@@ -38,6 +38,9 @@ pub(crate) struct Node {
     /// The batch of the flush that is under way, and its tokens.
     flushing: Batch,
     on_disk: Vec<(usize, FlushToken)>,
+    /// When the first record was put in each of the two batches.
+    batch_since: Option<Time>,
+    flushing_since: Option<Time>,
     /// What the node's background thread has yet to do.
     checkpoint: Option<(usize, Checkpoint)>,
     chores: Vec<Chores>,
@@ -102,6 +105,8 @@ impl Host for Node {
             collected: Vec::new(),
             flushing: Batch::new(),
             on_disk: Vec::new(),
+            batch_since: None,
+            flushing_since: None,
             checkpoint: None,
             chores: Vec::new(),
             waiting: Vec::new(),
@@ -129,6 +134,7 @@ impl Host for Node {
         let shard = &mut self.shards[number].0;
         let is_part = matches!(letter, Letter::Part { .. });
         let committed = shard.replica().ledger().last();
+        shard.note_received(io.received);
         shard.receive(io.clocks(), from, letter);
         if is_part && shard.replica().ledger().last() > committed {
             io.tally.count(Count::Snapshots);
@@ -169,8 +175,8 @@ impl Host for Node {
         self.shards.iter_mut().for_each(|(shard, _)| step(shard));
     }
 
-    fn terminate(&mut self, _: &mut Io<Packet>) {
-        self.stopping = Some(Stopping::new());
+    fn terminate(&mut self, io: &mut Io<Packet>) {
+        self.stopping = Some(Stopping::new(io.now, self.replica(0).config().lease));
     }
 
     fn exit(&self) -> Option<Exit> {
@@ -215,11 +221,7 @@ impl Host for Node {
 
     fn work(&mut self, io: &mut Io<Packet>) {
         self.deadline = Time::NEVER;
-        if let Some(stopping) = &mut self.stopping {
-            let mut shards: Vec<&mut Shard> = self.shards.iter_mut().map(|(shard, _)| shard).collect();
-            self.deadline = io.now + shards[0].replica().config().lease / 16;
-            self.exit = stopping.poll(io.now, &mut shards, self.batch.is_empty() && self.on_disk.is_empty());
-        }
+        self.go_on_stopping(io.now);
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
             shard.note_links(|peer| io.link_to(peer));
             shard.narrow_window(shard.replica().has_straggler(io.now));
@@ -229,6 +231,7 @@ impl Host for Node {
             self.collected.extend(token.map(|token| (number, token)));
             self.output.take_garbage();
         }
+        self.batch_since = self.has_writes().then(|| self.batch_since.unwrap_or(io.now));
         let woken: Vec<Waiter> = self.waiting.extract_if(.., |waiter| waiter.alarm.0.swap(false, Relaxed)).collect();
         for waiter in woken {
             self.ask(waiter, io);
@@ -251,6 +254,7 @@ impl Host for Node {
     fn begin_flush(&mut self) -> u64 {
         self.flushing.append(&mut self.batch);
         self.on_disk.append(&mut self.collected);
+        self.flushing_since = self.flushing_since.or(self.batch_since.take());
         self.flushing.len() as u64
     }
 
@@ -264,6 +268,7 @@ impl Host for Node {
     }
 
     fn flushed(&mut self, io: &mut Io<Packet>) {
+        self.flushing_since = None;
         self.on_disk.drain(..).for_each(|(number, token)| self.shards[number].0.flushed(io.clocks(), token));
     }
 
@@ -279,6 +284,17 @@ impl Host for Node {
 impl Node {
     pub(crate) fn shard(&mut self, number: usize) -> &mut Shard {
         &mut self.shards[number].0
+    }
+
+    fn go_on_stopping(&mut self, now: Time) {
+        let Some(stopping) = &mut self.stopping else { return };
+        self.shards.iter_mut().for_each(|(shard, _)| shard.retire());
+        let groups: Vec<_> = self.shards.iter().map(|(shard, _)| shard.stop_status()).collect();
+        let backlog = self.flushing_since.or(self.batch_since).map(|since| now - since);
+        let is_clean = groups.iter().all(|group| group.unconfirmed == 0);
+        let exit = if is_clean { Exit::Clean } else { Exit::MayHaveLost };
+        self.exit = stopping.may_exit(now, &groups, backlog).then_some(exit);
+        self.deadline = now + self.replica(0).config().lease / 16;
     }
 
     fn ask(&mut self, mut waiter: Waiter, io: &mut Io<Packet>) {
@@ -337,6 +353,10 @@ fn from_wire(edkv_wire::Receipt { history, epoch, index, .. }: edkv_wire::Receip
 impl super::Packet for Packet {
     fn is_control(&self) -> bool {
         self.1.is_express()
+    }
+
+    fn is_probe(&self) -> bool {
+        self.1.is_probe()
     }
 
     fn payload_bytes(&self) -> u64 {

@@ -93,6 +93,9 @@ impl<H: Host> World<H> {
     }
 
     fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
+        if let Input::Packet(from, _) = input {
+            self.io.received = self.count_received(from, id);
+        }
         let Machine { process: Some(process), disk, last_heard, .. } = &mut self.machines[id] else {
             return;
         };

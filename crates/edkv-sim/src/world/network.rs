@@ -23,6 +23,9 @@ pub(super) struct Link {
     queue_ends: [Time; 2],
     /// Until then, the connection for entries waits for a message that is too large for the path.
     blocked_until: Time,
+    /// The bytes of entries and keys in the packets that have got through, and the most that the receiver has counted.
+    delivered: u64,
+    counted: u64,
 }
 
 impl<H: Host> World<H> {
@@ -34,6 +37,20 @@ impl<H: Host> World<H> {
     pub(super) fn is_cut_off(&self, id: NodeId) -> bool {
         let mut links = self.links.chunks(self.scenario.machines as usize).nth(id.0 as usize).into_iter().flatten();
         links.any(|link| self.agenda.now < link.cut_until.max(link.stalled_until))
+    }
+
+    /// The size of a packet, apart from its header.
+    pub(super) fn size_of(&self, packet: &H::Packet) -> u64 {
+        if packet.is_probe() { self.scenario.config.probe_bytes() } else { packet.payload_bytes() }
+    }
+
+    /// How many bytes of entries and keys have crossed a link, with those of a packet that is still crossing.
+    pub(super) fn count_received(&mut self, from: NodeId, to: NodeId) -> u64 {
+        let crossing =
+            self.machines[from].uplink.partly_sent(to).filter(|&bytes| self.refuses(from, to, bytes).is_none());
+        let link = self.link(from, to);
+        link.counted = link.counted.max(link.delivered + crossing.unwrap_or(0));
+        link.counted
     }
 
     /// Sends a packet that leaves its machine at `sent`.
@@ -76,7 +93,7 @@ impl<H: Host> World<H> {
 
     /// A packet reaches the far end of its link. Judging the link only now lets a fault catch packets in flight.
     pub(super) fn on_arrival(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
-        match self.scenario.hardware.and_then(|_| self.refuses(from, to, packet.payload_bytes())) {
+        match self.scenario.hardware.and_then(|_| self.refuses(from, to, self.size_of(&packet))) {
             Some((until, true)) => self.link(from, to).blocked_until = until,
             Some((_, false)) => return,
             None => {}
@@ -87,6 +104,7 @@ impl<H: Host> World<H> {
             self.agenda.plan(waits_until, Event::Arrival { from, to, packet, sent });
         } else if now >= link.cut_until {
             self.link(from, to).heard = link.heard.max(sent);
+            self.link(from, to).delivered += packet.payload_bytes();
             self.feed(to, Input::Packet(from, packet));
         }
     }

@@ -44,6 +44,14 @@ struct Queued<P> {
     bytes_left: u64,
 }
 
+impl<P: Packet> Uplink<P> {
+    /// How many bytes of entries have left for `peer`, of the message that is leaving.
+    pub(super) fn partly_sent(&self, peer: NodeId) -> Option<u64> {
+        let first = self.connections.get(&(peer, false))?.queue.front()?;
+        first.packet.payload_bytes().checked_sub(first.bytes_left)
+    }
+}
+
 impl<P> Uplink<P> {
     pub(super) fn new() -> Self {
         let (connections, last_turn) = Default::default();
@@ -85,10 +93,10 @@ impl<P> Uplink<P> {
 impl<H: Host> World<H> {
     /// Queues a message. A full connection drops it, as the node's does.
     pub(super) fn enqueue(&mut self, from: NodeId, to: NodeId, packet: H::Packet, hardware: Hardware) {
+        let bytes_left = hardware.scaled(HEADER_BYTES) + self.size_of(&packet);
         let connection = self.machines[from].uplink.connections.entry((to, packet.is_control()));
         let connection = connection.or_insert_with(|| Connection { queue: VecDeque::new(), bytes: 0 });
         if connection.bytes < hardware.scaled(MAX_QUEUED_BYTES) {
-            let bytes_left = hardware.scaled(HEADER_BYTES) + packet.payload_bytes();
             connection.bytes += bytes_left;
             connection.queue.push_back(Queued { packet, sent: self.agenda.now, bytes_left });
         }
