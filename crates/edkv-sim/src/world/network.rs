@@ -8,6 +8,7 @@ use ed_raft::{NodeId, Time};
 use super::inputs::Input;
 use super::{Event, World};
 use crate::dice::Dice;
+use crate::hardware::Hardware;
 use crate::host::{Host, Packet};
 
 /// One direction between two machines.
@@ -93,7 +94,9 @@ impl<H: Host> World<H> {
 
     /// A packet reaches the far end of its link. Judging the link only now lets a fault catch packets in flight.
     pub(super) fn on_arrival(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
-        match self.scenario.hardware.and_then(|_| self.refuses(from, to, self.size_of(&packet))) {
+        // A path's limit is not scaled down, so neither is the probe that must fit through it.
+        let size = |it: Hardware| self.size_of(&packet) * if packet.is_probe() { it.scale } else { 1 };
+        match self.scenario.hardware.and_then(|hardware| self.refuses(from, to, size(hardware))) {
             Some((until, true)) => self.link(from, to).blocked_until = until,
             Some((_, false)) => return,
             None => {}
