@@ -44,9 +44,9 @@ impl Config {
         self.lease * 10
     }
 
-    /// The size of a [probe](crate::Body::Probe). A leader that moves less than this in five leases is stalled.
+    /// The size of a [probe](crate::Body::Probe). A leader that moves this much in five leases is not stalled.
     pub fn probe_bytes(&self) -> u64 {
-        self.batch_bytes / 2
+        self.batch_bytes
     }
 
     /// How soon a probe must be acknowledged: twice as fast as a stall, so that no replica is both fit and stalled.

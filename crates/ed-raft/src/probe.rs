@@ -52,6 +52,11 @@ impl Local {
         self.prober.passed_at.is_some_and(is_recent) && self.phase(now) == Phase::Running
     }
 
+    /// Whether a probe has failed since the last that passed. If its leader resigns, the others should campaign first.
+    pub(crate) fn is_probing_in_vain(&self, now: Time) -> bool {
+        self.prober.failures > 0 && now < self.prober.next_at + self.config.lease && !self.can_lead(now)
+    }
+
     /// Begins a probe, unless it is too soon after the last.
     pub(crate) fn probe(&mut self, now: Time) {
         let Prober { next_at, failures, .. } = self.prober;

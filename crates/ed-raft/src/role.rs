@@ -221,7 +221,7 @@ impl Role {
             None if release == Release::posthumous(local.term()) => local.campaign_at = now,
             None => {
                 local.abdicated = Some(local.term());
-                local.campaign_after(now);
+                local.campaign_after(if local.is_probing_in_vain(now) { now + local.config.lease } else { now });
             }
         }
     }

@@ -150,6 +150,7 @@ impl Progress {
             self.in_flight.clear();
             self.in_flight_bytes = 0;
             self.rewound_in_round = round;
+            self.reported.iter_mut().for_each(Reported::discount);
         }
     }
 

@@ -41,6 +41,8 @@ struct Inquiry {
     next_question: Time,
     /// When it began, or a quorum had last received enough bytes.
     moved_at: Time,
+    /// When commits were last slow. Until then the followers' disks were no better than the leader's.
+    slow_commit_at: Time,
 }
 
 /// What a follower has said during an inquiry.
@@ -50,6 +52,13 @@ pub(super) struct Reported {
     /// What `received` was at [`Inquiry::moved_at`].
     baseline: u64,
     can_lead_since: Option<Time>,
+}
+
+impl Reported {
+    /// Entries must be sent again, so the bytes that have arrived were no progress.
+    pub(super) fn discount(&mut self) {
+        self.baseline = u64::MAX;
+    }
 }
 
 impl Wait {
@@ -74,16 +83,21 @@ impl Leader {
             return self.stall.is_resigning && local.log.is_all_committed();
         }
 
-        let inquiry = self.stall.inquiry.get_or_insert(Inquiry { next_question: now, moved_at: now });
+        let inquiry =
+            self.stall.inquiry.get_or_insert(Inquiry { next_question: now, moved_at: now, slow_commit_at: Time::ZERO });
+        if commit_wait >= lease * LEASES_BEFORE_ASKING {
+            inquiry.slow_commit_at = now;
+        }
         if now >= inquiry.next_question {
             inquiry.next_question = now + lease / 2;
             self.followers.keys().for_each(|&id| local.send(id, Body::Stalled));
         }
         let is_link_stalled = now - inquiry.moved_at >= lease * LEASES_OF_ASKING;
+        let is_disk_alone = now - inquiry.slow_commit_at >= lease * LEASES_OF_ASKING;
         let mut passes = self.followers.values().filter_map(|progress| progress.reported?.can_lead_since);
         let has_better = passes.any(|since| now - since >= lease * LEASES_SINCE_THE_PROBE);
         let is_too_long = |wait| has_better && wait >= lease * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING);
-        self.stall.is_resigning |= is_too_long(flush_wait);
+        self.stall.is_resigning |= is_too_long(flush_wait) && is_disk_alone;
         (self.stall.is_resigning && local.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
     }
 
@@ -109,13 +123,19 @@ impl Leader {
             can_lead_since: report.can_lead.then(|| earlier.and_then(|it| it.can_lead_since).unwrap_or(now)),
         });
 
-        // A leader that is being stopped takes no more writes soon, so it can afford to crawl to the end of its tail.
-        let enough = if local.retiring { 1 } else { local.config.probe_bytes() };
-        let moved = self.agreed(local, u64::MAX, |progress| progress.reported.map(|it| it.received - it.baseline));
-        if let Some(inquiry) = self.stall.inquiry.as_mut().filter(|_| moved >= Some(enough)) {
+        let moved = self.agreed(local, u64::MAX, |it| it.reported.map(|it| it.received.saturating_sub(it.baseline)));
+        if let Some(inquiry) = self.stall.inquiry.as_mut().filter(|_| moved >= Some(enough_bytes(local))) {
             inquiry.moved_at = now;
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
             reports.for_each(|reported| reported.baseline = reported.received);
         }
     }
+}
+
+/// How many bytes must reach a quorum in five leases. The more that waits behind the entry that is crossing, the more.
+fn enough_bytes(local: &Local) -> u64 {
+    let (last, most) = (local.log.last().index, local.config.probe_bytes());
+    let waiting = local.log.bytes(last.min(local.log.commit() + 1), last);
+    // A leader that is being stopped soon takes no more writes, so it can afford to crawl to the end of its tail.
+    if local.retiring { 1 } else { waiting.clamp(most.div_ceil(4), most) }
 }
