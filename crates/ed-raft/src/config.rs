@@ -44,12 +44,17 @@ impl Config {
         self.lease * 10
     }
 
-    /// The size of a [probe](crate::Body::Probe). A leader that moves this much in five leases is not stalled.
+    /// The size of a [probe](crate::Body::Probe).
     pub fn probe_bytes(&self) -> u64 {
         self.batch_bytes
     }
 
-    /// How soon a probe must be acknowledged: twice as fast as a stall, so that no replica is both fit and stalled.
+    /// The least that counts as progress in a stop. It is more than gets through a link that passes only heartbeats.
+    pub(crate) fn trickle_bytes(&self) -> u64 {
+        self.probe_bytes() / 64 + 1
+    }
+
+    /// How soon a probe must be acknowledged.
     pub(crate) fn probe_limit(&self) -> Duration {
         self.lease * 5 / 2
     }

@@ -27,7 +27,7 @@ pub(crate) struct Follower {
     /// Whether the leader has said [farewell](Body::Farewell).
     pub(crate) is_spared: bool,
     /// What the leader last said in a [`Body::Draining`].
-    pub(crate) leaders_progress: u64,
+    pub(crate) leaders_progress: Option<u64>,
 }
 
 impl Follower {

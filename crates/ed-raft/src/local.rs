@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::disk::Disk;
 use crate::log::Log;
-use crate::probe::Prober;
+use crate::probe::{Probation, Prober};
 use crate::{
     Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Ledger, Message, NodeId, Payload, Phase,
     Position, Release, Roster, Standing, Status, Stored, Term, Time, WriteId,
@@ -87,6 +87,13 @@ impl Local {
             config,
         };
         local.campaign_after(local.starting_until);
+        // It may have been restarted for a fault that it still has, and its tail would win it the election.
+        if local.hard.vote.is_some_and(|(vote, _)| vote == id)
+            && local.log.last().term == local.term()
+            && !local.log.is_all_committed()
+        {
+            local.begin_probation(Probation::StandsBack(now));
+        }
         local
     }
 

@@ -84,8 +84,8 @@ pub enum Body {
 pub struct StallReport {
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub received: u64,
-    /// Whether the follower has just passed a [probe](Body::Probe).
-    pub can_lead: bool,
+    /// If the follower has just passed a [probe](Body::Probe), how long that took.
+    pub probe_took: Option<Duration>,
 }
 
 impl Body {

@@ -8,6 +8,7 @@
 //! lead with entries that it could not commit. Until it passes, it is handed no term. No promise rests on any of this.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::local::Local;
 use crate::{Body, Header, NodeId, Phase, Standing, Time};
@@ -20,10 +21,13 @@ pub(crate) struct Prober {
     /// When the latest probe began, which also names it.
     began: Time,
     acknowledged: BTreeMap<NodeId, Standing>,
-    passed_at: Option<Time>,
+    /// When the last probe passed, and how long it had taken.
+    passed: Option<(Time, Duration)>,
     failures: u32,
     next_at: Time,
     pub(crate) probation: Option<Probation>,
+    /// Its probe had failed when its leader resigned, so it leaves the election to the others until then.
+    yields_until: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,21 +44,27 @@ impl Local {
         self.prober = Prober { probation: Some(probation), ..Prober::default() };
     }
 
-    /// Whether its probation forbids it to campaign.
+    /// Whether it should leave campaigning to the others for now.
     pub(crate) fn stands_back(&self, now: Time) -> bool {
-        let Some(Probation::StandsBack(since)) = self.prober.probation else { return false };
-        now < since.max(self.promised_until()) + self.config.longest_lapse()
+        match self.prober.probation {
+            Some(Probation::StandsBack(since)) => now < since.max(self.promised_until()) + self.config.longest_lapse(),
+            _ => now < self.prober.yields_until,
+        }
     }
 
-    /// Whether its latest probe, or the one before, has passed.
-    pub(crate) fn can_lead(&self, now: Time) -> bool {
-        let is_recent = |passed_at| now - passed_at < self.config.probe_limit() * 3;
-        self.prober.passed_at.is_some_and(is_recent) && self.phase(now) == Phase::Running
+    /// Its leader has stepped down. If its own latest probe has just failed, it may have the same fault.
+    pub(crate) fn yield_if_unfit(&mut self, now: Time) {
+        let (Prober { began, failures, next_at, .. }, limit) = (&self.prober, self.config.probe_limit());
+        let has_failed = *failures > u32::from(now - *began <= limit);
+        if has_failed && now < *next_at + limit && self.passed_probe(now).is_none() {
+            self.prober.yields_until = now + limit * 2;
+        }
     }
 
-    /// Whether a probe has failed since the last that passed. If its leader resigns, the others should campaign first.
-    pub(crate) fn is_probing_in_vain(&self, now: Time) -> bool {
-        self.prober.failures > 0 && now < self.prober.next_at + self.config.lease && !self.can_lead(now)
+    /// How long its latest probe took, or the one before, if that passed and it could lead.
+    pub(crate) fn passed_probe(&self, now: Time) -> Option<Duration> {
+        let (passed_at, took) = self.prober.passed.filter(|_| self.phase(now) == Phase::Running)?;
+        (now - passed_at < self.config.probe_limit() * 3).then_some(took)
     }
 
     /// Begins a probe, unless it is too soon after the last.
@@ -81,7 +91,7 @@ impl Local {
         let word = |id| self.prober.acknowledged.get(&id).map(|&standing| (standing, ()));
         if self.log.roster().agreed(word).is_some() {
             let next_at = began + self.config.probe_limit() * 2;
-            self.prober = Prober { passed_at: Some(now), next_at, ..Prober::default() };
+            self.prober = Prober { passed: Some((now, now - began)), next_at, ..Prober::default() };
         }
     }
 }

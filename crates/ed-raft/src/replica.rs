@@ -80,8 +80,8 @@ impl Replica {
         }
     }
 
-    /// Tells it, before a [`Body::Stalled`], how many bytes of entries and snapshots the host has ever read from the sender,
-    /// for any group. Messages that are still arriving count, so that one huge entry on a slow link shows as progress.
+    /// Tells it, before a [`Body::Stalled`], how many bytes the host has ever read on the sender's connection for this
+    /// group's entries. Other groups' messages count, and so do unfinished ones: a huge entry on a slow link is progress.
     pub fn note_received(&mut self, bytes: u64) {
         self.local.received = bytes;
     }
@@ -280,10 +280,16 @@ impl Replica {
         follower.leader.is_none() || follower.is_spared || self.local.is_released_from(self.term())
     }
 
+    /// Whether it follows a leader that has not asked it to stay for the end of a term. To stop then costs no write, but
+    /// may cost a pause, until the other followers have caught up.
+    pub fn is_plain_follower(&self) -> bool {
+        matches!(&self.role, Role::Follower(follower) if follower.leaders_progress.is_none())
+    }
+
     /// A number that changes whenever the group gets nearer to letting a retiring replica stop, and only so often.
     pub fn progress(&self) -> u64 {
         let within_term = match &self.role {
-            Role::Follower(follower) => follower.leaders_progress,
+            Role::Follower(follower) => follower.leaders_progress.unwrap_or(0),
             Role::Candidate(_) => 0,
             Role::Leader(leader) => leader.progress(&self.local),
         };

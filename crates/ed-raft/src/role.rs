@@ -86,12 +86,12 @@ impl Role {
             }
             (Body::Stalled, Self::Follower(_)) => {
                 local.probe(now);
-                let report = StallReport { received: local.received, can_lead: local.can_lead(now) };
+                let report = StallReport { received: local.received, probe_took: local.passed_probe(now) };
                 local.send(header.from, Body::StallReport(report));
             }
             (Body::StallReport(it), Self::Leader(leader)) => leader.on_stall_report(local, now, header.from, it),
             (Body::Farewell, Self::Follower(follower)) => follower.is_spared = true,
-            (Body::Draining { progress }, Self::Follower(follower)) => follower.leaders_progress = progress,
+            (Body::Draining { progress }, Self::Follower(follower)) => follower.leaders_progress = Some(progress),
             _ => {}
         }
     }
@@ -221,7 +221,8 @@ impl Role {
             None if release == Release::posthumous(local.term()) => local.campaign_at = now,
             None => {
                 local.abdicated = Some(local.term());
-                local.campaign_after(if local.is_probing_in_vain(now) { now + local.config.lease } else { now });
+                local.yield_if_unfit(now);
+                local.campaign_after(now);
             }
         }
     }

@@ -14,9 +14,9 @@ use crate::node::Node;
 use crate::serve::Error;
 use crate::shard::{Shard, StopStatus};
 
-/// A stop gives up after this long without progress, or after so many leases if that is longer.
+/// A stop gives up after this long without progress, kept within these numbers of leases.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
-const STALL_LIMIT_IN_LEASES: u32 = 10;
+const STALL_LIMIT_IN_LEASES: [u32; 2] = [10, 50];
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Decides when a node whose replicas are retiring may exit.
@@ -45,8 +45,9 @@ impl Stopping {
         }
         // In that half lease, requests on their way get a redirection, and the last records are given to the log.
         let done_at = self.retired_at.map(|since| since + self.lease / 2).filter(|&done_at| now >= done_at);
+        let [least, most] = STALL_LIMIT_IN_LEASES.map(|leases| self.lease * leases);
         done_at.is_some_and(|done_at| log_backlog.is_none_or(|age| age < now - done_at))
-            || now - self.progressed_at >= STALL_LIMIT.max(self.lease * STALL_LIMIT_IN_LEASES)
+            || now - self.progressed_at >= STALL_LIMIT.clamp(least, most)
     }
 }
 

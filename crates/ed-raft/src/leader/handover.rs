@@ -111,7 +111,8 @@ impl Leader {
 
     /// Changes as the log reaches followers and disks. Once the leader takes no more writes, it can change only so often.
     pub(crate) fn progress(&self, local: &Local) -> u64 {
-        let followers = self.followers.values().flat_map(|it| [it.flushed.0, it.reported.map_or(0, |it| it.received)]);
+        let followers =
+            self.followers.values().flat_map(|it| [it.flushed.0, it.carried / local.config.trickle_bytes()]);
         followers.fold(local.disk.flushed().0, u64::wrapping_add)
     }
 

@@ -35,6 +35,8 @@ pub(super) struct Progress {
     pub(super) round_trip: Duration,
     /// Its disk holds the leader's log up to here.
     pub(super) flushed: Index,
+    /// And its memory up to here.
+    pub(super) held: Index,
     /// The log up to here has been sent, though it may not have arrived.
     pub(super) sent: Index,
     /// The last index and the size of each append that it has not yet flushed.
@@ -50,6 +52,8 @@ pub(super) struct Progress {
     /// The snapshot that it is getting, or is catching up from.
     pub(super) transfer: Option<Transfer>,
     pub(super) reported: Option<Reported>,
+    /// The bytes that it has reported receiving while something for it was on the way.
+    pub(super) carried: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,6 +73,7 @@ impl Progress {
             phase: Phase::Starting,
             round_trip: Duration::MAX,
             flushed: Index(0),
+            held: Index(0),
             sent,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -78,6 +83,7 @@ impl Progress {
             behind_since: None,
             transfer: None,
             reported: None,
+            carried: 0,
         }
     }
 
@@ -132,6 +138,7 @@ impl Progress {
 
     pub(super) fn on_matched(&mut self, log: &Log, held: Index, flushed: Index) {
         let last = log.last().index;
+        self.held = self.held.max(held.min(last));
         self.sent = self.sent.max(held.min(last));
         self.flushed = self.flushed.max(flushed.min(held).min(last));
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(last, _)| *last <= self.flushed) {

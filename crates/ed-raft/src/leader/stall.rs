@@ -10,6 +10,8 @@
 //!
 //! If the followers can commit its tail, the leader lets them, and nothing is lost.
 
+use std::time::Duration;
+
 use super::Leader;
 use crate::local::Local;
 use crate::probe::Probation;
@@ -48,10 +50,11 @@ struct Inquiry {
 /// What a follower has said during an inquiry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Reported {
-    pub(super) received: u64,
+    received: u64,
     /// What `received` was at [`Inquiry::moved_at`].
     baseline: u64,
-    can_lead_since: Option<Time>,
+    /// Since when its probes have been passing, and how long the latest took.
+    passing: Option<(Time, Duration)>,
 }
 
 impl Reported {
@@ -94,8 +97,8 @@ impl Leader {
         }
         let is_link_stalled = now - inquiry.moved_at >= lease * LEASES_OF_ASKING;
         let is_disk_alone = now - inquiry.slow_commit_at >= lease * LEASES_OF_ASKING;
-        let mut passes = self.followers.values().filter_map(|progress| progress.reported?.can_lead_since);
-        let has_better = passes.any(|since| now - since >= lease * LEASES_SINCE_THE_PROBE);
+        let mut passes = self.followers.values().filter_map(|progress| progress.reported?.passing);
+        let has_better = passes.any(|(since, _)| now - since >= lease * LEASES_SINCE_THE_PROBE);
         let is_too_long = |wait| has_better && wait >= lease * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING);
         self.stall.is_resigning |= is_too_long(flush_wait) && is_disk_alone;
         (self.stall.is_resigning && local.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
@@ -117,25 +120,35 @@ impl Leader {
     pub(crate) fn on_stall_report(&mut self, local: &Local, now: Time, from: NodeId, report: StallReport) {
         let Some(progress) = self.followers.get_mut(&from).filter(|_| self.stall.inquiry.is_some()) else { return };
         let (earlier, received) = (progress.reported, report.received);
+        if let Some(earlier) = earlier.filter(|_| progress.held < progress.sent || progress.is_awaiting_snapshot()) {
+            progress.carried = progress.carried.saturating_add(received.saturating_sub(earlier.received));
+        }
         progress.reported = Some(Reported {
             received,
             baseline: earlier.map_or(received, |earlier| earlier.baseline.min(received)),
-            can_lead_since: report.can_lead.then(|| earlier.and_then(|it| it.can_lead_since).unwrap_or(now)),
+            passing: report.probe_took.map(|took| (earlier.and_then(|it| it.passing).map_or(now, |it| it.0), took)),
         });
 
         let moved = self.agreed(local, u64::MAX, |it| it.reported.map(|it| it.received.saturating_sub(it.baseline)));
-        if let Some(inquiry) = self.stall.inquiry.as_mut().filter(|_| moved >= Some(enough_bytes(local))) {
+        let enough = self.enough_bytes(local);
+        if let Some(inquiry) = self.stall.inquiry.as_mut().filter(|_| moved >= Some(enough)) {
             inquiry.moved_at = now;
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
             reports.for_each(|reported| reported.baseline = reported.received);
         }
     }
-}
 
-/// How many bytes must reach a quorum in five leases. The more that waits behind the entry that is crossing, the more.
-fn enough_bytes(local: &Local) -> u64 {
-    let (last, most) = (local.log.last().index, local.config.probe_bytes());
-    let waiting = local.log.bytes(last.min(local.log.commit() + 1), last);
-    // A leader that is being stopped soon takes no more writes, so it can afford to crawl to the end of its tail.
-    if local.retiring { 1 } else { waiting.clamp(most.div_ceil(4), most) }
+    /// How many bytes must reach a quorum in five leases: as many as wait behind the entry that is crossing, but no more
+    /// than half of what a follower's probe shows that it could send. By default that lies between 64 KiB and 1 MiB.
+    fn enough_bytes(&self, local: &Local) -> u64 {
+        let (last, config) = (local.log.last().index, &local.config);
+        // A leader that is being stopped soon takes no more writes, so it can afford to crawl to the end of its tail.
+        if local.retiring {
+            return config.trickle_bytes();
+        }
+        let quickest = self.followers.values().filter_map(|progress| Some(progress.reported?.passing?.1)).min();
+        let probes = config.probe_limit().as_nanos() / quickest.unwrap_or_default().as_nanos().max(1);
+        let waiting = local.log.bytes(last.min(local.log.commit() + 1), last);
+        waiting.clamp(config.probe_bytes().div_ceil(4), config.probe_bytes().max(1) * probes.clamp(1, 4) as u64)
+    }
 }

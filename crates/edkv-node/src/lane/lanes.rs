@@ -81,8 +81,8 @@ impl Lanes {
         self.assignments.get(shard as usize).inspect(|it| it.heard_on.store(lane, Ordering::Relaxed));
     }
 
-    pub(super) fn heard_on(&self, shard: u32) -> usize {
-        self.assignments[shard as usize].heard_on.load(Ordering::Relaxed)
+    pub(crate) fn heard_on(&self, shard: u32) -> usize {
+        self.assignments.get(shard as usize).map_or(0, |it| it.heard_on.load(Ordering::Relaxed))
     }
 
     /// Gives `shard`, which has just begun to lead here, the next place in the deal.

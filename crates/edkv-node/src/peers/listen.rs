@@ -14,14 +14,13 @@ use super::{Frame, Hearing};
 use crate::buffer::ReadBuffer;
 use crate::clock;
 use crate::node::Node;
+use crate::serve::MAX_LANES;
 
 const READ_BYTES: usize = 256 << 10;
-/// An unfinished frame of which this much has come is taken to carry data.
-const LARGER_THAN_A_HEARTBEAT: usize = 1 << 10;
 
-/// How many bytes of entries and snapshots have been read from each peer, on all of its connections.
+/// How many bytes each of this node's lanes has read from each peer.
 #[derive(Default)]
-pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<AtomicU64>>>);
+pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<[AtomicU64; MAX_LANES]>>>);
 
 /// Hands each frame from `caller` to whatever it is for, until the connection ends. `lane` is the thread that
 /// listens, unless that is the express one.
@@ -37,9 +36,10 @@ pub(crate) async fn listen_to(
     let mut placements = node.placements();
     placements.mark_changed();
     let received = node.received.0.lock().entry(caller).or_default().clone();
-    // This connection's bytes of data in whole frames, and how many it has added to `received`.
-    let (mut in_whole_frames, mut counted) = (0, 0);
-    while input.fill(&mut stream).await? > 0 {
+    while let read @ 1.. = input.fill(&mut stream).await? {
+        if let Some(lane) = lane {
+            received[lane].fetch_add(read as u64, Relaxed);
+        }
         // A caller that has been removed since its handshake takes no further part.
         if placements.has_changed().is_ok_and(|it| it) && placements.borrow_and_update().node(caller.0).is_none() {
             break;
@@ -54,8 +54,7 @@ pub(crate) async fn listen_to(
                     if let Some(lane) = lane.filter(|_| !is_express) {
                         node.lanes.note_heard_on(shard, lane);
                     }
-                    in_whole_frames += if letter.carries_data() { size } else { 0 };
-                    let received = received.load(Relaxed);
+                    let received = received[node.lanes.heard_on(shard)].load(Relaxed);
                     node.post(shard, true, move |shard| {
                         shard.note_received(received);
                         shard.receive(now, caller, letter);
@@ -73,10 +72,6 @@ pub(crate) async fn listen_to(
                 hearing = Hearing::begin(now.time);
             }
         }
-        let arriving = Some(input.unread().len()).filter(|&bytes| bytes >= LARGER_THAN_A_HEARTBEAT).unwrap_or(0);
-        let new = (in_whole_frames + arriving).saturating_sub(counted);
-        counted += new;
-        received.fetch_add(new as u64, Relaxed);
         // After a full buffer, the next read will probably not wait.
         unfinished = input.is_full().then_some(hearing);
     }

@@ -100,14 +100,6 @@ impl Letter {
     pub fn is_probe(&self) -> bool {
         matches!(self, Self::Raft(Message { body: Body::Probe(_), .. }, _))
     }
-
-    /// Whether it counts for [`Shard::note_received`].
-    pub fn carries_data(&self) -> bool {
-        match self {
-            Self::Raft(Message { body: Body::Append(append), .. }, _) => !append.entries.is_empty(),
-            letter => matches!(letter, Self::Part { .. }),
-        }
-    }
 }
 
 /// Stands for all that a shard had given to the log at some moment. It comes back through [`Shard::flushed`].

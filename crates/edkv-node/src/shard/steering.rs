@@ -9,8 +9,8 @@ use super::{Now, Shard, Urgency};
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
 /// A leader that the shard is moving from waits this many leases for its home node, before it settles for another.
 const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
-/// A retiring leader serves for this many leases while it looks for a successor. A replica that has just started is no
-/// use for one lease, and may have to catch up.
+/// A retiring replica waits this many leases for others to become fit to take its place. A replica that has just started
+/// is no use for one lease, and may have to catch up.
 const LEASES_TO_FIND_A_SUCCESSOR: u32 = 8;
 
 /// How far a [retiring](Shard::retire) replica has got.
@@ -90,11 +90,14 @@ impl Shard {
         StopStatus { has_retired: self.has_retired() && !is_open, progress: self.replica.progress(), unconfirmed }
     }
 
-    /// Whether its group no longer needs it, and it knows that any successor that it named has settled or given up.
+    /// Whether its group no longer needs it. Until it is closed, it also waits to spare the group a pause: for a farewell,
+    /// and for any successor that it named to settle.
     fn has_retired(&self) -> bool {
         let (committed, released) = (self.replica.ledger().last(), self.replica.release().map(|Release(end)| end));
         let is_succeeded = |term| committed.term > term || released.is_some_and(|end| end.term > term);
-        self.is_halted() || (self.replica.may_stop() && self.steering.handed_over.is_none_or(is_succeeded))
+        let is_replaced = self.replica.may_stop() && self.steering.handed_over.is_none_or(is_succeeded);
+        let has_waited = self.steering.stage == Stage::Closed;
+        self.is_halted() || is_replaced || (has_waited && (self.replica.may_stop() || self.replica.is_plain_follower()))
     }
 
     fn advance(&mut self, stage: Stage) {
