@@ -26,6 +26,7 @@ mod restarts;
 mod routing;
 mod salvage;
 mod settings;
+mod sick_leaders;
 mod stalls;
 mod strangers;
 mod support;

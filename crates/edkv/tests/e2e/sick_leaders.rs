@@ -1,0 +1,110 @@
+//! A leader that cannot make progress loses the lead while its fault lasts, and one that nobody could better keeps it.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use edkv_cluster::Timing;
+use edkv_lab::{Cluster, Flushes, LinkLimit, Options};
+use edkv_wire::Receipt;
+
+use crate::support::{Router, is_lost, led_by_a0, receipt, start, wait_until};
+
+const KEY: &str = "trip";
+const LEASE: Duration = Duration::from_secs(1);
+/// Well past the eight leases after which a stalled leader resigns.
+const LONG_ENOUGH: Duration = Duration::from_secs(12);
+
+fn cluster_of(replicas: usize) -> Result<Cluster> {
+    let timing = Timing { lease: LEASE, ..led_by_a0().timing };
+    start(Options { shards: 1, replicas, timing, ..led_by_a0() })
+}
+
+fn limit_links(cluster: &Cluster, senders: &[&str], limit: LinkLimit) {
+    for (from, to) in senders.iter().flat_map(|from| cluster.nodes().iter().map(move |to| (from, to))) {
+        cluster.change_network(|network| network.limit(from, to.id(), limit));
+    }
+}
+
+fn put(cluster: &Cluster, bytes: usize) -> Result<String> {
+    receipt(&Router::new(cluster).call(&["ED.SET", KEY, &"x".repeat(bytes)])?)
+}
+
+fn epoch(cluster: &Cluster) -> Result<u64> {
+    Ok(receipt(&Router::new(cluster).call(&["ED.MARK", KEY])?)?.parse::<Receipt>()?.epoch)
+}
+
+/// Makes a put on `a0` under `fault`. Another node must take over, keep the lead, and give it back once `a0` is well.
+/// Returns whether the put was lost.
+fn is_replaced(replicas: usize, fault: impl FnOnce(&Cluster) -> Result<()>) -> Result<bool> {
+    let cluster = cluster_of(replicas)?;
+    let home = cluster.node("a0");
+    fault(&cluster)?;
+    let stalled = put(&cluster, 256 << 10)?;
+    wait_until("another node to lead", || Ok(cluster.leader(0).is_some_and(|leader| leader.id() != "a0")))?;
+
+    let mut router = Router::new(&cluster);
+    let durable = receipt(&router.call(&["ED.SET", KEY, &"x".repeat(3000), "DURABLE"])?)?;
+    thread::sleep(LEASE * 6);
+    assert_eq!(epoch(&cluster)?, durable.parse::<Receipt>()?.epoch, "the lead has moved again");
+
+    home.set_flushes(Flushes::Normal)?;
+    cluster.heal();
+    wait_until("the lead to go home", || Ok(home.serving()? == [0]))?;
+    receipt(&router.call(&["ED.SYNC", KEY, &durable])?)?;
+    Ok(is_lost(&router.call(&["ED.SYNC", KEY, &stalled])?))
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_is_replaced_with_nothing_lost() -> Result<()> {
+    assert!(!is_replaced(3, |cluster| cluster.node("a0").set_flushes(Flushes::Hung))?);
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_links_pass_only_small_packets_is_replaced() -> Result<()> {
+    let limit = LinkLimit { largest_write: Some(1400), ..LinkLimit::default() };
+    let fault = |cluster: &Cluster| {
+        limit_links(cluster, &["a0"], limit);
+        Ok(())
+    };
+    assert!(is_replaced(5, fault)?);
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_links_are_very_narrow_is_replaced() -> Result<()> {
+    let limit = LinkLimit { bytes_per_second: Some(5000), ..LinkLimit::default() };
+    let fault = |cluster: &Cluster| {
+        limit_links(cluster, &["a0"], limit);
+        Ok(())
+    };
+    assert!(is_replaced(3, fault)?);
+    Ok(())
+}
+
+/// Makes a put of so many `bytes` under `fault`, which must cost no election.
+fn keeps_the_lead(bytes: usize, fault: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    let cluster = cluster_of(3)?;
+    let before = epoch(&cluster)?;
+    fault(&cluster)?;
+    put(&cluster, bytes)?;
+    thread::sleep(LONG_ENOUGH);
+    assert!(cluster.node("a0").status()?.replicas.iter().any(|it| it.window_entries > 0), "the put is not waiting");
+    assert_eq!(epoch(&cluster)?, before);
+    Ok(())
+}
+
+#[test]
+fn a_leader_keeps_the_lead_when_every_disk_crawls() -> Result<()> {
+    let slow = Flushes::Slow(LONG_ENOUGH * 10);
+    keeps_the_lead(10, |cluster| cluster.nodes().iter().try_for_each(|node| node.set_flushes(slow)))
+}
+
+#[test]
+fn a_leader_keeps_the_lead_while_one_huge_entry_crosses_its_slow_links() -> Result<()> {
+    keeps_the_lead(6 << 20, |cluster| {
+        limit_links(cluster, &["a0"], LinkLimit { bytes_per_second: Some(64 << 10), ..LinkLimit::default() });
+        Ok(())
+    })
+}
