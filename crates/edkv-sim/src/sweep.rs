@@ -45,7 +45,7 @@ pub fn sweep(target: Target, seeds: Range<u64>, threads: Option<usize>, until: U
             broken.clone().for_each(|rule| sweep.failures.entry(rule).or_default().push(seed));
             let fails = broken.any(|rule| match until {
                 Until::Breach(sought) => rule == sought,
-                _ => !rule.is_known_to_fail(),
+                _ => true,
             });
             if fails && sweep.failure.as_ref().is_none_or(|lowest| seed < lowest.seed) {
                 // A lower end lets only earlier seeds go on.

@@ -57,14 +57,6 @@ pub enum Rule {
     NoPanic,
 }
 
-impl Rule {
-    /// Whether the product is known to break it. A sweep passes over such a rule, unless it seeks that rule.
-    pub(crate) fn is_known_to_fail(self) -> bool {
-        use Rule::*;
-        matches!(self, Planned | SilentLoss | Outage | Flapping | NeedlessElection)
-    }
-}
-
 /// A breach of a rule.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {

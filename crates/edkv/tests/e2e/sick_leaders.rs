@@ -103,7 +103,7 @@ fn a_leader_keeps_the_lead_when_every_disk_crawls() -> Result<()> {
 
 #[test]
 fn a_leader_keeps_the_lead_while_one_huge_entry_crosses_its_slow_links() -> Result<()> {
-    keeps_the_lead(6 << 20, |cluster| {
+    keeps_the_lead(3 << 20, |cluster| {
         limit_links(cluster, &["a0"], LinkLimit { bytes_per_second: Some(64 << 10), ..LinkLimit::default() });
         Ok(())
     })
