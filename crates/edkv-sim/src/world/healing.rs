@@ -93,13 +93,14 @@ impl<H: Host> World<H> {
         self.serves(shard)
     }
 
-    /// Whether every member is proved, and has committed all that anybody has.
+    /// Whether every member is proved, and has committed and applied all that anybody has.
     fn is_caught_up(&self, shard: usize) -> bool {
         let durable = self.shards[shard].invariants.durable();
         durable.history().is_some()
             && durable.roster().members().iter().all(|member| {
-                self.replica(member.id, shard)
-                    .is_some_and(|replica| replica.is_ready(self.clock_of(member.id)) && replica.ledger() == durable)
+                self.replica(member.id, shard).is_some_and(|replica| {
+                    replica.is_ready(self.clock_of(member.id)) && replica.ledger() == durable && replica.is_applied()
+                })
             })
     }
 
