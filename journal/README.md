@@ -45,6 +45,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - [The layout of a shard's table](the-layout-of-a-shards-table.md): a tree of small arrays, which grows without a stall and is copied at once.
 - [Writing new segments over old ones](writing-new-segments-over-old-ones.md): a flush is cheaper if no file grows.
 - [Pacing checkpoints](pacing-checkpoints.md): evenly, so that shards do not all write theirs together.
+- [One budget for memory](one-budget-for-memory.md): `max_memory` bounds the process, by shares that the allocator and the kernel check.
 - [A new run at every start](a-new-run-at-every-start.md): so that the witness never vouches for an old copy of a disk.
 - [Outdated witnesses](outdated-witnesses.md): a disk lists its earlier runs, so that it may return to an earlier host.
 

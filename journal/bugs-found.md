@@ -538,3 +538,10 @@ it had drifted. Now the possible drift is added in whichever direction makes key
 expire late though every clock was right; the simulator caught that too.
 
 Found by the simulator, in one seed of 20,000. Held by `drift_since_a_follower_was_last_heard_expires_nothing_early`.
+
+## Memory: `max_memory` bounded only a leader's keys
+
+Unread replies, half-sent requests, the windows of many shards, the undo records of `EXPIRE`, copies of a large hash, old versions of a hash queued behind a checkpoint, and followers of
+several leaders all escaped it, and a start took three times as much. Now [one budget](one-budget-for-memory.md) covers the process.
+
+Found by reading the peak from `/proc` under greedy clients. Held by `e2e/memory.rs`, `tests/shard/budget.rs` and the store's `limits.rs`.

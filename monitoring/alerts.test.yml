@@ -167,13 +167,33 @@ tests:
           - exp_labels: { job: edkv, instance: a0, severity: ticket }
             exp_annotations: { summary: "The wall clock of a0 differs from the other replicas' by 7200 s" }
 
-  - name: a node without a limit is never nearly full
+  - name: a process that stays over its budget, and one that drops a client
+    interval: 1m
+    input_series:
+      - { series: 'edkv_resident_memory_bytes{job="edkv", instance="a0"}', values: 90 130 90x4 130x10 }
+      - { series: 'edkv_max_memory_bytes{job="edkv", instance="a0"}', values: 100x20 }
+      - { series: 'edkv_clients_dropped_total{job="edkv", instance="a0"}', values: 3x9 4x10 }
+    alert_rule_test:
+      - { alertname: EdkvMemoryOverBudget, eval_time: 8m }
+      - { alertname: EdkvClientsDropped, eval_time: 8m }
+      - alertname: EdkvMemoryOverBudget
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "a0 holds more memory than max_memory" }
+      - alertname: EdkvClientsDropped
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "a0 has closed connections for want of memory" }
+
+  - name: keys are nearly full by their own share
     interval: 1m
     input_series:
       - { series: 'edkv_memory_bytes{job="edkv", instance="a0"}', values: 50x9 90x10 }
-      - { series: 'edkv_max_memory_bytes{job="edkv", instance="a0"}', values: 100x20 }
+      - { series: 'edkv_max_key_memory_bytes{job="edkv", instance="a0"}', values: 100x20 }
       - { series: 'edkv_memory_bytes{job="edkv", instance="b0"}', values: 90x20 }
-      - { series: 'edkv_max_memory_bytes{job="edkv", instance="b0"}', values: 0x20 }
+      - { series: 'edkv_max_key_memory_bytes{job="edkv", instance="b0"}', values: 200x20 }
     alert_rule_test:
       - { alertname: EdkvMemoryNearlyFull, eval_time: 9m }
       - alertname: EdkvMemoryNearlyFull

@@ -98,8 +98,21 @@ groups:
           summary: "Checkpoints on {{ $labels.instance }} do not keep up with its log"
 
       - alert: EdkvMemoryNearlyFull
-        expr: edkv_memory_bytes / (edkv_max_memory_bytes > 0) > 0.85
+        expr: edkv_memory_bytes > 0.85 * edkv_max_key_memory_bytes
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} will soon refuse writes for want of memory"
+
+      - alert: EdkvClientsDropped
+        expr: increase(edkv_clients_dropped_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has closed connections for want of memory"
+
+      - alert: EdkvMemoryOverBudget
+        expr: edkv_resident_memory_bytes > 1.1 * edkv_max_memory_bytes
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} holds more memory than max_memory"

@@ -190,19 +190,20 @@ fn a_backup_that_is_not_read_is_dropped_before_it_keeps_too_much_alive() -> Resu
 
 #[test]
 fn a_start_holds_neither_the_log_nor_its_entries_in_memory() -> Result<()> {
-    let cluster = start(Options { max_memory: LIMIT, ..single() })?;
+    let cluster = start(Options { max_memory: Some(192 << 20), shards: 1, ..single() })?;
     let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
-    let records = |version| Records { numbers: 0..32, version, value_bytes: MIB };
-    // The log grows to twice the data before it is reclaimed. Stop when it is long.
-    let mut version = 0;
-    while node.status()?.log_bytes < 48 << 20 {
-        version += 1;
-        router.save(&records(version))?;
+    let records = |numbers| Records { numbers, version: 0, value_bytes: MIB };
+    router.save(&records(0..96))?;
+    // Overwrite every key, and go on until the log is as long as the data. It is reclaimed at twice that.
+    let mut written = 0;
+    while written < 96 || node.status()?.log_bytes < 96 << 20 {
+        router.save(&records(written % 96..written % 96 + 8))?;
+        written += 8;
     }
     node.kill();
     node.start()?;
     node.wait_ready()?;
     let mib = node.peak_memory()? >> 20;
-    assert!(mib <= 100, "{mib} MiB to load 32");
-    router.check(&records(version))
+    assert!(mib <= 192, "{mib} MiB to load 96");
+    router.check(&records(0..96))
 }
