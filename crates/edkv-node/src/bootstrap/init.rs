@@ -108,7 +108,7 @@ impl Init {
             Phase::Start | Phase::Describe | Phase::Release | Phase::Finish(_) => (0, &|_| true),
         };
         if matches!(self.phase, Phase::ClaimFirst) {
-            // The stage that was seen before will not do: see the module's comment.
+            // The first node must answer again: only a reply from after the others' shows that those are from before any seal.
             self.stages.remove(&self.placement.nodes[0].id);
         }
         self.stages.extend(replies);

@@ -94,7 +94,7 @@ async fn run(waiting: &Arc<Waiting>, args: &[&[u8]], login: &mut Login, out: &mu
         _ => {
             let stage = waiting.step(|newcomer, volume| newcomer.stage(volume)).await.map_err(failed)?;
             if name != b"ed.status" {
-                return Err(ErrorReply::ClusterDown(waiting.reason_in(stage).into()));
+                return Err(ErrorReply::ClusterDown(waiting.explain(stage).into()));
             }
             out.bulk(serde_json::to_string(&waiting.status(stage)).expect("a status is plain data"));
         }

@@ -50,8 +50,8 @@ struct Waiting {
     options: Options,
     directories: Directories,
     newcomer: Mutex<Newcomer>,
-    /// What it waits for, in words.
-    reason: Mutex<String>,
+    /// What came of the last round of asking: how near it is to joining, and the first refusal.
+    heard: Mutex<(Option<Shortfall>, Option<String>)>,
     /// Rung when a member calls, so that there is a cluster to ask.
     called: Notify,
     /// Rung when a request has sealed the node, and the reply has been sent.
@@ -92,8 +92,8 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
         check_writable(&options.data).map_err(unusable)?;
         listeners.bind(options, options.origin.file().and_then(|file| file.node(&options.node))).await?;
         let (options, directories, newcomer) = (options.clone(), Directories::of(options), newcomer.into());
-        let (reason, called, sealed) = Default::default();
-        Arc::new(Waiting { options, directories, newcomer, reason, called, sealed }).run(listeners).await?;
+        let (heard, called, sealed) = Default::default();
+        Arc::new(Waiting { options, directories, newcomer, heard, called, sealed }).run(listeners).await?;
     }
     let placement = directories.disk(false).and_then(|disk| bootstrap::load_placement(&*disk)).map_err(unusable)?;
     placement.ok_or_else(|| unusable(io::Error::other("it was emptied while the node was starting")))
@@ -113,7 +113,6 @@ fn check_writable(data: &Path) -> io::Result<()> {
 
 impl Waiting {
     async fn run(self: Arc<Self>, listeners: &Listeners) -> Result<(), Error> {
-        *self.reason.lock() = self.explain(None, None, &[]);
         let routes = http::routes(|| false, || "# EOF\n".to_owned());
         let answering = async {
             tokio::join!(
@@ -164,12 +163,12 @@ impl Waiting {
             if let Stage::Sealed(_) = stage {
                 return Ok(());
             }
-            let reason = self.explain(Some(stage), shortfall, &refusals);
+            *self.heard.lock() = (shortfall, refusals.into_iter().min());
+            let reason = self.explain(stage);
             if reason != logged {
                 tracing::warn!("{reason}");
-                logged.clone_from(&reason);
+                logged = reason;
             }
-            *self.reason.lock() = reason;
             sleep(ASK_PAUSE.0).await;
             drop(timeout(pause - ASK_PAUSE.0, self.called.notified()).await);
             pause = (pause * 2).min(ASK_PAUSE.1);
@@ -196,20 +195,21 @@ impl Waiting {
         (answers, refusals)
     }
 
-    fn explain(&self, stage: Option<Stage>, shortfall: Option<Shortfall>, refusals: &[String]) -> String {
+    /// What the node waits for, in words.
+    fn explain(&self, stage: Stage) -> String {
         let Options { origin, node, data, .. } = &self.options;
         let state = match stage {
-            Some(Stage::Claimed(claim) | Stage::Created(claim)) => {
+            Stage::Claimed(claim) | Stage::Created(claim) => {
                 return format!(
                     "node {node} is held by an init of cluster {} that is pending: the same `edkv init` finishes it, and \
                      `edkv init --cancel` undoes it",
                     claim.id
                 );
             }
-            Some(Stage::Unidentified) => "has lost the files `identity` and `charter`",
+            Stage::Unidentified => "has lost the files `identity` and `charter`",
             _ => "is empty (is its volume mounted?)",
         };
-        let wait = match (shortfall, refusals.iter().min()) {
+        let wait = match self.heard.lock().clone() {
             (Some(Shortfall { id, heard, needed }), _) => format!(
                 "waiting to join cluster {id}, which takes the word of {needed} of its other nodes, and has {heard}: start \
                  more of them, or if their disks are gone too, run `edkv recover`"
@@ -227,14 +227,9 @@ impl Waiting {
         NodeStatus {
             cluster: cluster_name(&self.options).unwrap_or_default().to_owned(),
             node: self.options.node.clone(),
-            problems: vec![self.reason_in(stage)],
+            problems: vec![self.explain(stage)],
             ..NodeStatus::default()
         }
-    }
-
-    /// What it waits for. A claim is news sooner than the next round of asking.
-    fn reason_in(&self, stage: Stage) -> String {
-        if stage.claim().is_some() { self.explain(Some(stage), None, &[]) } else { self.reason.lock().clone() }
     }
 }
 

@@ -56,6 +56,10 @@ pub(crate) struct Args {
     credentials: CredentialFlags,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("gave up waiting for {0}")]
+struct GaveUp(String);
+
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
     let backup = args.from.as_deref().map(Backup::check).transpose()?;
@@ -78,10 +82,10 @@ async fn init(
     let addresses = file.nodes.iter().map(|node| (node.id.clone(), node.client.clone()));
     let mut nodes = Nodes::new(addresses, credentials.clone(), args.wait);
     let outcome = take_steps(&mut init, &mut nodes, backup, args.wait).await.map_err(|error| {
-        let (exit, next) = if init.has_claimed() {
-            (Exit::Unknown, FINISH_OR_CANCEL)
-        } else {
-            (Exit::Unavailable, "Nothing changed.")
+        let (exit, next) = match (init.has_claimed(), error.is::<GaveUp>()) {
+            (true, _) => (Exit::Unknown, FINISH_OR_CANCEL),
+            (false, true) => (Exit::Unavailable, "Nothing changed."),
+            (false, false) => (Exit::Failed, "Nothing changed."),
         };
         Failure::new(exit, &format!("{error:#}"), next)
     })?;
@@ -143,7 +147,7 @@ async fn take_steps(
             Step::Done(outcome) => return Ok(outcome),
             Step::Wait(missing) => {
                 let missing = some_of(missing.iter().map(|node| nodes.describe_silence(node)));
-                anyhow::ensure!(waited < patience, "gave up waiting for {missing}");
+                anyhow::ensure!(waited < patience, GaveUp(missing));
                 if reported.elapsed() >= REPORT_EVERY {
                     eprintln!("waiting for {missing}");
                     reported = Instant::now();

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use edkv_cluster::{NodeEntry, Order};
 use edkv_lab::{Authority, Cluster, Issued, Options};
 use edkv_secure::{Acceptor, Authorities, Connector, Identity};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader};
@@ -59,7 +60,10 @@ async fn is_welcome(cluster: &Cluster, greeting: &str, shown: Option<&Issued>, d
     let answer = async {
         let mut stream = connector.connect("a0.lab.edkv", tcp).await?;
         stream.write_all(details.as_bytes()).await?;
-        line(&mut stream).await
+        match line(&mut stream).await? {
+            asked if asked.starts_with("since") => line(&mut stream).await,
+            answer => Ok(answer),
+        }
     };
     Ok(answer.await.is_ok_and(|answer| answer.starts_with("welcome")))
 }
@@ -100,6 +104,38 @@ async fn a_node_deals_only_with_the_holder_of_a_good_certificate_for_the_name_th
         wait_until(why, || Ok(a0.log().contains(why)))?;
     }
     Router::new(&cluster).check(&records)
+}
+
+#[tokio::test]
+async fn a_good_certificate_for_a_node_that_was_never_added_gets_nothing() -> Result<()> {
+    let cluster = start(Options { secure: true, ..small() })?;
+    let (a0, b0, authority) =
+        (cluster.node("a0"), cluster.node("b0"), &cluster.secrets().context("it is secure")?.authority);
+    let id = a0.placement()?.cluster_id;
+    b0.stop()?;
+    let greeting = intercept(&TcpListener::bind(b0.addresses().listen_peer).await?).await?.1;
+    let from = |node: &str, to: &str| greeting.replace(" a0 b0\n", &format!(" {node} {to}\n"));
+    let (member, stranger) = (authority.issue("b0.lab.edkv")?, authority.issue("z9.lab.edkv")?);
+    assert!(is_welcome(&cluster, &from("b0", "a0"), Some(&member), &format!("{id} 0 1\n")).await?);
+    assert!(!is_welcome(&cluster, &from("b0", "a0"), Some(&member), &format!("{:016x} 0 1\n", !id.0)).await?);
+
+    // It offers a placement that adds it, whether or not it is asked for one.
+    let forged = a0.placement()?.obey(&Order::Add(NodeEntry {
+        id: "z9".into(),
+        client: "z9:1".into(),
+        peer: "z9:2".into(),
+        http: None,
+        ..b0.entry()
+    }))?;
+    let offer = serde_json::to_string(&forged.and_then(|forged| forged.since(0)))?;
+    for number in [1, 3, 99] {
+        assert!(
+            !is_welcome(&cluster, &from("z9", "a0"), Some(&stranger), &format!("{id} 0 {number}\n{offer}\n")).await?
+        );
+    }
+    assert!(!is_welcome(&cluster, &from("z9", "*"), Some(&stranger), &format!("{id}\n")).await?);
+    assert!(a0.placement()?.node_named("z9").is_none());
+    Ok(())
 }
 
 #[test]

@@ -1,0 +1,163 @@
+//! A cluster's id keeps an operator's slips with disks and machines from costing synced data.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use edkv_cluster::Order;
+use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
+use edkv_wire::key_for_shard;
+
+use crate::init::{edkv, is_empty, start_empty, wait_for_status};
+use crate::support::{Records, Router, is_refusal, single, small, start};
+
+fn replace(cluster: &Cluster, old: &str) -> Result<()> {
+    let new = cluster.start_spare(cluster.node(old).zone())?.entry();
+    cluster.order(&Order::Replace { old: old.to_owned(), new })?;
+    cluster.node(old).wait_for_exit().map(drop)
+}
+
+#[test]
+fn a_disk_of_an_earlier_cluster_of_the_same_file_is_refused_named_and_left_alone() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, c0, live) = (Router::new(&cluster), cluster.node("c0"), Records::small(100..200));
+    router.save(&Records::small(0..100))?;
+    edkv(&cluster, &["backup", "drill"], 0)?;
+    start_empty(&cluster)?;
+    edkv(&cluster, &["init", "--from", "drill"], 0)?;
+    // The trial cluster gets the later terms.
+    cluster.node("a0").restart()?;
+    cluster.wait_ready()?;
+    cluster.stop_all()?;
+    c0.save_disk()?;
+    start_empty(&cluster)?;
+    cluster.init(&[])?;
+    router.save(&live)?;
+
+    c0.stop()?;
+    c0.restore_disk()?;
+    c0.start()?;
+    let status = wait_for_status(&cluster, 7, "refuses calls from \"c0\"")?;
+    assert!(status.contains("runs a node of another cluster"), "{status}");
+    for node in [cluster.node("a0"), c0] {
+        wait_until("the refusal to be logged", || Ok(node.log().contains("is of the cluster with id")))?;
+    }
+    router.check(&live)?;
+    assert!(router.check(&Records::small(0..1)).is_err());
+    let kept = c0.status()?;
+    assert!(!kept.ready && kept.replicas.iter().map(|replica| replica.keys).sum::<u64>() == 100);
+
+    c0.stop()?;
+    c0.wipe_disk()?;
+    c0.start()?;
+    cluster.wait_ready()
+}
+
+#[test]
+fn a_shard_whose_every_disk_is_wiped_stays_down_even_through_an_init() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, ..small() })?;
+    Router::new(&cluster).save(&Records::small(0..100))?;
+    let (victims, key): (Vec<&Node>, _) = (cluster.replicas(0).collect(), key_for_shard(0, 6));
+    victims.iter().for_each(|node| node.kill());
+    victims.iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
+    assert!(edkv(&cluster, &["init"], 0)?.contains("already exists"));
+
+    for node in victims {
+        wait_for("the node to join", || node.placement())?;
+        let mut client = node.connect()?;
+        // An election takes little more than a lease, and this waits through several.
+        client.call(&["ED.HOLD", "3000"])?;
+        assert!(is_refusal(&client.call(&["GET", &key])?));
+        assert_eq!(node.http_get("/ready")?.0, 503);
+    }
+    wait_for_status(&cluster, 6, "`edkv recover").map(drop)
+}
+
+#[test]
+fn a_survivor_of_a_dead_cluster_neither_claims_nor_removes_the_nodes_of_the_next() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let (mut router, records, survivor) = (Router::new(&cluster), Records::small(0..100), cluster.node("a1"));
+    router.save(&records)?;
+    ["a0", "b0"].into_iter().try_for_each(|old| replace(&cluster, old))?;
+    cluster.wait_ready()?;
+    edkv(&cluster, &["backup", "nightly"], 0)?;
+
+    start_empty(&cluster)?;
+    survivor.start()?;
+    wait_for("the survivor to run", || survivor.placement())?;
+    edkv(&cluster, &["init", "--from", "nightly"], 0)?;
+    wait_for_status(&cluster, 0, "refuses calls from \"a1\"")?;
+    survivor.restart()?;
+    wait_for("the survivor to run", || survivor.placement())?;
+    assert!(cluster.nodes().iter().all(|node| node.pid().is_some()));
+    survivor.kill();
+    router.check(&records)
+}
+
+#[test]
+fn one_survivor_does_not_claim_empty_nodes_and_no_init_makes_a_cluster_around_it() -> Result<()> {
+    let cluster = start(small())?;
+    let wiped = [cluster.node("a0"), cluster.node("b0")];
+    wiped.iter().for_each(|node| node.kill());
+    wiped.iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
+    wait_for_status(&cluster, 6, "takes the word of 2 of its other nodes, and has 1")?;
+    assert!(edkv(&cluster, &["init"], 0)?.contains("already exists"));
+    assert!(wiped.iter().all(|node| is_empty(&node.data_dir())));
+    Ok(())
+}
+
+#[test]
+fn a_start_with_the_volumes_not_mounted_leaves_the_disks_usable() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    let marks = router.mark_all()?;
+    cluster.stop_all()?;
+    let elsewhere = |node: &Node| node.data_dir().with_extension("unmounted");
+    for node in cluster.nodes() {
+        fs::rename(node.data_dir(), elsewhere(node))?;
+        node.start()?;
+        assert!(wait_for("it to listen", || node.status())?.problems[0].contains("is its volume mounted?"));
+    }
+
+    // One is mounted under its running node. With the third still missing, only their witnesses let the two serve.
+    let [a0, b0] = ["a0", "b0"].map(|id| cluster.node(id));
+    cluster.node("c0").stop()?;
+    a0.stop()?;
+    [a0, b0].iter().try_for_each(|node| fs::rename(elsewhere(node), node.data_dir()))?;
+    a0.start()?;
+    router.check(&records)?;
+    router.sync_from(&marks)
+}
+
+#[test]
+fn a_lone_node_starts_though_either_file_that_names_its_cluster_is_damaged() -> Result<()> {
+    let cluster = start(single())?;
+    let (mut router, records, node) = (Router::new(&cluster), Records::small(0..100), cluster.node("a0"));
+    router.save(&records)?;
+    for name in ["charter", "identity"] {
+        node.stop()?;
+        fs::write(node.data_dir().join(name), "noise")?;
+        node.start()?;
+        router.check(&records)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_whose_every_peer_was_replaced_while_it_was_away_learns_of_the_new_ones() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let (mut router, records, absent) = (Router::new(&cluster), Records::small(0..100), cluster.node("c0"));
+    router.save(&records)?;
+    absent.stop()?;
+    absent.save_disk()?;
+    absent.start()?;
+    ["a0", "b0"].into_iter().try_for_each(|old| replace(&cluster, old))?;
+    cluster.wait_ready()?;
+
+    absent.stop()?;
+    absent.restore_disk()?;
+    absent.start()?;
+    cluster.wait_ready()?;
+    ensure!(absent.log().contains("so it takes placement"), "it learnt of them some other way");
+    router.check(&records)
+}
