@@ -120,6 +120,33 @@ fn an_init_that_stalled_at_any_step_creates_nothing_on_a_node_that_was_wiped_sin
     }
 }
 
+/// The second run adopts the first one's id, and some of what it saw may be from before the seal and some from after.
+#[test]
+fn a_run_that_cannot_reach_the_first_node_again_claims_no_other() {
+    for steps in 0..STEPS {
+        let (mut machines, mut first) = (machines(&three()), Run::new(&three(), &[], 1));
+        while machines["a0"].stage().claim().is_none() {
+            first.advance(&mut machines);
+        }
+        let second = Run::new(&three(), &[], 2).advance_by(steps, &mut machines);
+        first.finish(&mut machines).unwrap();
+        machines.remove("a0");
+        machines.values_mut().for_each(|machine| machine.wipe());
+        second.finish(&mut machines);
+        assert!(machines.values().all(|machine| machine.stage().cluster_id().is_none()), "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_node_that_restarts_at_any_step_is_sent_the_whole_backup_again() {
+    for steps in 0..STEPS {
+        let mut machines = machines(&three());
+        let run = Run::new(&three(), &backup(KEYS), 1).advance_by(steps, &mut machines);
+        machines.get_mut("b0").unwrap().lose_power(0);
+        assert_eq!(run.finish(&mut machines), Some(Outcome::Created(assert_whole(&machines, KEYS))));
+    }
+}
+
 /// With one replica, the first node serves from the moment of its seal.
 #[test]
 fn a_rerun_draws_a_new_id_if_the_first_node_was_sealed_and_wiped() {

@@ -32,10 +32,18 @@ pub(super) fn backup(stage: &mut Stage) -> Result<()> {
     stage.fail_over_and_revive(victim, "is killed as the backup reads from it")?;
     tool.finish()?;
 
-    let other = Cluster::start(Options { dir: None, ..cluster.options().clone() })?;
-    other.wait_ready()?;
+    let other = Cluster::start_uninitialized(Options { dir: None, ..cluster.options().clone() })?;
     let path = cluster.dir().join("whole");
-    Tool::start(&other, &["restore", "--yes", &path.to_string_lossy()])?.finish()?;
+    let restore = ["init", "--cluster=cluster.toml", "--from", &path.to_string_lossy()];
+    // The first attempt meets a power cut, as soon as a node has written anything.
+    let interrupted = Tool::start(&other, &restore)?;
+    wait_until("the init to begin", || Ok(other.nodes().iter().any(|node| node.data_dir().exists())))?;
+    other.kill_all();
+    drop(interrupted);
+    other.nodes().iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
+    // It rightly refuses, if the first attempt had sealed every node.
+    let outcome = Tool::start(&other, &restore)?.finish();
+    other.wait_ready().with_context(|| format!("the second init gave {outcome:?}"))?;
     early.expect_kept(stage, &other, true, "Another cluster restores all that was synced before the backup")
 }
 
