@@ -56,8 +56,9 @@ impl Availability {
 
     /// Whether `shard` has gone without serving for longer than gossip among so many `nodes` can explain. That is 2.5 s
     /// among three nodes and 7.5 s among a thousand: twice the steps that gossip needs, in case many nodes are down.
-    pub(crate) fn has_failed(&self, shard: u32, now: Time, nodes: usize) -> bool {
-        self.age(shard, now) > Self::GOSSIP_EVERY * (3 + 2 * nodes.max(1).ilog(3))
+    /// An idle leader makes its note only once in a `heartbeat`, which is allowed too.
+    pub(crate) fn has_failed(&self, shard: u32, now: Time, nodes: usize, heartbeat: Duration) -> bool {
+        self.age(shard, now) > heartbeat + Self::GOSSIP_EVERY * (3 + 2 * nodes.max(1).ilog(3))
     }
 
     fn age(&self, shard: u32, now: Time) -> Duration {
@@ -78,13 +79,14 @@ mod tests {
         let (leader, other, mut now) = (Availability::new(2), Availability::new(2), Time::ZERO);
         leader.note(0, now, Duration::ZERO);
         other.merge(now, leader.ages(now));
-        assert_eq!([0, 1].map(|shard| other.has_failed(shard, now, 3)), [false, true]);
+        assert_eq!([0, 1].map(|shard| other.has_failed(shard, now, 3, Duration::ZERO)), [false, true]);
         // However often the two repeat the note to each other, it grows old.
         for _ in 0..100 {
             now = now + Duration::from_millis(30);
             leader.merge(now, other.ages(now));
             other.merge(now, leader.ages(now));
         }
-        assert!(leader.has_failed(0, now, 3) && other.has_failed(0, now, 3));
+        assert!([&leader, &other].iter().all(|node| node.has_failed(0, now, 3, Duration::ZERO)));
+        assert!(!other.has_failed(0, now, 3, Duration::from_secs(12)));
     }
 }

@@ -168,10 +168,11 @@ impl Session<'_> {
     /// served a moment ago, as in an ordinary failover, counts as `pfail` and leaves the state alone, as in Redis.
     fn cluster_info(&mut self, placement: &Placement) {
         let (nodes, shards) = (placement.nodes.len(), placement.shards.len() as u32);
+        let heartbeat = placement.settings.timing.heartbeat_interval();
         let [mut ok, mut pfail, mut fail] = [0; 3];
         for shard in 0..shards {
             let count = match self.node.reign(shard) {
-                _ if self.node.availability.has_failed(shard, self.now.time, nodes) => &mut fail,
+                _ if self.node.availability.has_failed(shard, self.now.time, nodes, heartbeat) => &mut fail,
                 (_, None) => &mut pfail,
                 (_, Some(_)) => &mut ok,
             };
