@@ -84,7 +84,8 @@ async fn run(waiting: &Arc<Waiting>, args: &[&[u8]], login: &mut Login, out: &mu
         b"ed.init" => {
             let request = init_request(&waiting.options.node, args)?;
             let is_step = !matches!(request, Request::Describe | Request::Keys { .. });
-            let stage = waiting.step(|newcomer, volume| newcomer.handle(volume, request)).await.map_err(failed)?;
+            let stage = waiting.step(|newcomer, volume| newcomer.handle(volume, request)).await.map_err(failed);
+            let stage = stage.inspect_err(|_| audit::record(Topic::Failed("ed.init"), login.who, "ERR"))?;
             if is_step {
                 audit::record(Topic::Done("ed.init"), login.who, format_args!("this node is {stage}"));
             }
