@@ -545,3 +545,9 @@ Unread replies, half-sent requests, the windows of many shards, the undo records
 several leaders all escaped it, and a start took three times as much. Now [one budget](one-budget-for-memory.md) covers the process.
 
 Found by reading the peak from `/proc` under greedy clients. Held by `e2e/memory.rs`, `tests/shard/budget.rs` and the store's `limits.rs`.
+## Log: deleting keys freed no disk, and a full node could not start
+
+Only new log made a checkpoint due, so the checkpoints of deleted keys stayed. Nothing watched the free space, any `ENOSPC` ended the node, and a start needed room of its own.
+See [Living within the disk](living-within-the-disk.md), which also lists five bugs in the cure that its tests found.
+
+Found by filling and emptying real nodes. Held by `e2e/disk_space.rs`, the log's `space` tests, and torture's `filling-disk`.

@@ -40,6 +40,35 @@ tests:
           - exp_labels: { job: edkv, instance: a0, severity: page }
             exp_annotations: { summary: "a0 does not answer" }
 
+  - name: a disk that is full for a moment is not reported
+    interval: 1m
+    input_series:
+      - { series: 'edkv_disk_full{job="edkv", instance="a0"}', values: 0x3 1 0x4 1x10 }
+    alert_rule_test:
+      - { alertname: EdkvDiskFull, eval_time: 4m }
+      - alertname: EdkvDiskFull
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: page }
+            exp_annotations: { summary: "The disk of a0 is full, so its shards take only writes that delete" }
+
+  - name: the data near their limit on one node, and another program fills the disk of another
+    interval: 1m
+    input_series:
+      - { series: 'edkv_memory_bytes{job="edkv", instance="a0"}', values: 1000x20 }
+      - { series: 'edkv_disk_growth_bytes{job="edkv", instance="a0"}', values: 300x9 200x10 }
+      - { series: 'edkv_disk_total_bytes{job="edkv", instance="b0"}', values: 1000x20 }
+      - { series: 'edkv_disk_free_bytes{job="edkv", instance="b0"}', values: 60x9 40x10 }
+    alert_rule_test:
+      - { alertname: EdkvDiskNearlyFull, eval_time: 12m }
+      - alertname: EdkvDiskNearlyFull
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "a0 will soon refuse writes for want of disk" }
+          - exp_labels: { job: edkv, instance: b0, severity: ticket }
+            exp_annotations: { summary: "b0 will soon refuse writes for want of disk" }
+
   - name: one burst is not reported
     interval: 1m
     input_series:

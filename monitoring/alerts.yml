@@ -23,6 +23,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
+      - alert: EdkvDiskFull
+        expr: avg_over_time(edkv_disk_full[2m]) > 0.5
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, so its shards take only writes that delete"
+
       - alert: EdkvBackpressure
         expr: sum by (job, shard) (rate(edkv_shard_backpressure_total[2m])) > 0
         for: 3m
@@ -96,6 +102,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Checkpoints on {{ $labels.instance }} do not keep up with its log"
+
+      - alert: EdkvDiskNearlyFull
+        expr: edkv_disk_growth_bytes < 0.25 * edkv_memory_bytes or edkv_disk_free_bytes < 0.05 * edkv_disk_total_bytes
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} will soon refuse writes for want of disk"
 
       - alert: EdkvMemoryNearlyFull
         expr: edkv_memory_bytes > 0.85 * edkv_max_key_memory_bytes

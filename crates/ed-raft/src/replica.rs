@@ -490,4 +490,9 @@ impl Replica {
     pub fn unflushed_bytes(&self) -> u64 {
         self.local.log.bytes(self.local.disk.flushed(), self.last().index)
     }
+
+    /// The size of the entries that it does not know to be committed.
+    pub fn uncommitted_bytes(&self) -> u64 {
+        self.local.log.bytes(self.local.log.commit(), self.last().index)
+    }
 }

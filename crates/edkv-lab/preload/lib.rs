@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{env, fs, mem, thread};
 
@@ -18,6 +19,7 @@ const RTLD_NEXT: *mut c_void = usize::MAX as *mut c_void;
 unsafe extern "C" {
     fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
     fn mmap(address: *mut c_void, len: usize, protection: c_int, flags: c_int, file: c_int, at: i64) -> *mut c_void;
+    fn __errno_location() -> *mut c_int;
 }
 
 #[unsafe(no_mangle)]
@@ -72,4 +74,88 @@ fn map_fault(name: &str) -> Option<&'static AtomicI64> {
 
 fn read_fault(name: &str) -> Option<String> {
     fs::read_to_string(PathBuf::from(env::var_os("EDKV_LAB_FAULTS")?).join(name)).ok()
+}
+
+/// The first fields of `struct statvfs`, on 64-bit Linux.
+#[repr(C)]
+struct FileSystem {
+    block_bytes: [u64; 2],
+    blocks: u64,
+    free_blocks: [u64; 2],
+}
+
+const BLOCK_BYTES: u64 = 4096;
+const ENOSPC: c_int = 28;
+/// Keeps two threads from taking the same free space.
+static ALLOCATING: Mutex<()> = Mutex::new(());
+
+/// A directory that stands for a file system, with only its own files on it.
+struct SmallDisk {
+    directory: PathBuf,
+    total: u64,
+    free: u64,
+}
+
+impl SmallDisk {
+    /// The fault holds the size, the space that other programs take, and the directory.
+    fn find() -> Option<Self> {
+        let fault = read_fault("disk-size")?;
+        let mut words = fault.splitn(3, ' ');
+        let (total, taken): (u64, u64) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        let directory = fs::canonicalize(words.next()?).ok()?;
+        let sizes = fs::read_dir(&directory).ok()?.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
+        let used: u64 = sizes.map(|size| size.next_multiple_of(BLOCK_BYTES)).sum();
+        Some(Self { directory, total, free: total.saturating_sub(taken + used) })
+    }
+
+    /// How far `file` may grow, if it is on the disk.
+    fn limit_of(file: c_int) -> Option<u64> {
+        let (disk, path) = (Self::find()?, fs::read_link(format!("/proc/self/fd/{file}")).ok()?);
+        let size = path.metadata().ok().filter(|_| path.parent() == Some(&disk.directory))?.len();
+        Some(size.next_multiple_of(BLOCK_BYTES) + disk.free / BLOCK_BYTES * BLOCK_BYTES)
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn statvfs(path: *const c_char, found: *mut FileSystem) -> c_int {
+    // SAFETY: the C library defines the name with this signature, and the caller's pointers are valid for it.
+    unsafe {
+        let real: extern "C" fn(*const c_char, *mut FileSystem) -> c_int =
+            mem::transmute(dlsym(RTLD_NEXT, c"statvfs".as_ptr()));
+        let result = real(path, found);
+        if let Some(disk) = SmallDisk::find().filter(|_| result == 0) {
+            let (blocks, free) = (disk.total / BLOCK_BYTES, disk.free / BLOCK_BYTES);
+            *found = FileSystem { block_bytes: [BLOCK_BYTES; 2], blocks, free_blocks: [free; 2] };
+        }
+        result
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn pwrite64(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
+    let allocating = ALLOCATING.lock();
+    let limit = SmallDisk::limit_of(file);
+    let _held = limit.map(|_| allocating);
+    let fits = limit.map_or(length, |limit| length.min(limit.saturating_sub(offset as u64) as usize));
+    // SAFETY: the C library defines the name with this signature, and each thread has an `errno`.
+    unsafe {
+        if fits == 0 && length > 0 {
+            *__errno_location() = ENOSPC;
+            return -1;
+        }
+        let real: extern "C" fn(c_int, *const c_void, usize, i64) -> isize =
+            mem::transmute(dlsym(RTLD_NEXT, c"pwrite64".as_ptr()));
+        real(file, bytes, fits, offset)
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn posix_fallocate(file: c_int, offset: i64, length: i64) -> c_int {
+    let allocating = ALLOCATING.lock();
+    let limit = SmallDisk::limit_of(file);
+    let _held = limit.map(|_| allocating);
+    // SAFETY: the C library defines the name, with this signature.
+    let real: extern "C" fn(c_int, i64, i64) -> c_int =
+        unsafe { mem::transmute(dlsym(RTLD_NEXT, c"posix_fallocate".as_ptr())) };
+    if limit.is_some_and(|limit| (offset + length) as u64 > limit) { ENOSPC } else { real(file, offset, length) }
 }

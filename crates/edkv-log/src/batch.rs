@@ -11,6 +11,7 @@ const BEGIN_CHECKPOINT: u8 = 2;
 const FINISH_CHECKPOINT: u8 = 3;
 const FORGET: u8 = 4;
 const CATALOG: u8 = 5;
+const ABANDON_CHECKPOINT: u8 = 6;
 
 /// A batch may always keep this much memory for use again.
 const KEPT_BYTES: usize = 1 << 20;
@@ -45,6 +46,11 @@ impl Batch {
         self.push(FINISH_CHECKPOINT, group, |bytes| {
             bytes.extend([id.to_le_bytes(), size.to_le_bytes()].as_flattened())
         });
+    }
+
+    /// Notes that checkpoint `id` will never be finished.
+    pub fn abandon_checkpoint(&mut self, group: Group, id: u64) {
+        self.push(ABANDON_CHECKPOINT, group, |bytes| bytes.extend(id.to_le_bytes()));
     }
 
     /// Drops all that `group` has so far.
@@ -113,6 +119,10 @@ pub(crate) enum Entry<'a> {
         id: u64,
         size: u64,
     },
+    AbandonCheckpoint {
+        group: Group,
+        id: u64,
+    },
     Forget {
         group: Group,
     },
@@ -155,6 +165,7 @@ impl<'a> Iterator for Entries<'a> {
             FINISH_CHECKPOINT => {
                 Entry::FinishCheckpoint { group, id: take_u64(&mut bytes)?, size: take_u64(&mut bytes)? }
             }
+            ABANDON_CHECKPOINT => Entry::AbandonCheckpoint { group, id: take_u64(&mut bytes)? },
             FORGET => Entry::Forget { group },
             CATALOG => Entry::Catalog(bytes),
             _ => return None,

@@ -65,6 +65,10 @@ impl Catalog {
                 let garbage = self.groups.get_mut(&group).map_or(Some(finished), |held| held.finish(finished));
                 Some(garbage?.name(group))
             }
+            Entry::AbandonCheckpoint { group, id } => {
+                self.groups.get_mut(&group)?.begun.retain(|beginning| beginning.id != id);
+                None
+            }
             Entry::Forget { group } => Some(self.groups.remove(&group)?.checkpoint?.name(group)),
             Entry::Catalog(_) => None,
         }
@@ -96,6 +100,11 @@ impl Holdings {
     /// their beginnings, so that a group that gives one up is asked again in time.
     pub(crate) fn pin(&self) -> Option<Position> {
         self.first_record.map(|first| self.begun.last().map_or(first, |beginning| beginning.position))
+    }
+
+    /// The id of the latest checkpoint that is under way.
+    pub(crate) fn unfinished(&self) -> Option<u64> {
+        self.begun.last().map(|beginning| beginning.id)
     }
 
     /// Returns whichever checkpoint is now of no use.

@@ -48,14 +48,16 @@ impl Checkpoints {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
         let (buffer, checksum) = header(&name);
         let file = self.used.create(&*self.disk, &name)?;
-        Ok(CheckpointWriter { file, disk: self.disk.clone(), buffer, size: 0, checksum })
+        Ok(CheckpointWriter { file, disk: self.disk.clone(), unfinished: Some(name), buffer, size: 0, checksum })
     }
 }
 
-/// A checkpoint being written. If it is dropped, its file stays until the next [`open`](crate::open()).
+/// A checkpoint being written. If it is dropped, its file is deleted.
 pub struct CheckpointWriter {
     disk: Arc<dyn Disk>,
     file: Box<dyn File>,
+    /// The file's name, until it is finished.
+    unfinished: Option<String>,
     /// What follows the first `size` bytes. It is kept until it is synced, so an error leaves no hole behind.
     buffer: Vec<u8>,
     size: u64,
@@ -81,6 +83,7 @@ impl CheckpointWriter {
             self.file.sync()?;
         }
         self.disk.sync()?;
+        self.unfinished = None;
         Ok(self.size)
     }
 
@@ -95,6 +98,13 @@ impl CheckpointWriter {
         self.buffer.drain(..length);
         self.size = offset;
         Ok(())
+    }
+}
+
+impl Drop for CheckpointWriter {
+    fn drop(&mut self) {
+        // If this fails, the next start deletes the file.
+        let _ = self.unfinished.as_ref().map(|name| self.disk.remove(name));
     }
 }
 

@@ -24,6 +24,11 @@ impl Draft {
         disk.sync()
     }
 
+    /// Deletes whatever a failed attempt at `name` has left.
+    pub(crate) fn discard(disk: &dyn Disk, name: Name) {
+        let _ = disk.remove(&Draft(name.to_string()).temporary_name());
+    }
+
     fn temporary_name(&self) -> String {
         Name::Draft(self.0.clone()).to_string()
     }

@@ -38,3 +38,11 @@ pub enum Error {
     #[error("the log takes no more writes, because an earlier one failed")]
     Poisoned,
 }
+
+impl Error {
+    /// Whether a write found no room, even in the reserve. That did no harm, and may be tried again. A failed flush is
+    /// never such an error.
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Error::Io(error) if error.kind() == io::ErrorKind::StorageFull)
+    }
+}

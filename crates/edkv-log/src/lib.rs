@@ -39,6 +39,7 @@
 //! ```
 //!
 //! To follow a record to the disk, read `batch`, `log` and `segment`. To follow it back, read `open` and `survey`.
+//! For a disk that fills up, read `space` and `reserve`.
 //! `docs/storage.md` gives the formats and the reasoning.
 
 mod ancestors;
@@ -58,7 +59,9 @@ mod open;
 mod owner;
 mod pace;
 mod recovered;
+mod reserve;
 mod segment;
+mod space;
 mod survey;
 mod used;
 mod witness;
@@ -66,13 +69,15 @@ mod witness;
 pub use batch::Batch;
 pub use checkpoint::{CheckpointWriter, Checkpoints};
 pub use chores::Chores;
-pub use disk::{Disk, File, Lock, MemDisk, RealDisk};
+pub use disk::{Capacity, Disk, File, Lock, MemDisk, RealDisk};
 pub use error::{Error, Result};
 pub use inspect::{GroupReport, Report, SegmentReport, inspect, read};
 pub use log::{Log, Options};
 pub use open::{erase, is_blank, open};
 pub use owner::Owner;
 pub use recovered::Recovered;
+pub use reserve::Reserve;
+pub use space::{Space, StateSize};
 pub use witness::Witness;
 
 /// Names one of the groups that share a log. Ids need not be dense.

@@ -8,13 +8,15 @@ use parking_lot::Mutex;
 
 use crate::batch::Entries;
 use crate::catalog::Catalog;
+use crate::checkpoint::Checkpoint;
 use crate::chores::Spare;
 use crate::disk::{Disk, Lock};
 use crate::name::Name;
 use crate::segment::{FrameBuffer, Link, Writer};
+use crate::space::{GroupUse, Limits, Review};
 use crate::used::UsedFiles;
 use crate::witness::Testimony;
-use crate::{Batch, Checkpoints, Chores, Error, Group, Position, Result, Witness, pace};
+use crate::{Batch, Checkpoints, Chores, Error, Group, Position, Reserve, Result, Space, StateSize, Witness, pace};
 
 /// If chores are late, a segment grows to this many times its size before the log stops to make the next one itself.
 const MAX_OVERSIZE: u64 = 4;
@@ -28,7 +30,7 @@ const LOG_PER_CHECKPOINT: u64 = 2;
 /// The sizes that the log works to. They may differ from one start to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The size at which a segment is full. Disk is given back a segment at a time.
+    /// The size at which a segment is full, on a disk with ample room. Disk is given back a segment at a time.
     pub segment_bytes: u64,
     /// How much log may be kept, if that is more than twice the total of the checkpoints.
     pub min_log_bytes: u64,
@@ -42,16 +44,25 @@ impl Default for Options {
 
 /// The writing end of a data directory, made by [`open`](crate::open()). It holds the directory's lock.
 pub struct Log {
-    disk: Arc<dyn Disk>,
+    disk: Reserve,
     witness: Witness,
     options: Options,
+    /// From the last review of the space.
+    limits: Limits,
     head: Head,
     /// Whether the head has no frame yet, so that the next one must start with the catalog.
     head_is_new: bool,
+    /// Where the head's first catalog ends.
+    head_start: Position,
     /// The earlier segments that are kept, oldest first.
     closed: VecDeque<Closed>,
     spare: Arc<Mutex<Spare>>,
-    spare_is_ordered: bool,
+    /// The spare, if it was taken for a frame that the disk had no room for.
+    next: Option<Writer>,
+    /// Chores hold a clone of one of these until they have run: the first if they delete files, or else the second.
+    deleting_chores: Arc<()>,
+    other_chores: Arc<()>,
+    used_segments: UsedFiles,
     used_checkpoints: UsedFiles,
     /// Checkpoints for the next chores to delete.
     garbage: Vec<Name>,
@@ -89,7 +100,7 @@ impl Head {
 
 impl Log {
     pub(crate) fn new(
-        disk: Arc<dyn Disk>,
+        disk: Reserve,
         lock: Lock,
         witness: Witness,
         options: Options,
@@ -101,11 +112,16 @@ impl Log {
             disk,
             witness,
             options,
+            limits: Limits::usual(options),
+            head_start: head.end.position,
             head,
             head_is_new: false,
             closed,
+            used_segments: spare.used.clone(),
             spare: Arc::new(Mutex::new(spare)),
-            spare_is_ordered: false,
+            next: None,
+            deleting_chores: Arc::default(),
+            other_chores: Arc::default(),
             used_checkpoints: UsedFiles::default(),
             garbage: Vec::new(),
             poisoned: false,
@@ -114,30 +130,45 @@ impl Log {
     }
 
     /// Appends the batches, flushes once, and raises the witness. After a crash, either all of them are there or none.
-    /// If they are all empty, it does nothing.
+    /// If they are all empty, it writes nothing, unless a frame is all that it takes to free a segment.
     ///
-    /// Once a write has failed, all later ones fail too: a second flush could succeed without saving anything.
+    /// After an error that [is a full disk](Error::is_disk_full), write the same batches again. After any other, all
+    /// later writes fail too: a second flush could succeed without saving anything.
     pub fn write<'a>(&mut self, batches: impl IntoIterator<Item = &'a Batch>) -> Result<()> {
         if self.poisoned {
             return Err(Error::Poisoned);
         }
         let mut batches = batches.into_iter().filter(|batch| !batch.is_empty()).peekable();
-        if batches.peek().is_none() {
+        let is_empty = batches.peek().is_none();
+        if is_empty && !self.wants_frame() {
             return Ok(());
         }
         self.head.frame.start();
-        if std::mem::take(&mut self.head_is_new) {
+        if self.head_is_new || is_empty {
             self.head.frame.add(self.head.catalog.to_batch().bytes());
+        }
+        if self.head_is_new {
+            self.head_start = self.head.end.position + self.head.frame.entries().len() as u64;
         }
         batches.for_each(|batch| self.head.frame.add(batch.bytes()));
 
         self.poisoned = true;
-        self.flush_frame()?;
+        let next = self.next_segment()?;
+        match self.head.append_frame(next.is_some()) {
+            Ok(garbage) => self.garbage.extend(garbage),
+            Err(error) => {
+                // The next attempt writes over whatever part of the frame is there.
+                self.poisoned = error.kind() != io::ErrorKind::StorageFull;
+                self.next = next;
+                return Err(error.into());
+            }
+        }
+        self.flush_frame(next)?;
         self.poisoned = false;
         Ok(())
     }
 
-    /// Takes the work that has come up, if any. Call it after every write: it is cheap.
+    /// Takes the work that has come up, if any. Call it after every write and every review: it is cheap.
     pub fn chores(&mut self) -> Option<Chores> {
         if self.poisoned {
             return None;
@@ -149,26 +180,95 @@ impl Log {
             let count = self.closed.partition_point(|segment| segment.end <= needed);
             garbage.extend(self.closed.drain(..count).map(|segment| Name::Segment(segment.number)));
         }
-        let order_spare = !self.spare_is_ordered && self.head.segment.size >= self.options.segment_bytes / 2;
-        self.spare_is_ordered |= order_spare;
-        let any = order_spare || !garbage.is_empty();
-        any.then(|| Chores {
+        // Anything but garbage is found again later, so it is not handed out while other chores are waiting.
+        if garbage.is_empty() && [&self.deleting_chores, &self.other_chores].iter().any(|it| Arc::strong_count(it) > 1)
+        {
+            return None;
+        }
+        let Limits { segment_bytes, is_trimming, max_recycled_checkpoint, .. } = self.limits;
+        // A segment never shrinks, so one that grew well past its size would waste disk, and time at a start, for ever.
+        let largest = if is_trimming { [0, 0] } else { [segment_bytes + segment_bytes / 2, max_recycled_checkpoint] };
+        let used = [(self.used_segments.clone(), largest[0]), (self.used_checkpoints.clone(), largest[1])];
+        let order_spare = self.next.is_none()
+            && self.head.segment.size >= segment_bytes / 2
+            && self.spare.try_lock().is_some_and(|spare| spare.ready.is_none());
+        let new_reserve = self.limits.new_reserve.take();
+        let is_deleting = !garbage.is_empty() || used.iter().any(|(files, largest)| files.has_any_over(*largest));
+        (order_spare || new_reserve.is_some() || is_deleting).then(|| Chores {
             disk: self.disk.clone(),
             spare: self.spare.clone(),
-            used_checkpoints: self.used_checkpoints.clone(),
+            used,
             order_spare,
+            new_reserve,
             garbage,
+            _waiting: if is_deleting { &self.deleting_chores } else { &self.other_chores }.clone(),
         })
     }
 
-    /// The groups that should begin a checkpoint now, most urgent first. A group is named until it has begun one.
+    /// Measures the disk, sets the log's own limits, and says what the host should do. Call it often while writes
+    /// come, and now and then when they do not. It returns `None` if the disk cannot be measured at this moment.
+    ///
+    /// `size_of` gives the state of each group that the host runs. If `is_idle`, few writes have come for a while, so
+    /// that space is worth more than speed.
+    pub fn review_space(
+        &mut self,
+        size_of: impl Fn(Group) -> Option<StateSize>,
+        is_idle: bool,
+    ) -> Result<Option<Space>> {
+        let run = self.head.catalog.run;
+        let written = |group, id| self.disk.open(&Checkpoint { run, id, size: 0 }.name(group).to_string())?.size();
+        let groups = self.head.catalog.groups.iter().map(|(&group, holdings)| {
+            let (size, checkpoint) = (size_of(group), holdings.checkpoint.map_or(0, |checkpoint| checkpoint.size));
+            GroupUse {
+                group,
+                size: size.unwrap_or(StateSize { data: checkpoint, ..StateSize::default() }),
+                checkpoint,
+                first_record: holdings.first_record,
+                written: holdings.unfinished().map(|id| written(group, id).unwrap_or(0)),
+                may_begin: size.is_some_and(|size| !size.is_receiving),
+            }
+        });
+        let groups: Vec<_> = groups.collect();
+        // Before measuring, so that files which are deleted in between are not missed by both.
+        let can_delete = self.can_delete();
+        let Some(measured) = self.disk.measure()? else { return Ok(None) };
+        let review = Review::new(&groups, measured, self.options, is_idle);
+        let space;
+        let paced = self.due_within(review.log_budget(|bytes| self.usual_budget(bytes)));
+        (space, self.limits) = review.decide(paced, can_delete);
+        if self.limits.is_trimming && !self.poisoned {
+            self.head.segment.trim()?;
+            self.spare.try_lock().map_or(Ok(()), |spare| spare.ready.iter().try_for_each(Writer::trim))?;
+        }
+        Ok(Some(space))
+    }
+
+    /// Whether a write has needed the reserve since the last review, so that another is due.
+    pub fn has_used_reserve(&self) -> bool {
+        self.disk.was_used()
+    }
+
+    /// The directory with its reserve, for the host's own small files.
+    pub fn reserve(&self) -> Reserve {
+        self.disk.clone()
+    }
+
+    /// The groups that should begin a checkpoint now whatever the space, most urgent first.
+    /// A group is named until it has begun one.
     ///
     /// If they do, the log stays near the larger of [`Options::min_log_bytes`] and twice the checkpoints, and
     /// the work comes evenly. A group with no record since its checkpoint is never named.
     pub fn in_the_way(&self) -> Vec<Group> {
-        let (end, budget) =
-            (self.head.end.position, (LOG_PER_CHECKPOINT * self.checkpoint_bytes()).max(self.options.min_log_bytes));
-        let max_closed = budget / self.options.segment_bytes.max(1) + MAX_SMALL_SEGMENTS;
+        self.due_within(self.usual_budget(self.checkpoint_bytes()))
+    }
+
+    fn usual_budget(&self, checkpoint_bytes: u64) -> u64 {
+        (LOG_PER_CHECKPOINT * checkpoint_bytes).max(self.options.min_log_bytes)
+    }
+
+    fn due_within(&self, budget: u64) -> Vec<Group> {
+        let end = self.head.end.position;
+        let max_closed = budget / self.limits.segment_bytes.max(1) + MAX_SMALL_SEGMENTS;
         let budget = match self.closed.iter().nth_back(max_closed as usize) {
             Some(one_too_many) => budget.min(end - one_too_many.end),
             None => budget,
@@ -178,7 +278,11 @@ impl Log {
 
     /// A handle with which another thread can write checkpoints.
     pub fn checkpoints(&self) -> Checkpoints {
-        Checkpoints { disk: self.disk.clone(), run: self.head.catalog.run, used: self.used_checkpoints.clone() }
+        Checkpoints {
+            disk: Arc::new(self.disk.clone()),
+            run: self.head.catalog.run,
+            used: self.used_checkpoints.clone(),
+        }
     }
 
     /// How much of the log a restart would have to replay.
@@ -191,16 +295,33 @@ impl Log {
         self.head.catalog.checkpoints().map(|(_, checkpoint)| checkpoint.size).sum()
     }
 
-    fn flush_frame(&mut self) -> io::Result<()> {
-        let next = self.next_segment()?;
-        self.garbage.extend(self.head.append_frame(next.is_some())?);
+    /// Whether chores and a frame or two would free some files.
+    fn can_delete(&self) -> bool {
+        let needed = self.head.catalog.first_record().unwrap_or(Position::MAX);
+        !self.garbage.is_empty()
+            || Arc::strong_count(&self.deleting_chores) > 1
+            || self.closed.front().is_some_and(|oldest| oldest.end <= needed)
+            || (self.is_head_full() && needed == Position::MAX)
+            || [&self.used_segments, &self.used_checkpoints].iter().any(|files| files.has_any_over(0))
+    }
+
+    fn is_head_full(&self) -> bool {
+        !self.head_is_new && self.head.end.position - self.head_start >= self.limits.segment_bytes
+    }
+
+    /// A segment can be deleted only after a frame has sealed it, and another has begun the next.
+    fn wants_frame(&self) -> bool {
+        let has_next = || self.next.is_some() || self.spare.try_lock().is_some_and(|spare| spare.ready.is_some());
+        self.limits.is_trimming && (self.head_is_new || (self.is_head_full() && has_next()))
+    }
+
+    fn flush_frame(&mut self, next: Option<Writer>) -> io::Result<()> {
         self.head.segment.file.sync()?;
         self.witness.raise(self.head.testimony())?;
+        self.head_is_new = next.is_some();
         if let Some(next) = next {
             let full = std::mem::replace(&mut self.head.segment, next);
             self.closed.push_back(Closed { number: full.number, end: self.head.end.position });
-            self.head_is_new = true;
-            self.spare_is_ordered = false;
         }
         Ok(())
     }
@@ -208,14 +329,16 @@ impl Log {
     /// The segment to move to, if the frame at hand fills the head and there is one.
     fn next_segment(&mut self) -> io::Result<Option<Writer>> {
         let size = self.head.segment.size + self.head.frame.entries().len() as u64;
-        if size < self.options.segment_bytes {
-            Ok(None)
-        } else if self.head.segment.size / MAX_OVERSIZE < self.options.segment_bytes {
-            Ok(self.spare.try_lock().and_then(|mut spare| spare.take()))
+        // Nothing is deleted while the head is new, so it must not always be.
+        let must_wait = self.head_is_new && self.limits.is_trimming;
+        if self.next.is_some() || size < self.limits.segment_bytes || must_wait {
+            Ok(self.next.take())
+        } else if self.head.segment.size / MAX_OVERSIZE < self.limits.segment_bytes {
+            Ok(self.spare.try_lock().and_then(|mut spare| spare.ready.take()))
         } else {
             let mut spare = self.spare.lock();
-            spare.prepare(&*self.disk)?;
-            Ok(spare.take())
+            spare.prepare(&self.disk)?;
+            Ok(spare.ready.take())
         }
     }
 }

@@ -35,7 +35,7 @@ impl Name {
         Ok(names)
     }
 
-    fn parse(text: &str) -> Option<Name> {
+    pub(crate) fn parse(text: &str) -> Option<Name> {
         let (kind, rest) = text.split_once('-').unwrap_or((text, ""));
         match kind {
             "owner" => Some(Name::Owner),

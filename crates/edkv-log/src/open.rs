@@ -24,7 +24,7 @@ use crate::segment::{FrameBuffer, Writer};
 use crate::survey::Survey;
 use crate::used::UsedFiles;
 use crate::witness::Testimony;
-use crate::{Batch, Error, Log, Options, Owner, Recovered, Result, Witness};
+use crate::{Batch, Error, Log, Options, Owner, Recovered, Reserve, Result, Witness};
 
 /// How many sets of files set aside are kept besides the very first, which is the likeliest to be an only copy.
 const MAX_RECENT_SETS: u32 = 2;
@@ -42,6 +42,8 @@ pub fn open(
     options: Options,
     entropy: u64,
 ) -> Result<(Log, Recovered)> {
+    let reserve = Reserve::new(disk, options);
+    let disk: Arc<dyn Disk> = Arc::new(reserve.clone());
     let lock = disk.lock()?.ok_or(Error::Locked)?;
     let mut survey = Survey::take(&*disk, Some(owner))?;
     let verdict = Verdict::reach(&survey, witness.testimony());
@@ -59,10 +61,11 @@ pub fn open(
     owner_file.end = head.end.position;
     survey.set_aside = owner_file.repairing.take();
     owner_file.write(&*disk)?;
+    reserve.finish_start(options.segment_bytes / 16)?;
     witness.raise(head.testimony())?;
 
-    let spare = Spare::new(owner.clone(), rng, head.segment.number + 1, options.segment_bytes);
-    let log = Log::new(disk.clone(), lock, witness, options, head, closed, spare);
+    let spare = Spare::new(owner.clone(), rng, head.segment.number + 1);
+    let log = Log::new(reserve, lock, witness, options, head, closed, spare);
     Ok((
         log,
         Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, is_warning, disk, survey },

@@ -97,6 +97,11 @@ impl Writer {
         Ok((draft, Writer { number, file, size: header.len() as u64, stamp }))
     }
 
+    /// Frees whatever is left of a recycled file beyond the frames.
+    pub(crate) fn trim(&self) -> io::Result<()> {
+        if self.file.size()? > self.size { self.file.truncate(self.size) } else { Ok(()) }
+    }
+
     /// Writes a frame that joins `after`, without flushing it, and returns its end. A `sealed` frame is the segment's
     /// last, and attests that the next segment exists.
     pub(crate) fn append(&mut self, frame: &mut FrameBuffer, after: Link, sealed: bool) -> io::Result<Link> {

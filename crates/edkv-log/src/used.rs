@@ -18,33 +18,34 @@ const MAX_USED_FILES: usize = 4;
 /// The old files of one kind. They are named as drafts, so the next start deletes them. Clones share them.
 #[derive(Clone, Default)]
 pub(crate) struct UsedFiles {
-    names: Arc<Mutex<Vec<String>>>,
-    max_bytes: Option<u64>,
+    /// Each one's name and size.
+    files: Arc<Mutex<Vec<(String, u64)>>>,
 }
 
 impl UsedFiles {
-    /// For a kind that is not worth keeping beyond `max_bytes`.
-    pub(crate) fn up_to(max_bytes: u64) -> Self {
-        Self { max_bytes: Some(max_bytes), ..Self::default() }
-    }
-
-    /// Keeps a file that is garbage, or else deletes it.
-    pub(crate) fn discard(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
-        let size = disk.open(name)?.size()?;
-        if self.names.lock().len() >= MAX_USED_FILES || self.max_bytes.is_some_and(|max| size > max) {
+    /// Keeps a file that is garbage if it is no larger than `max_bytes`, or else deletes it.
+    pub(crate) fn discard(&self, disk: &dyn Disk, name: &str, max_bytes: u64) -> io::Result<()> {
+        let (size, used) = (disk.open(name)?.size()?, Name::Draft(name.to_owned()).to_string());
+        if self.files.lock().len() >= MAX_USED_FILES || size > max_bytes {
             return disk.remove(name);
         }
-        let used = Name::Draft(name.to_owned()).to_string();
-        disk.rename(name, &used)?;
-        self.names.lock().push(used);
-        Ok(())
+        disk.rename(name, &used).map(|()| self.files.lock().push((used, size))).or_else(|_| disk.remove(name))
+    }
+
+    pub(crate) fn has_any_over(&self, max_bytes: u64) -> bool {
+        self.files.lock().iter().any(|&(_, size)| size > max_bytes)
+    }
+
+    pub(crate) fn delete_over(&self, disk: &dyn Disk, max_bytes: u64) -> io::Result<()> {
+        let unwanted: Vec<_> = self.files.lock().extract_if(.., |(_, size)| *size > max_bytes).collect();
+        unwanted.iter().try_for_each(|(name, _)| disk.remove(name))
     }
 
     /// Makes the file `name`: from an old one, with whatever that holds, or else empty.
     pub(crate) fn create(&self, disk: &dyn Disk, name: &str) -> io::Result<Box<dyn File>> {
-        let used = self.names.lock().pop();
-        let Some(used) = used else { return disk.create(name) };
-        disk.rename(&used, name)?;
+        let used = self.files.lock().pop();
+        let Some((used, _)) = used else { return disk.create(name) };
+        disk.rename(&used, name).inspect_err(|_| drop(disk.remove(&used)))?;
         disk.edit(name)
     }
 }

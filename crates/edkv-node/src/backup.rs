@@ -106,10 +106,11 @@ pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, direct
         },
     )?;
     let mut chunk = Vec::new();
-    while export.keys.next_chunk(&mut chunk) {
-        writer.write(std::mem::take(&mut chunk))?;
-    }
-    writer.finish().map(|()| path)
+    let mut chunks = std::iter::from_fn(|| export.keys.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk)));
+    let written = chunks.try_for_each(|chunk| writer.write(chunk)).and_then(|()| writer.finish());
+    // Half a file must not keep a disk full.
+    written.inspect_err(|_| drop(fs::remove_file(draft_of(&path))))?;
+    Ok(path)
 }
 
 /// The backup files in `directory`, in the order of their names.

@@ -26,6 +26,7 @@ mod buffer;
 mod clients;
 mod clock;
 mod crew;
+mod disk_space;
 mod door;
 mod express;
 mod framing;

@@ -21,7 +21,7 @@ const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.
 /// A name, a type, some help, and how to read the figure.
 type Figure<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
-const OF_THE_NODE: [Figure<NodeStatus>; 14] = [
+const OF_THE_NODE: [Figure<NodeStatus>; 20] = [
     ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
     ("clock_skew_seconds", GAUGE, "How far its wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
     ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
@@ -36,6 +36,12 @@ const OF_THE_NODE: [Figure<NodeStatus>; 14] = [
     ("clients_dropped", COUNTER, "Connections closed for want of memory", |node| node.memory.clients_dropped as f64),
     ("log_bytes", GAUGE, "The log that a restart would replay", |node| node.log_bytes as f64),
     ("checkpoint_bytes", GAUGE, "The checkpoints that it would load", |node| node.checkpoint_bytes as f64),
+    ("disk_total_bytes", GAUGE, "The size of the data directory's file system", |node| node.disk.total_bytes as f64),
+    ("disk_free_bytes", GAUGE, "Its free space", |node| node.disk.free_bytes as f64),
+    ("disk_used_bytes", GAUGE, "The files of the log and the checkpoints", |node| node.disk.used_bytes as f64),
+    ("disk_reserved_bytes", GAUGE, "The space held in reserve besides", |node| node.disk.reserved_bytes as f64),
+    ("disk_growth_bytes", GAUGE, "By how much the disk lets the data grow", |node| node.disk.growth_bytes as f64),
+    ("disk_full", GAUGE, "1 if its shards take only writes that delete", |node| node.disk.is_full.into()),
 ];
 
 const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 14] = [

@@ -12,6 +12,7 @@ use edkv_wire::status::{NodeStatus, ReplicaStatus};
 use tokio::sync::{Notify, watch};
 
 use crate::clock;
+use crate::disk_space::DiskSpace;
 use crate::express::Express;
 use crate::lane::Lanes;
 use crate::memory::{Memory, UNCOUNTED_BYTES, UsageCell};
@@ -47,6 +48,7 @@ pub(crate) struct Node {
     pub(crate) express: Express,
     pub(crate) received: ReceivedBytes,
     pub(crate) log: LogQueue,
+    pub(crate) disk: DiskSpace,
     pub(crate) leaders: Leaders,
     pub(crate) outsiders: Outsiders,
     pub(crate) availability: Availability,
@@ -90,6 +92,7 @@ impl Node {
             express,
             received: ReceivedBytes::default(),
             log: LogQueue::default(),
+            disk: DiskSpace::new(placement.groups().count()),
             leaders: Leaders::new(placement.groups().count()),
             availability: Availability::new(placement.shards.len() as u32),
             outsiders: Outsiders::default(),
@@ -185,9 +188,11 @@ impl Node {
         visit: impl FnOnce(&mut Shard) -> T,
     ) -> Option<T> {
         let shard = held.as_deref_mut()?;
-        // The registry is small, and must work on a full node: it is through the registry that `max_memory` is raised.
+        // The registry is small, and must work on a full node: it is through the registry that `max_memory` is raised,
+        // and that a node is drained.
         if shard.number() != self.registry_number() {
             shard.set_budget(self.memory.budget());
+            shard.set_disk_limits(self.disk.limits(self.memory.unflushed_bytes()));
         }
         backlog.into_iter().for_each(|job| self.express.send_all(number, job(shard)));
         let result = visit(shard);
@@ -280,6 +285,7 @@ impl Node {
             log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
             clock_skew_ms: self.clock_skew_ms(),
+            disk: self.disk.status(),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
             registry: self.with_shard(self.registry_number(), describe),

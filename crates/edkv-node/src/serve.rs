@@ -106,8 +106,8 @@ pub enum Error {
     /// A shard cannot be rebuilt from the data directory.
     #[error("cannot recover shard {0}: {1}; move the data directory away to rebuild this node from its peers")]
     Recover(u32, RecoveryError),
-    /// The disk failed or filled up. Nothing was confirmed that rests on the failed write.
-    #[error("stopping, because the disk cannot be written: {0}; make room or replace it, and start the node again")]
+    /// The disk failed. Nothing was confirmed that rests on the failed write.
+    #[error("stopping, because the disk cannot be written: {0}; mend or replace it, and start the node again")]
     Disk(edkv_log::Error),
     /// It was told to stop, and could not get a majority to confirm all that it had acknowledged.
     #[error("stopped with {0} acknowledged writes that no majority confirmed; start the node again, and sync")]
@@ -249,7 +249,8 @@ fn recover(node: &Arc<Node>, options: &Options) -> Result<(Log, Steward), Error>
         tracing::info!("{}", recovered.finding);
     }
     let placement = node.placement();
-    let steward = Steward::new(node.clone(), options.data.clone(), &recovered).map_err(|e| Error::Disk(e.into()))?;
+    let steward = Steward::new(node.clone(), options.data.clone(), log.reserve(), &recovered)
+        .map_err(|e| Error::Disk(e.into()))?;
     let waiting = Mutex::new(placing::groups_to_start(&**node, &placement, &recovered).into_iter());
     let work = || -> Result<(), Error> {
         while let Some(group) = { waiting.lock().next() } {

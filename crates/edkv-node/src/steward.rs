@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ed_raft::Boot;
 use edkv_cluster::Placement;
-use edkv_log::{RealDisk, Recovered};
+use edkv_log::{Recovered, Reserve};
 
 use crate::backup;
 use crate::bootstrap::save_placement;
@@ -19,6 +19,8 @@ use crate::shard::{RecoveryError, Shard};
 
 /// How often it has the replicas tended while the placement stays the same.
 const TEND_EVERY: Duration = Duration::from_millis(250);
+/// How long it waits after a file has found no room on the disk.
+const FULL_DISK_PAUSE: Duration = Duration::from_secs(2);
 /// How often the registry's leader looks for moves to end and to begin.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// How often it, or a follower, looks when there was nothing to do last time.
@@ -27,6 +29,8 @@ const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(500);
 pub(crate) struct Steward {
     node: Arc<Node>,
     data: PathBuf,
+    /// The same directory, for the placement. That must be saved on a full disk too.
+    disk: Reserve,
     /// What the log found out about the disk at the start.
     boot: Boot,
     /// The version of the placement that is on the disk.
@@ -35,11 +39,11 @@ pub(crate) struct Steward {
 
 impl Steward {
     /// Puts the node's placement in its data directory, before anything is done that rests on it.
-    pub(crate) fn new(node: Arc<Node>, data: PathBuf, log: &Recovered) -> io::Result<Self> {
+    pub(crate) fn new(node: Arc<Node>, data: PathBuf, disk: Reserve, log: &Recovered) -> io::Result<Self> {
         let placement = node.placement();
-        save_placement(&RealDisk::existing(&data)?, &placement)?;
+        save_placement(&disk, &placement)?;
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
-        Ok(Self { node, data, boot, saved: placement.version })
+        Ok(Self { node, data, disk, boot, saved: placement.version })
     }
 
     /// Starts the replica of `group`, from whatever `log` holds for it.
@@ -52,18 +56,29 @@ impl Steward {
         let (mut placements, mut is_quiet) = (self.node.placements(), false);
         loop {
             let placement = placements.borrow_and_update().clone();
-            // News of other nodes can wait for a lull.
-            if placement.version > self.saved && (is_quiet || placing::concerns(&*self.node, &placement, self.saved)) {
-                let (latest, data) = (placement.clone(), self.data.clone());
-                tokio::task::spawn_blocking(move || save_placement(&RealDisk::existing(data)?, &latest)).await??;
-                self.saved = placement.version;
-            }
-            if !self.node.stopping.load(Ordering::Relaxed) {
-                self.set_aside_superseded().await?;
-                placing::tend_replicas(&*self.node, &placement, self.boot);
+            match self.follow(&placement, is_quiet).await {
+                Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                    tracing::warn!("moves and recoveries wait for room on the disk: {error}");
+                    tokio::time::sleep(FULL_DISK_PAUSE).await;
+                }
+                outcome => outcome?,
             }
             is_quiet = tokio::time::timeout(TEND_EVERY, placements.changed()).await.is_err();
         }
+    }
+
+    async fn follow(&mut self, placement: &Placement, is_quiet: bool) -> io::Result<()> {
+        // News of other nodes can wait for a lull.
+        if placement.version > self.saved && (is_quiet || placing::concerns(&*self.node, placement, self.saved)) {
+            let (latest, disk) = (placement.clone(), self.disk.clone());
+            tokio::task::spawn_blocking(move || save_placement(&disk, &latest)).await??;
+            self.saved = placement.version;
+        }
+        if !self.node.stopping.load(Ordering::Relaxed) {
+            self.set_aside_superseded().await?;
+            placing::tend_replicas(&*self.node, placement, self.boot);
+        }
+        Ok(())
     }
 
     /// A superseded replica may hold the only copy of some synced puts. So nothing ever deletes these files.

@@ -3,18 +3,18 @@
 //! The **log thread** takes whatever the lanes have submitted since its last flush, and flushes it as one. The
 //! **checkpoint thread** does all that is slow and can wait: checkpoints, and the log's chores.
 
-use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use edkv_log::{Batch, Checkpoints, Chores, Log};
 use parking_lot::{Condvar, Mutex};
 
+use crate::disk_space::Reviewer;
 use crate::node::Node;
 use crate::shard::{FlushToken, Shard};
 
-/// How often the log is asked which shards should be checkpointed, while it is being written to.
-const SURVEY_EVERY: Duration = Duration::from_millis(20);
+/// How long either thread waits after a write has found no room, even in the reserve.
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 
 /// How other threads reach those two.
 pub(crate) struct LogQueue {
@@ -74,26 +74,34 @@ impl LogQueue {
         self.jobs.send(job).expect("the queue owns its receiver");
     }
 
-    /// Waits for something to flush, and swaps it for the empty `batch` and `tokens`.
-    fn take(&self, batch: &mut Batch, tokens: &mut Vec<(u32, FlushToken)>) {
+    /// Waits up to `patience` for something to flush, and swaps it for the empty `batch` and `tokens`.
+    fn take(&self, batch: &mut Batch, tokens: &mut Vec<(u32, FlushToken)>, patience: Duration) {
         let mut pending = self.pending.lock();
         pending.flushing_since = None;
-        self.changed.wait_while(&mut pending, |pending| pending.batch.is_empty());
+        self.changed.wait_while_for(&mut pending, |pending| pending.batch.is_empty(), patience);
         pending.flushing_since = pending.waiting_since.take();
         std::mem::swap(&mut pending.batch, batch);
         std::mem::swap(&mut pending.tokens, tokens);
     }
 }
 
-/// The log thread. It returns only if the disk fails, and no token of that write or a later one ever comes back.
+/// The log thread. It waits for room if the disk is full. It returns only if the disk fails, and no token
+/// of that write or a later one ever comes back.
 pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> {
     let (mut batch, mut tokens) = (Batch::new(), Vec::new());
     let mut by_lane = vec![Vec::new(); node.lanes.count()];
-    let mut surveyed = Instant::now();
+    let mut reviewer = Reviewer::new(node);
     loop {
-        node.log.take(&mut batch, &mut tokens);
+        maintain(node, &mut log, &mut reviewer, false)?;
+        node.log.take(&mut batch, &mut tokens, reviewer.patience());
         let began = Instant::now();
-        log.write([&batch])?;
+        while is_disk_full(log.write([&batch]))? {
+            maintain(node, &mut log, &mut reviewer, true)?;
+            std::thread::sleep(FULL_DISK_PAUSE);
+        }
+        if batch.is_empty() {
+            continue;
+        }
         let took = began.elapsed();
         node.metrics.flushes.observe(took);
         if took > node.settings().timing.lease / 2 {
@@ -107,21 +115,30 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
             node.lanes.inbox(lane).flushed(tokens);
         }
 
+        reviewer.note_written(batch.len());
         batch.clear();
-        if let Some(chores) = log.chores() {
-            node.log.assign(Job::Chores(chores));
-        }
-        if surveyed.elapsed() >= SURVEY_EVERY {
-            surveyed = Instant::now();
-            node.metrics.log_bytes.store(log.log_bytes(), Ordering::Relaxed);
-            node.metrics.checkpoint_bytes.store(log.checkpoint_bytes(), Ordering::Relaxed);
-            let in_the_way = log.in_the_way();
-            let is_wanted = !in_the_way.is_empty();
-            if std::mem::replace(&mut *node.log.in_the_way.lock(), in_the_way).is_empty() && is_wanted {
-                node.log.assign(Job::Checkpoint);
-            }
+    }
+}
+
+/// Gives the checkpoint thread whatever work has come up.
+fn maintain(node: &Node, log: &mut Log, reviewer: &mut Reviewer, is_blocked: bool) -> edkv_log::Result<()> {
+    let due = reviewer.review(node, log, is_blocked)?;
+    // Chores go first, since they free the space that checkpoints will take.
+    if let Some(chores) = log.chores() {
+        node.log.assign(Job::Chores(chores));
+    }
+    if let Some(due) = due {
+        let is_wanted = !due.is_empty();
+        if std::mem::replace(&mut *node.log.in_the_way.lock(), due).is_empty() && is_wanted {
+            node.log.assign(Job::Checkpoint);
         }
     }
+    Ok(())
+}
+
+/// Tells a write that may be tried again from one that succeeded. Any other failure is the end of the node.
+fn is_disk_full(outcome: edkv_log::Result<()>) -> edkv_log::Result<bool> {
+    outcome.map(|()| false).or_else(|error| if error.is_disk_full() { Ok(true) } else { Err(error) })
 }
 
 /// The checkpoint thread. It returns only if the disk fails.
@@ -137,7 +154,10 @@ pub(crate) fn checkpoint_for_ever(node: &Node, checkpoints: &Checkpoints) -> edk
                 shards.retain(|shard| !last.contains(shard));
                 for &shard in &shards {
                     if let Some(mut checkpoint) = node.with_shard(shard, Shard::begin_checkpoint).flatten() {
-                        checkpoint.write(checkpoints)?;
+                        if is_disk_full(checkpoint.write(checkpoints))? {
+                            tracing::warn!(shard, "a checkpoint found no room on the disk, and will be tried again");
+                            std::thread::sleep(FULL_DISK_PAUSE);
+                        }
                         node.with_shard(shard, |shard| shard.finish_checkpoint(&checkpoint));
                     }
                 }

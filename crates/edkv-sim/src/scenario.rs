@@ -83,6 +83,9 @@ impl Scenario {
         }
         scenario.has_small_clock_errors =
             !scenario.wrong_wall_clocks.is_empty() && !scenario.has(Fault::ChangeLease) && rng.percent(40);
+        if is_node && rng.percent(20) {
+            scenario.faults.push((Fault::FullDisk, rng.pick(&[1, 3, 9])));
+        }
         scenario
     }
 

@@ -63,6 +63,8 @@ counts! {
     Reboots "reboots",
     PowerCuts "power cuts of every machine",
     Relocations "disks moved to another host",
+    FullDisks "disks filled by another program",
+    WritesWithoutRoom "writes to a log or a checkpoint that found no room, even in the reserve",
     OldDisks "old disks",
     EmptyDisks "empty disks",
     DamagedDisks "damaged disks",

@@ -24,7 +24,10 @@ fn must_reach(target: Target, count: Count) -> bool {
     use Count::*;
     let is_of_cluster = matches!(count, Orders | Removals | FaultsAmidMoves);
     let is_of_salvage = matches!(count, Backups | Restores | Recoveries | Supersessions);
-    let is_of_node = matches!(count, Moves | Deletions | WallClockJumps | LateExpiries | CleanStops | LossyStops);
+    let is_of_node = matches!(
+        count,
+        FullDisks | WritesWithoutRoom | Moves | Deletions | WallClockJumps | LateExpiries | CleanStops | LossyStops
+    );
     match target {
         Target::Raft => !is_of_cluster && !is_of_salvage && !is_of_node,
         Target::Node => !is_of_cluster && !is_of_salvage,

@@ -7,7 +7,7 @@ use edkv_wire::resp::{Overflow, Writer};
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::commands::{Error, Spec};
-use crate::effect::{Change, Effect, Kind, MAX_EFFECT_BYTES, encode};
+use crate::effect::{Change, Effect, Field, Kind, MAX_EFFECT_BYTES, decode, encode};
 use crate::keyspace::{Keyspace, Undo, apply};
 use crate::record::Record;
 use crate::table::Key;
@@ -44,6 +44,9 @@ pub enum Growth {
     UpTo(usize),
     /// Not at all, and this is the error. Deletes, new expiries, and overwrites that are no larger still work.
     Refused(&'static str),
+    /// A transaction that stores a value must leave the data smaller, or this is the error. So the writes that are
+    /// taken cannot go on for ever. Deletes and new expiries still work.
+    MustShrink(&'static str),
 }
 
 impl Growth {
@@ -116,8 +119,9 @@ pub struct Transaction<'a> {
     /// The bytes of old versions that the undos of edits to hashes keep alive.
     rewritten: usize,
     memory_at_start: usize,
-    /// Kept only under [`Growth::Refused`].
+    /// These two are not kept under [`Growth::UpTo`].
     growth: isize,
+    has_stored_value: bool,
     /// The record of the last string written. If that is all there is, it serves as the effect too.
     last_string: Option<Effect>,
     abort: Option<Abort>,
@@ -143,6 +147,7 @@ impl<'a> Transaction<'a> {
             rewritten: 0,
             memory_at_start,
             growth: 0,
+            has_stored_value: false,
             last_string: None,
             abort: None,
         }
@@ -242,6 +247,13 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn write(&mut self, change: Change) -> Result<(), Abort> {
         check_sizes(change.key, if change.kind == Kind::String { change.body.len() } else { 0 })?;
+        // Waiting for the window would only put off the error, and might hide it for as long as the disk is full.
+        if let Growth::MustShrink(error) = self.context.growth
+            && self.context.room == 0
+            && stores_value(&change)
+        {
+            return Err(Abort::Growth(error));
+        }
         let memory_room =
             if matches!(change.kind, Kind::Delete | Kind::Clear) { usize::MAX } else { self.context.memory_room };
         if self.context.room == 0 || change.body.len() > memory_room {
@@ -272,7 +284,8 @@ impl<'a> Transaction<'a> {
         encode(&change, effect);
         let encoded = || self.last_string.insert(Arc::from(&effect[start..])).clone();
         let undo = apply(&mut self.keyspace.table, &change, encoded);
-        if matches!(self.context.growth, Growth::Refused(_)) {
+        if !matches!(self.context.growth, Growth::UpTo(_)) {
+            self.has_stored_value |= stores_value(&change);
             self.growth += undo.growth(&self.keyspace.table);
         }
         let kept_before = undos.last().map_or(0, Undo::memory);
@@ -298,6 +311,7 @@ impl<'a> Transaction<'a> {
         match self.context.growth {
             Growth::UpTo(bytes) => (grown.saturating_sub(GROWTH_SLACK) > bytes).then_some(Abort::Growth(OUT_OF_MEMORY)),
             Growth::Refused(error) => (self.growth > 0).then_some(Abort::Growth(error)),
+            Growth::MustShrink(error) => (self.has_stored_value && self.growth >= 0).then_some(Abort::Growth(error)),
         }
     }
 
@@ -341,5 +355,13 @@ pub(crate) fn check_sizes(name: &[u8], value_len: usize) -> Result<(), Abort> {
         Err(Abort::Value)
     } else {
         Ok(())
+    }
+}
+
+fn stores_value(change: &Change) -> bool {
+    match change.kind {
+        Kind::String | Kind::Copy => true,
+        Kind::Fields => decode::<Field>(change.body).any(|(field, _)| field.value.is_some()),
+        Kind::Expiry | Kind::Delete | Kind::Clear => false,
     }
 }

@@ -149,7 +149,7 @@ pub enum Outcome {
     Backpressure,
     /// Certainly not applied, for want of a leader.
     Refused,
-    /// Certainly not applied, because the store took the request for a bad one.
+    /// Certainly not applied, because the store took the request for a bad one, or had no room for it.
     Rejected,
     /// No verdict: the request may take effect at any later time, or never.
     Unknown,

@@ -33,6 +33,8 @@ pub struct NodeStatus {
     pub checkpoint_bytes: u64,
     /// How far its wall clock is ahead of the majority of its shards' replicas. Negative if it is behind.
     pub clock_skew_ms: i64,
+    /// The space on its disk.
+    pub disk: DiskStatus,
     /// The flushes of its log.
     pub flushes: Timings,
     /// The syncs that it has answered, and their waits.
@@ -67,6 +69,30 @@ pub struct MemoryStatus {
     pub retained_bytes: u64,
     /// How many connections it has closed for want of memory.
     pub clients_dropped: u64,
+}
+
+/// The space on the file system that holds a node's data directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DiskStatus {
+    /// The file system's size.
+    pub total_bytes: u64,
+    /// Its free space.
+    pub free_bytes: u64,
+    /// What the node's log and checkpoints take.
+    pub used_bytes: u64,
+    /// What the node holds in reserve besides.
+    pub reserved_bytes: u64,
+    /// By how much the node's data may still grow.
+    pub growth_bytes: u64,
+    /// Whether that is not at all, so that the node's shards take only writes that delete.
+    pub is_full: bool,
+}
+
+impl DiskStatus {
+    /// What to tell an operator when it [is full](Self::is_full).
+    pub const ADVICE: &str = "the disk is too full for more data, so this node's shards take only writes that delete: \
+                              delete keys, free some of the disk, or drain the node";
 }
 
 /// How often something has happened since the node started, and how long it took in all.

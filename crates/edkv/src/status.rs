@@ -39,7 +39,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let serving = shards.iter().filter(|shard| shard.leader.is_some()).count();
         let ready = nodes.iter().filter(|node| node.is_ready()).count();
         let is_whole = survey.leader(survey.shards).is_some() && shards.iter().all(|shard| shard.is_whole(&survey));
-        let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole) {
+        let has_room = !nodes.iter().any(Node::is_disk_full);
+        let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
             (false, _) => (Exit::Unavailable, "unavailable"),
@@ -85,11 +86,12 @@ fn node_table(nodes: &[Node]) -> String {
                 format!("{} of {}", node.serving().count(), status.replicas.len()),
                 node.replicas().map(|replica| replica.keys).sum::<u64>().to_string(),
                 indicatif::HumanBytes(status.memory_bytes).to_string(),
+                indicatif::HumanBytes(status.disk.growth_bytes).to_string(),
             ]);
         }
         row
     };
-    table(&["NODE", "ZONE", "ADDRESS", "STATE", "LEADS", "KEYS", "MEMORY"], nodes.iter().map(row))
+    table(&["NODE", "ZONE", "ADDRESS", "STATE", "LEADS", "KEYS", "MEMORY", "DISK ROOM"], nodes.iter().map(row))
 }
 
 fn shard_table(shards: &[Shard]) -> String {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edkv_client::{Client, NodeInfo};
-use edkv_wire::status::{NodeStatus, ReplicaStatus};
+use edkv_wire::status::{DiskStatus, NodeStatus, ReplicaStatus};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -192,6 +192,9 @@ impl Survey {
             problems.extend(node.impostor.iter().map(|who| format!("At the address of {id}, {address}, {who}")));
             problems
                 .extend(node.status.iter().flat_map(|it| &it.problems).map(|problem| format!("On {id}, {problem}")));
+            if node.is_disk_full() {
+                problems.push(format!("On {id}, {}.", DiskStatus::ADVICE));
+            }
             let remarks = node.replicas().filter_map(|replica| Some((replica.shard, self.remark(replica)?)));
             problems.extend(gather(remarks).map(|remark| format!("On {id}, {remark}")));
             let registry = node.status.iter().filter_map(|status| self.remark(status.registry.as_ref()?));
@@ -238,6 +241,10 @@ impl Node {
 
     pub(crate) fn serving(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.replicas().filter(|replica| replica.serving)
+    }
+
+    pub(crate) fn is_disk_full(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.disk.is_full)
     }
 
     pub(crate) fn is_ready(&self) -> bool {

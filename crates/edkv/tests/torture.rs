@@ -65,6 +65,7 @@ scenarios![
     old_disk,
     damaged_log,
     full_disk,
+    filling_disk,
     greedy,
     drain,
     interrupted_moves,

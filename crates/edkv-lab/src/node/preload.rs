@@ -57,6 +57,17 @@ impl Node {
         Ok(file)
     }
 
+    /// Puts its data directory on a file system of `bytes`, of which other programs take `taken`. The node's files stay
+    /// even if that leaves less than nothing. The fault outlasts a restart.
+    pub fn set_disk_size(&self, bytes: u64, taken: u64) -> Result<()> {
+        self.write_fault("disk-size", &format!("{bytes} {taken} {}", self.data_dir().display()))
+    }
+
+    /// Has another program take all that is free, on a file system of `bytes`.
+    pub fn take_free_space(&self, bytes: u64) -> Result<()> {
+        self.set_disk_size(bytes, bytes.saturating_sub(self.disk_bytes()?))
+    }
+
     pub(super) fn preload_into(&self, command: &mut Command) -> Result<()> {
         self.clock_offset_file()?;
         command.env("LD_PRELOAD", format!("/proc/{}/fd/{}", process::id(), LIBRARY.as_raw_fd()));

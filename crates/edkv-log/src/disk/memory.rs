@@ -11,7 +11,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Disk, File, Lock};
+use super::{Capacity, Disk, File, Lock};
 
 /// A power loss tears an unsynced write into at most this many pieces, each of which survives or not.
 const MAX_TORN_PIECES: usize = 4;
@@ -97,6 +97,7 @@ impl MemDisk {
     }
 
     /// Makes files fail to sync, as they do on Linux: the bytes stay readable, but no later sync will save them.
+    /// The error is that of a full disk, which is the one that tempts a caller to try again.
     pub fn set_failing_flushes(&self, failing: bool) {
         self.0.lock().failing_flushes = failing;
     }
@@ -222,6 +223,13 @@ impl Disk for MemDisk {
         Ok(self.0.lock().names.keys().cloned().collect())
     }
 
+    fn capacity(&self) -> io::Result<Capacity> {
+        let state = self.0.lock();
+        Ok(state
+            .capacity
+            .map_or(Capacity::UNKNOWN, |total| Capacity { total, free: total.saturating_sub(state.used()) }))
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         let mut state = self.step()?;
         if state.names.contains_key(name) {
@@ -308,6 +316,11 @@ impl File for MemFile {
         if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
+    fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
+        let size = self.size()?;
+        self.write_at(size, &vec![0; (offset + length).saturating_sub(size) as usize])
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         let (mut state, size) = (self.disk.step()?, size as usize);
         let inode = self.inode(&mut state)?;
@@ -322,7 +335,7 @@ impl File for MemFile {
         let inode = self.inode(&mut state)?;
         let writes = std::mem::take(&mut inode.unsynced);
         if failing {
-            return Err(io::Error::other("the simulated disk failed to flush"));
+            return Err(io::Error::new(ErrorKind::StorageFull, "the simulated disk failed to flush"));
         }
         writes.into_iter().for_each(|write| inode.save(write));
         inode.durable.truncate(inode.bytes.len());

@@ -16,12 +16,28 @@ pub(crate) use real::open_in_memory;
 /// Keeps other processes out of a directory until it is dropped.
 pub type Lock = Box<dyn Any + Send + Sync>;
 
+/// The size of a file system, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    /// All of it.
+    pub total: u64,
+    /// What a user without privileges may still take.
+    pub free: u64,
+}
+
+impl Capacity {
+    /// More than any disk has, and little enough to add to.
+    const UNKNOWN: Capacity = Capacity { total: 1 << 60, free: 1 << 60 };
+}
+
 /// A directory.
 pub trait Disk: Send + Sync {
     /// Takes the directory for this process, or returns `None` if another has it.
     fn lock(&self) -> io::Result<Option<Lock>>;
     /// The names in the directory, in no particular order.
     fn list(&self) -> io::Result<Vec<String>>;
+    /// The size of the file system that holds the directory.
+    fn capacity(&self) -> io::Result<Capacity>;
     /// Makes an empty file to write to. It is an error if the name is taken.
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Opens a file to read it.
@@ -44,6 +60,8 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes `bytes` at `offset`. After an error, any part of them may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Takes space for `length` bytes at `offset`, and extends the file with zeros if it ends before that.
+    fn allocate(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Cuts the file down to `size` bytes, which is no more than it has.
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes the file's bytes and length durable.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
 
-use super::{Disk, File, Lock};
+use super::{Capacity, Disk, File, Lock};
 
 /// What `statfs` calls tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
@@ -62,6 +62,17 @@ impl Disk for RealDisk {
         fs::read_dir(&self.path)
             .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect())
             .map_err(context("list", &self.path))
+    }
+
+    #[allow(clippy::useless_conversion, reason = "the widths differ between platforms")]
+    fn capacity(&self) -> io::Result<Capacity> {
+        let found = nix::sys::statvfs::statvfs(&self.path).map_err(io::Error::from);
+        let found = found.map_err(context("measure", &self.path))?;
+        let bytes =
+            |blocks| u64::from(blocks).saturating_mul(found.fragment_size().into()).min(Capacity::UNKNOWN.total);
+        // Some file systems report no size at all.
+        let capacity = Capacity { total: bytes(found.blocks()), free: bytes(found.blocks_available()) };
+        Ok(if capacity.total == 0 { Capacity::UNKNOWN } else { capacity })
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -141,6 +152,13 @@ impl File for RealFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset).map_err(context("write", &self.path))
+    }
+
+    /// The C library writes zeros where the file system has no better way.
+    fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
+        let outcome =
+            if length == 0 { Ok(()) } else { nix::fcntl::posix_fallocate(&self.file, offset as _, length as _) };
+        outcome.map_err(io::Error::from).map_err(context("extend", &self.path))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

@@ -5,4 +5,5 @@ mod damage;
 mod real_files;
 mod reclaiming;
 mod rig;
+mod space;
 mod witness;

@@ -178,6 +178,7 @@ impl Lane {
         let transfer_lane = lanes.dealt_to(number, lanes.count());
         let may_transfer = round.transfers < MAX_TRANSFERS && transfer_lane == self.number;
         let was_transferring = charge.is_transferring;
+        let mut state_size = None;
         let under_lock = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
             round.longest_wait = round.longest_wait.max(waited);
@@ -185,6 +186,7 @@ impl Lane {
             shard.narrow_window(round.is_narrow);
             shard.set_shortage(self.node.shortage(number));
             charge.due = shard.collect(now, may_transfer, &mut self.output);
+            state_size = Some(shard.state_size());
             if shard.is_serving(now) {
                 // A leader that holds its lease but commits nothing has served only until its oldest speculative write.
                 self.node.availability.note(number, now.time, waited);
@@ -198,6 +200,7 @@ impl Lane {
             return Some(self.number);
         };
         round.transfers -= usize::from(was_transferring);
+        self.node.disk.note_size(number, state_size);
         // A replica that has gone leads no longer, and that is news too.
         let leadership = collected.map(|(leadership, _)| leadership).unwrap_or_default();
         leadership.report(number, lanes.replace_leadership(number, leadership), &self.node);

@@ -94,6 +94,12 @@ impl Memory {
         }
     }
 
+    /// The size of the entries that the replicas hold, and the disk does not yet.
+    #[inline]
+    pub(crate) fn unflushed_bytes(&self) -> u64 {
+        self.replicas.get().unflushed
+    }
+
     /// The limits on each replica, as things stand.
     #[inline]
     pub(crate) fn budget(&self) -> Budget {

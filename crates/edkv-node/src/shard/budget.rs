@@ -3,13 +3,13 @@
 //! The host adds up the [`Usage`] of all its replicas, and gives each a [`Budget`]. A replica whose host gives none
 //! has no limits but its window.
 
-use ed_raft::{Body, Entry, Message};
+use ed_raft::{Append, Body, Entry, Message, Payload};
 use edkv_store::{Growth, OUT_OF_MEMORY};
 
-use super::{Now, Shard};
+use super::{DISK_FULL, Now, Shard};
 
 /// For how many leases a member's report holds. A member that went down while it was full must not stop writes for good.
-const REPORT_LEASES: u32 = 5;
+pub(super) const REPORT_LEASES: u32 = 5;
 const FOLLOWER_OUT_OF_MEMORY: &str = "OOM command not allowed when a follower's used memory > 'maxmemory'.";
 
 /// The bytes that a replica holds. Entries can share memory with keys, and then count twice.
@@ -76,6 +76,9 @@ impl Shard {
 
     /// By how much a write may make the keys grow. A follower must apply whatever commits, so its leader refuses for it.
     pub(super) fn growth(&self, now: Now) -> Growth {
+        if self.is_short_of_disk(now) {
+            return Growth::MustShrink(DISK_FULL);
+        }
         let longest = self.replica.config().lease * REPORT_LEASES;
         let current = self.shortages(now).filter(|&(_, _, age)| age < longest);
         let followers_free = current.filter_map(|(_, shortage, _)| shortage.free_for_keys).min().unwrap_or(u64::MAX);
@@ -95,12 +98,15 @@ impl Shard {
         self.budget.window.map_or(usize::MAX, |limit| limit.saturating_sub(self.usage().window) as usize)
     }
 
-    /// Turns an append into a heartbeat, if the disk is so far behind that there is no memory for the entries.
+    /// Turns an append into a heartbeat, if the disk is so far behind that there is no memory for the entries, or if
+    /// the log is paused.
     pub(super) fn drop_excess_entries(&self, message: &mut Message) {
-        if let (Some(limit), Body::Append(append)) = (self.budget.unflushed, &mut message.body)
-            && self.replica.unflushed_bytes() + append.entries.iter().map(Entry::size).sum::<u64>() > limit
+        let Body::Append(Append { entries, .. }) = &mut message.body else { return };
+        let unflushed = || self.replica.unflushed_bytes() + entries.iter().map(Entry::size).sum::<u64>();
+        let has_data = || entries.iter().any(|entry| matches!(entry.payload, Payload::Data(_)));
+        if self.budget.unflushed.is_some_and(|limit| unflushed() > limit) || (self.disk_limits.is_paused && has_data())
         {
-            append.entries.clear();
+            entries.clear();
         }
     }
 }

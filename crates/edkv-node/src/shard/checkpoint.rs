@@ -30,9 +30,13 @@ impl Shard {
     }
 
     /// Lets a checkpoint that has been [written](Checkpoint::write) take the place of the records before its beginning.
+    /// One that could not be written is given up.
     pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) {
-        if let Some(size) = checkpoint.size.filter(|_| checkpoint.instance == self.instance) {
-            self.output.log.push(LogEntry::FinishCheckpoint { id: checkpoint.id, size });
+        let Checkpoint { id, size, instance, .. } = *checkpoint;
+        if instance == self.instance {
+            self.output
+                .log
+                .push(size.map_or(LogEntry::AbandonCheckpoint { id }, |size| LogEntry::FinishCheckpoint { id, size }));
             self.stir(Urgency::News);
         }
     }

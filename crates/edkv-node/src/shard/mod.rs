@@ -8,6 +8,7 @@
 mod applying;
 mod budget;
 mod checkpoint;
+mod disk_space;
 mod moving;
 mod output;
 mod records;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::budget::{Budget, Usage};
 pub use self::checkpoint::Checkpoint;
+pub use self::disk_space::{DISK_FULL, DiskLimits};
 use self::moving::Moving;
 pub use self::moving::{Dismissal, Target};
 use self::output::LogEntry;
@@ -162,6 +164,7 @@ pub struct Shard {
     budget: Budget,
     /// The memory that there was room for when a write was last held. Held writes are woken once there is more.
     refused_memory_room: Option<usize>,
+    disk_limits: DiskLimits,
     rng: fastrand::Rng,
 }
 

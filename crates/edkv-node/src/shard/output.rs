@@ -32,6 +32,7 @@ pub(super) enum LogEntry {
     Record(Record<'static>),
     BeginCheckpoint { id: u64 },
     FinishCheckpoint { id: u64, size: u64 },
+    AbandonCheckpoint { id: u64 },
     Forget,
 }
 
@@ -52,6 +53,7 @@ impl Output {
                 LogEntry::Record(record) => batch.record(shard, |bytes| record.encode(bytes)),
                 LogEntry::BeginCheckpoint { id } => batch.begin_checkpoint(shard, id),
                 LogEntry::FinishCheckpoint { id, size } => batch.finish_checkpoint(shard, id, size),
+                LogEntry::AbandonCheckpoint { id } => batch.abandon_checkpoint(shard, id),
                 LogEntry::Forget => batch.forget(shard),
             }
         }

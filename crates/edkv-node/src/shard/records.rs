@@ -11,7 +11,7 @@ use edkv_store::{Malformed, Store, Work};
 use serde::{Deserialize, Serialize};
 
 use super::refounding::apply_all;
-use super::{Budget, Moving, Now, Output, Reports, Shard, Steering, Urgency};
+use super::{Budget, DiskLimits, Moving, Now, Output, Reports, Shard, Steering, Urgency};
 
 /// The variants' order is the format on disk: add new ones at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
@@ -180,6 +180,7 @@ impl Shard {
             is_making_room: false,
             budget: Budget::default(),
             refused_memory_room: None,
+            disk_limits: DiskLimits::default(),
             rng,
         };
         shard.level_keys(Work::UNLIMITED);

@@ -9,7 +9,7 @@ use ed_raft::{Message, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::wall_clock::{ClockBounds, MajorityClock};
-use super::{Letter, Now, Shard};
+use super::{DiskLimits, Letter, Now, Shard};
 
 /// What a node is short of. Its host tells each replica, with [`Shard::set_shortage`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub struct Shortage {
     pub free_for_keys: Option<u64>,
     /// The node has no disk space for more data.
     pub disk: bool,
+    /// The node has so little that its leader should keep no more than these bytes uncommitted.
+    pub disk_window: Option<u64>,
 }
 
 /// The state of a message's sender.
@@ -76,9 +78,12 @@ impl Reports {
 }
 
 impl Shard {
-    /// Sets what this replica reports about its node from now on.
+    /// Sets what this replica reports about its node from now on. The part about the disk comes from its
+    /// [limits](Shard::set_disk_limits).
     pub fn set_shortage(&mut self, shortage: Shortage) {
-        self.reports.shortage = shortage;
+        let DiskLimits { is_short, window, .. } = self.disk_limits;
+        let disk_window = (window < self.replica.config().window.bytes).then_some(window);
+        self.reports.shortage = Shortage { disk: is_short, disk_window, ..shortage };
     }
 
     /// What each other member last reported, learners too, and how long ago. A member that is down stays listed.

@@ -110,7 +110,7 @@ impl Shard {
 
     /// The largest effect that would be taken at `now`.
     pub(super) fn room(&self, now: Now) -> usize {
-        if self.is_making_room { 0 } else { self.replica.room(now.time) }
+        if self.is_making_room || self.must_wait_for_disk(now) { 0 } else { self.replica.room(now.time) }
     }
 
     /// Whether a write that was held may be taken now.

@@ -28,14 +28,18 @@ impl Connection {
             watch.as_ref().is_some_and(|watch| shard.store().is_unchanged(watch, shard.wall_time(now).earliest_ms));
         let steps = if matches!(steps[0], Step::IfUnchanged(_)) && !is_unchanged { &steps[..1] } else { steps };
 
-        let mut results = Vec::new();
-        let receipt = shard.execute(now, &mut Writer::default(), |transaction, out| {
+        let (mut results, mut out) = (Vec::new(), Writer::default());
+        let receipt = shard.execute(now, &mut out, |transaction, out| {
             let mut call = |command: &str| call(transaction, command, out);
             results = match as_mset(steps) {
                 Some(mset) => vec![call(&mset); steps.len()],
                 None => steps.iter().map(|&step| perform(step, is_unchanged, &mut call)).collect(),
             };
         })?;
+        // To the checks, this is one more way in which a write is not taken.
+        if out.as_bytes().starts_with(b"-DISKFULL") {
+            return Err(Refusal::WindowFull);
+        }
 
         if let [Step::Watch(key)] = steps {
             let new = shard.watch_key(now, format!("k{key}").as_bytes())?;

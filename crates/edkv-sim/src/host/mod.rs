@@ -118,6 +118,8 @@ pub(crate) trait Disk: Default {
     fn damage(&mut self, must_show: bool, rng: &mut Rng);
     /// Loses the witness, and whatever was not flushed.
     fn lose_power(&mut self, rng: &mut Rng);
+    /// Leaves it so much free space, or with `None` any amount.
+    fn set_free_space(&mut self, _bytes: Option<u64>) {}
     /// Takes the disk to another host, perhaps one that it has been on, and leaves the witness behind. Returns whether
     /// the witness there shows a loss, which it does only if `may_show_loss`.
     fn relocate(&mut self, _may_show_loss: bool, rng: &mut Rng) -> bool {

@@ -8,9 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Wake;
 
 use ed_raft::{Boot, Change, Config, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
-use edkv_log::{Batch, Chores, Log, Options};
+use edkv_log::{Batch, Chores, Log, Options, Space};
 use edkv_node::shard::{
-    Awaited, Checkpoint, FlushToken, Letter, Now, Output, Part, Question, Shard, Start, Target, Verdict, Wait,
+    Awaited, Checkpoint, DiskLimits, FlushToken, Letter, Now, Output, Part, Question, Shard, Shortage, Start, Target,
+    Verdict, Wait,
 };
 use edkv_node::stopping::Stopping;
 use fastrand::Rng;
@@ -44,6 +45,8 @@ pub(crate) struct Node {
     /// What the node's background thread has yet to do.
     checkpoint: Option<(usize, Checkpoint)>,
     chores: Vec<Chores>,
+    /// What the last review of the space found.
+    space: Space,
     waiting: Vec<Waiter>,
     deadline: Time,
     is_retiring: bool,
@@ -109,6 +112,7 @@ impl Host for Node {
             flushing_since: None,
             checkpoint: None,
             chores: Vec::new(),
+            space: Space { growth_bytes: 1, credit_bytes: u64::MAX, in_flight_bytes: u64::MAX, ..Space::default() },
             waiting: Vec::new(),
             deadline: io.now,
             is_retiring: false,
@@ -222,7 +226,10 @@ impl Host for Node {
     fn work(&mut self, io: &mut Io<Packet>) {
         self.deadline = Time::NEVER;
         self.go_on_stopping(io.now);
+        let limits = self.keep_reclaiming(io);
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
+            shard.set_disk_limits(limits);
+            shard.set_shortage(Shortage::default());
             shard.note_links(|peer| io.link_to(peer));
             shard.narrow_window(shard.replica().has_straggler(io.now));
             self.deadline = self.deadline.min(shard.collect(io.clocks(), true, &mut self.output));
@@ -244,7 +251,7 @@ impl Host for Node {
     }
 
     fn has_writes(&self) -> bool {
-        !self.batch.is_empty()
+        !self.batch.is_empty() || !self.flushing.is_empty()
     }
 
     fn unflushed_bytes(&self) -> u64 {
@@ -259,17 +266,21 @@ impl Host for Node {
     }
 
     fn flush(&mut self, _: &mut NodeDisk, io: &mut Io<Packet>) {
-        self.log.write([&self.flushing]).expect("the disk works");
-        self.flushing.clear();
-        self.chores.extend(self.log.chores());
+        if found_room(self.log.write([&self.flushing]), io) {
+            self.flushing.clear();
+        }
+        self.review_space(io);
         if io.rng.percent(30) {
             self.work_in_the_background(io);
         }
     }
 
     fn flushed(&mut self, io: &mut Io<Packet>) {
-        self.flushing_since = None;
-        self.on_disk.drain(..).for_each(|(number, token)| self.shards[number].0.flushed(io.clocks(), token));
+        // A write that found no room is tried again, and confirms nothing until then.
+        if self.flushing.is_empty() {
+            self.flushing_since = None;
+            self.on_disk.drain(..).for_each(|(number, token)| self.shards[number].0.flushed(io.clocks(), token));
+        }
     }
 
     fn replica(&self, shard: usize) -> &Replica {
@@ -311,18 +322,56 @@ impl Node {
         }
     }
 
+    fn review_space(&mut self, io: &mut Io<Packet>) {
+        let shards = &self.shards;
+        let size_of =
+            |group: u32| Some(&shards[group as usize].0).filter(|shard| !shard.is_gone()).map(Shard::state_size);
+        self.space = self.log.review_space(size_of, io.rng.percent(5)).expect("the disk works").expect("one thread");
+        self.space
+            .snapshots_to_abandon
+            .iter()
+            .for_each(|&group| self.shards[group as usize].0.abandon_incoming_snapshot());
+        self.chores.extend(self.log.chores());
+    }
+
+    /// While writes are refused or paused, no flush may come to set off the background work.
+    fn keep_reclaiming(&mut self, io: &mut Io<Packet>) -> DiskLimits {
+        if self.space.growth_bytes == 0 || self.space.credit_bytes == 0 {
+            self.deadline = self.deadline.min(io.now + self.shards[0].0.replica().config().lease / 8);
+            if self.flushing.is_empty() && io.rng.bool() {
+                found_room(self.log.write([]), io);
+                self.work_in_the_background(io);
+                self.review_space(io);
+            }
+        }
+        let unflushed: u64 = self.shards.iter().map(|(shard, _)| shard.usage().unflushed).sum();
+        DiskLimits {
+            is_short: self.space.growth_bytes == 0,
+            is_paused: unflushed >= self.space.credit_bytes,
+            window: self.space.in_flight_bytes / self.shards.len() as u64,
+        }
+    }
+
     /// Does the log's chores, and one step of a checkpoint.
     fn work_in_the_background(&mut self, io: &mut Io<Packet>) {
         io.rng.shuffle(&mut self.chores);
         self.chores.drain(..).try_for_each(Chores::run).expect("the disk works");
         if let Some((number, mut checkpoint)) = self.checkpoint.take() {
-            checkpoint.write(&self.log.checkpoints()).expect("the disk works");
+            found_room(checkpoint.write(&self.log.checkpoints()), io);
             self.shards[number].0.finish_checkpoint(&checkpoint);
             io.tally.count(Count::Checkpoints);
-        } else if let Some(number) = self.log.in_the_way().first().map(|&group| group as usize) {
+        } else if let Some(number) = self.space.checkpoints_due.first().map(|&group| group as usize) {
             self.checkpoint = self.shards[number].0.begin_checkpoint().map(|checkpoint| (number, checkpoint));
         }
     }
+}
+
+/// A write may find the disk full, and fails in no other way.
+fn found_room(outcome: edkv_log::Result<()>, io: &mut Io<Packet>) -> bool {
+    let Err(error) = outcome else { return true };
+    assert!(error.is_disk_full(), "the disk works, but: {error}");
+    io.tally.count(Count::WritesWithoutRoom);
+    false
 }
 
 impl Wake for Alarm {

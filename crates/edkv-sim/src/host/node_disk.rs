@@ -52,7 +52,13 @@ impl NodeDisk {
             let entropy = rng.u64(..);
             self.crash_during(rng, || open(entropy).map(drop));
         }
-        let (log, recovered) = open(rng.u64(..)).expect("a data directory can always be opened");
+        let mut opened = open(rng.u64(..));
+        // A repair needs more than the reserve, and at these sizes so may any start. An operator then makes room.
+        if opened.as_ref().is_err_and(edkv_log::Error::is_disk_full) {
+            self.set_free_space(None);
+            opened = open(rng.u64(..));
+        }
+        let (log, recovered) = opened.expect("a data directory can always be opened");
         let is_loss = recovered.loss != self.truth.loss;
         assert!(self.truth.is_damaged || is_loss == is_behind, "n{id} misjudges its witness: {}", recovered.finding);
         (self.truth.loss, self.truth.is_damaged, self.is_open) = (recovered.loss, false, true);
@@ -93,6 +99,10 @@ impl Disk for NodeDisk {
         (self.data, self.truth) = (other.data, other.truth);
         // An old copy beside its own old witness is a replaced machine come back, which is a fault of its own.
         self.elsewhere.retain(|tmpfs| self.truth.lacks_what_was_seen_by(tmpfs));
+    }
+
+    fn set_free_space(&mut self, bytes: Option<u64>) {
+        self.data.set_capacity(bytes.map(|free| self.data.used() + free));
     }
 
     fn relocate(&mut self, may_show_loss: bool, rng: &mut Rng) -> bool {

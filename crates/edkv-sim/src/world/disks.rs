@@ -73,6 +73,13 @@ impl<H: Host> World<H> {
         machine.loss = machine.loss.max(Some(loss));
     }
 
+    pub(super) fn fill_disk(&mut self, id: NodeId, until: Time) {
+        self.io.tally.count(Count::FullDisks);
+        let most = self.io.rng.pick(&[0, 0, 500, 5_000, 50_000]);
+        self.machines[id].disk.set_free_space(Some(self.io.rng.u64(..=most)));
+        self.agenda.plan(until, Event::FreeDisk(id));
+    }
+
     /// Any number of intact disks may move. But a witness of a disk that has since been swapped shows a loss, however
     /// long ago that was, and so is rationed like one.
     pub(super) fn relocate(&mut self, id: NodeId) {

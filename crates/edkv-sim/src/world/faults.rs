@@ -37,6 +37,8 @@ pub(crate) enum Fault {
     Terminate,
     /// The victim's disk or link half works: see [`defects`](super::defects).
     Defect,
+    /// Another program takes all or most of the free space on the victim's disk, or on every disk.
+    FullDisk,
     Crash,
     /// A crash that the process's executor outlives.
     Kill,
@@ -97,6 +99,8 @@ impl<H: Host> World<H> {
                 let span = self.io.rng.scaled(self.scenario.config.lease * LONGEST_FAULT, 1);
                 self.set_defect(id, defect, self.agenda.now + span);
             }
+            Fault::FullDisk if self.io.rng.percent(70) => self.fill_disk(id, until),
+            Fault::FullDisk => self.scenario.machines().for_each(|id| self.fill_disk(id, until)),
             Fault::Crash => self.crash(id),
             Fault::Kill => {
                 self.execute_wills(id);

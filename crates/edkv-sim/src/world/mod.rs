@@ -42,7 +42,7 @@ pub(crate) use self::watch::Moment;
 pub(crate) use self::words::Words;
 use crate::check::{Transcript, Violation, Violations, check_promises};
 use crate::dice::Dice;
-use crate::host::{Host, Io};
+use crate::host::{Disk, Host, Io};
 use crate::model::Keys;
 use crate::scenario::Scenario;
 use crate::{Count, Tally};
@@ -105,6 +105,8 @@ enum Event<P> {
     ChangeMembers(usize),
     ReviewMoves,
     Disaster(usize),
+    /// The end of a [`Fault::FullDisk`].
+    FreeDisk(NodeId),
     /// A fault, and perhaps its victim.
     Fault(Option<NodeId>),
     /// A fault at no particular moment, which plans the next.
@@ -209,6 +211,7 @@ impl<H: Host> World<H> {
             Event::Input { id, life, input } => self.on_input(id, life, input),
             Event::Turn(id) => self.on_turn(id),
             Event::Load => self.on_load(),
+            Event::FreeDisk(id) => self.machines[id].disk.set_free_space(None),
             Event::Start(id) => self.start(id),
             Event::Stop(id) => self.crash(id),
             Event::Client => self.on_client(),

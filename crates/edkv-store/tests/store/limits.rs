@@ -108,6 +108,22 @@ fn the_old_versions_of_a_hash_are_counted_until_they_commit() {
 }
 
 #[test]
+fn a_full_disk_stops_overwrites_too() {
+    let mut leader = Leader::new();
+    leader.exec(&["SET a 12", "SET b 12", "HSET h f 12 g 12"]);
+    (0..200).for_each(|field| drop(leader.run(&format!("HSET large {field} 12"))));
+    leader.context.growth = Growth::MustShrink("DISKFULL");
+    for line in ["SET c 1", "SET a 34", "INCR a", "RENAME b c", "HSET h f 34", "HSET large 7 34", "COPY a c"] {
+        assert_refused(&mut leader, "DISKFULL", |leader| leader.run(line));
+    }
+    let allowed = ["SET a 3", "EXPIRE a 100", "HDEL h g", "HDEL large 7", "GETDEL a", "DEL b"];
+    assert_eq!(allowed.map(|line| leader.run(line)), ["OK", "1", "1", "1", "3", "1"]);
+    leader.context.room = 0;
+    assert_refused(&mut leader, "DISKFULL", |leader| leader.run("SET c 1"));
+    assert_refused(&mut leader, "needs window", |leader| leader.run("DEL h"));
+}
+
+#[test]
 fn memory_usage_counts_one_key() {
     let mut leader = Leader::new();
     leader.run("SETRANGE a 999 v");

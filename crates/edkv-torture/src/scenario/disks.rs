@@ -5,10 +5,10 @@
 //! the victim lets the nodes that missed those puts elect a leader, the puts are gone.
 
 use anyhow::{Result, ensure};
-use edkv_lab::{DiskFile, Node};
+use edkv_lab::{DiskFile, Node, wait_until};
 
-use super::Stage;
 use super::stage::{ids, names};
+use super::{Stage, expect};
 use crate::record::Stranded;
 
 pub(super) fn empty(stage: &mut Stage) -> Result<()> {
@@ -48,6 +48,38 @@ pub(super) fn full(stage: &mut Stage) -> Result<()> {
         ensure!(status.code().is_some_and(|code| code != 0), "with a full disk, {} ended with {status}", node.id());
         Ok(())
     })
+}
+
+/// No node may die of it. Each spell has to refuse puts, take deletes and end by itself, or the script fails.
+pub(super) fn filling(stage: &mut Stage) -> Result<()> {
+    const DISK_BYTES: u64 = 64 << 30;
+    let all: Vec<&Node> = stage.nodes().iter().collect();
+    let wait_until_full = |node: &Node, is_full| {
+        wait_until(
+            &format!("{}'s disk to be full: {is_full}", node.id()),
+            || Ok(node.status()?.disk.is_full == is_full),
+        )
+    };
+    for (victims, is_killed) in [(&all[..1], false), (&all[..], false), (&all[..], true)] {
+        victims.iter().try_for_each(|node| node.take_free_space(DISK_BYTES))?;
+        victims.iter().try_for_each(|node| wait_until_full(node, true))?;
+        if is_killed {
+            victims.iter().try_for_each(|node| stage.kill(node))?;
+            stage.note("Every node starts on a full disk".into(), Stranded::Everybody, || {
+                victims.iter().try_for_each(|node| node.start())
+            })?;
+            stage.heal()?;
+        }
+        let what = format!("Another program has filled the disk of {}", names(victims));
+        let span = stage.hold(what, Stranded::Nobody, stage.spell * 3)?;
+        stage.expect(expect::only_puts_are_refused(span));
+        victims.iter().try_for_each(|node| node.set_disk_size(DISK_BYTES, 0))?;
+        victims.iter().try_for_each(|node| wait_until_full(node, false))?;
+        let from = stage.load.now();
+        stage.heal()?;
+        stage.expect(expect::puts_are_taken(from..stage.load.now()));
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -64,6 +64,32 @@ pub(super) fn backpressure(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line {
     }
 }
 
+pub(super) fn only_puts_are_refused(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line {
+    move |report| {
+        let count = |wanted: fn(&Op) -> bool| report.count(|op| span.contains(&op.sent) && wanted(op));
+        let puts = count(|op| is_put(op) && op.outcome == Outcome::Rejected);
+        let others =
+            count(|op| !matches!(op.call, Call::Put(_) | Call::DurablePut(_)) && op.outcome == Outcome::Rejected);
+        let served = [
+            count(|op| matches!(op.call, Call::Get(_)) && op.succeeded()),
+            count(|op| matches!(op.call, Call::Delete(_)) && op.succeeded()),
+            count(|op| matches!(op.call, Call::Sync(_)) && op.succeeded()),
+        ];
+        Line::new(
+            "A full disk refuses puts, and serves gets, deletes and syncs",
+            puts > 0 && others == 0 && !served.contains(&0),
+            format!("{puts} puts and {others} other calls refused; served {served:?}"),
+        )
+    }
+}
+
+pub(super) fn puts_are_taken(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line {
+    move |report| {
+        let taken = report.count(|op| span.contains(&op.sent) && is_put(op) && op.succeeded());
+        Line::new("Puts are taken again once there is room", taken > 0, format!("{taken} puts"))
+    }
+}
+
 /// The very case that sync exists for: billing read a trip, a failover erased it, and only then was the sync sent.
 pub(super) fn a_charge_is_stopped(report: &Report) -> Line {
     let stopped: usize = report.record.shards.iter().map(|ops| charges_stopped(ops)).sum();

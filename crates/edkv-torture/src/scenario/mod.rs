@@ -37,7 +37,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 24] = [
+pub static ALL: [Scenario; 25] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("will", "Nodes are killed, and their executors tell the others", processes::will),
@@ -55,7 +55,8 @@ pub static ALL: [Scenario; 24] = [
     Scenario::new("empty-disk", "A node returns with an empty disk", disks::empty),
     Scenario::new("old-disk", "A node returns with an old copy of its disk", disks::old),
     Scenario::new("damaged-log", "A node returns with a damaged log", disks::damaged),
-    Scenario::new("full-disk", "A node's disk fills up", disks::full),
+    Scenario::new("full-disk", "A node's disk refuses a write for good", disks::full),
+    Scenario::new("filling-disk", "Another program fills one disk, and then all of them", disks::filling),
     Scenario::new("greedy", "Some clients ask for too much time and memory", greed::greedy).arranged(greed::for_greedy),
     Scenario::new("drain", "A node is added, another drained and refilled, and one removed", changes::drain)
         .arranged(changes::for_drain),

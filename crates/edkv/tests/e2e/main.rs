@@ -10,6 +10,7 @@ mod clocks;
 mod command_line;
 mod dev;
 mod disk;
+mod disk_space;
 mod executor;
 mod first_cluster;
 mod handovers;

@@ -1,0 +1,287 @@
+//! How the log lives within its disk: what to checkpoint, how much to reserve, and when to refuse or delay writes.
+//!
+//! Freeing space takes space, because a checkpoint is written before what it replaces is deleted. So everything here
+//! follows from three figures:
+//!
+//! - *needed*: the most extra space that checkpointing every group, one at a time and in any order, would take.
+//! - *spare*: the free and the reserved space, less what is needed. Every write uses some up.
+//! - *headroom*: what would be spare after those checkpoints. Only a change in the size of the data, or another
+//!   program, moves it. The difference between the two is *garbage*.
+//!
+//! | Condition | Response |
+//! |---|---|
+//! | Headroom is less than a snapshot of the largest group, plus a margin | The host refuses writes that add data |
+//! | The log passes a third of the headroom | Checkpoints at an even pace, sooner than usual |
+//! | Garbage passes half of the headroom | No file is kept for recycling |
+//! | Garbage passes two thirds of it | Every group is checkpointed |
+//! | Garbage passes three quarters of it, and under half of the margin is spare | The host delays all writes until it does not |
+//!
+//! There is no I/O here. All sizes scale with [`Options::segment_bytes`], so that a simulator can use small ones.
+
+use crate::reserve::Measurement;
+use crate::{Group, Options, Position};
+
+/// How large a checkpoint of a group would be now. The host knows, and must not guess too low.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StateSize {
+    /// The part that lasts.
+    pub data: u64,
+    /// What it would hold besides only because some writes are not committed yet.
+    pub uncommitted: u64,
+    /// Whether a snapshot is arriving in its records, so that it cannot take a checkpoint.
+    pub is_receiving: bool,
+}
+
+/// What [`Log::review_space`](crate::Log::review_space) found, and what the host should do.
+#[derive(Clone, Debug, Default)]
+pub struct Space {
+    /// The file system's size.
+    pub total_bytes: u64,
+    /// Its free space.
+    pub free_bytes: u64,
+    /// The segments and checkpoints.
+    pub used_bytes: u64,
+    /// The reserve, as far as those may use it.
+    pub reserved_bytes: u64,
+    /// By how much the data may still grow. At 0, the host should take only writes that delete.
+    pub growth_bytes: u64,
+    /// The host should delay all writes while those that it has taken and not yet flushed come to this much.
+    pub credit_bytes: u64,
+    /// The most that other hosts should have on its way here, since they hear late that there is no more room.
+    pub in_flight_bytes: u64,
+    /// The groups that should begin a checkpoint now, in this order.
+    pub checkpoints_due: Vec<Group>,
+    /// The groups that should give up the snapshot that they are receiving.
+    pub snapshots_to_abandon: Vec<Group>,
+}
+
+/// What the log itself should do until the next review.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    /// The size at which a segment is full.
+    pub(crate) segment_bytes: u64,
+    /// Whether to delete old files at once, and to close a full segment without waiting for another write.
+    pub(crate) is_trimming: bool,
+    /// An old checkpoint that is larger is not worth recycling.
+    pub(crate) max_recycled_checkpoint: u64,
+    /// The size to give the reserve, if that should change.
+    pub(crate) new_reserve: Option<u64>,
+}
+
+impl Limits {
+    pub(crate) fn usual(options: Options) -> Limits {
+        let segment_bytes = options.segment_bytes;
+        Limits { segment_bytes, is_trimming: false, max_recycled_checkpoint: u64::MAX, new_reserve: None }
+    }
+}
+
+/// One group, as the log and the host know it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct GroupUse {
+    pub(crate) group: Group,
+    pub(crate) size: StateSize,
+    /// The size of its checkpoint.
+    pub(crate) checkpoint: u64,
+    /// Its first record since then.
+    pub(crate) first_record: Option<Position>,
+    /// How much has been written of its next checkpoint, if that has begun.
+    pub(crate) written: Option<u64>,
+    /// Whether it could begin one.
+    pub(crate) may_begin: bool,
+}
+
+impl GroupUse {
+    fn next_checkpoint(&self) -> u64 {
+        self.size.data + self.size.uncommitted
+    }
+
+    /// What a checkpoint would free by being smaller than the last. The slack keeps a low guess from causing a loop.
+    fn shrinkage(&self) -> u64 {
+        self.checkpoint.saturating_sub(self.next_checkpoint() + self.next_checkpoint() / 8)
+    }
+}
+
+fn needed<'a>(groups: impl Iterator<Item = &'a GroupUse> + Clone) -> u64 {
+    let growth: u64 = groups.clone().map(|it| it.size.data.saturating_sub(it.checkpoint)).sum();
+    growth + groups.map(|it| it.size.data.min(it.checkpoint)).max().unwrap_or(0)
+}
+
+/// The figures of one review.
+pub(crate) struct Review<'a> {
+    groups: &'a [GroupUse],
+    measured: Measurement,
+    segment: u64,
+    is_idle: bool,
+    /// The size of all the data, and of the largest group's.
+    data: u64,
+    largest: u64,
+    /// The free and the reserved space, and what unfinished checkpoints have taken.
+    room: u64,
+    /// Covers the writes that are on their way when the host is told to refuse them.
+    margin: u64,
+    headroom: u64,
+    spare: u64,
+    garbage: u64,
+}
+
+impl<'a> Review<'a> {
+    pub(crate) fn new(groups: &'a [GroupUse], measured: Measurement, options: Options, is_idle: bool) -> Self {
+        let data = groups.iter().map(|it| it.size.data).sum();
+        let largest = groups.iter().map(|it| it.size.data).max().unwrap_or(0);
+        let available = measured.capacity.free + measured.reserved;
+        let (room, needed) =
+            (available + groups.iter().filter_map(|it| it.written).sum::<u64>(), needed(groups.iter()));
+        let ours = available + measured.used;
+        Review {
+            groups,
+            measured,
+            segment: options.segment_bytes,
+            is_idle,
+            data,
+            largest,
+            room,
+            margin: (measured.capacity.total / 8).min(16 * options.segment_bytes),
+            headroom: ours.saturating_sub(data + largest),
+            spare: room.saturating_sub(needed),
+            garbage: (ours + needed).saturating_sub(room + data + largest),
+        }
+    }
+
+    /// The budget for the log, given what the options allow.
+    pub(crate) fn log_budget(&self, usual: impl FnOnce(u64) -> u64) -> u64 {
+        let checkpoints = self.groups.iter().map(|it| it.checkpoint.min(it.size.data)).sum();
+        usual(checkpoints).min((self.headroom / 3).max(self.least_garbage()))
+    }
+
+    /// `paced` are the groups that are due by the log's budget. `can_delete` says that some files need no further
+    /// checkpoint to go.
+    pub(crate) fn decide(&self, paced: Vec<Group>, can_delete: bool) -> (Space, Limits) {
+        let (is_stuck, limits) = (self.is_stuck(), self.limits());
+        let is_deleting = can_delete && limits.is_trimming;
+        let checkpoints_due = self.checkpoints_due(paced, is_stuck);
+        let is_freeing =
+            is_deleting || !checkpoints_due.is_empty() || self.groups.iter().any(|it| it.written.is_some());
+        let low_water = (self.headroom / 4).min(self.margin / 2);
+        let credit_bytes = match self.spare.saturating_sub(low_water) {
+            0 if is_freeing => 0,
+            // A byte of new data takes one in the log and one in the next checkpoint, and a review may be a flush late.
+            spare => (spare / 4).min(self.most_credit()).max(self.least_garbage()),
+        };
+        let space = Space {
+            total_bytes: self.measured.capacity.total,
+            free_bytes: self.measured.capacity.free,
+            used_bytes: self.measured.used,
+            reserved_bytes: self.measured.reserved,
+            growth_bytes: if is_stuck && !is_deleting { 0 } else { self.growth() },
+            credit_bytes,
+            in_flight_bytes: (self.growth() + self.margin / 2) / 4,
+            checkpoints_due,
+            snapshots_to_abandon: self.snapshots_to_abandon(low_water),
+        };
+        (space, limits)
+    }
+
+    /// Supposes that the groups go on growing in proportion.
+    fn growth(&self) -> u64 {
+        let left = self.headroom.saturating_sub(self.largest + self.margin);
+        (u128::from(left) * u128::from(self.data + 1)).div_ceil(u128::from(self.data + 1 + 2 * self.largest)) as u64
+    }
+
+    /// Another program may take all the free space at any moment. What has been acknowledged by then should fit in the
+    /// reserve, and leave room for deletes. A node with little data reserves less than a burst needs, and takes the risk.
+    fn most_credit(&self) -> u64 {
+        (self.measured.reserved / 2).max(2 * self.segment)
+    }
+
+    /// Less than this is not worth a checkpoint, however full the disk.
+    fn least_garbage(&self) -> u64 {
+        (self.segment / 64).max(1)
+    }
+
+    fn has_garbage_over(&self, numerator: u64, denominator: u64) -> bool {
+        self.garbage > (self.headroom / denominator * numerator).max(self.least_garbage())
+    }
+
+    /// How far the files may outgrow the data when there is no reason for them to.
+    fn tolerance(&self) -> u64 {
+        self.data / 2 + self.segment / 4
+    }
+
+    fn is_idle_and_wasteful(&self) -> bool {
+        self.is_idle && self.measured.used > self.data + self.tolerance()
+    }
+
+    /// The groups whose checkpoints would free space by themselves, smallest first.
+    fn shrunken(&self) -> Vec<&GroupUse> {
+        let mut shrunken: Vec<_> = self.groups.iter().filter(|it| it.shrinkage() > 0).collect();
+        shrunken.sort_by_key(|it| it.size.data);
+        shrunken
+    }
+
+    /// Whether there is too little room to free the log until some data are deleted.
+    fn is_stuck(&self) -> bool {
+        let room = self
+            .shrunken()
+            .iter()
+            .try_fold(self.room, |room, it| (it.size.data <= room).then(|| room + it.checkpoint - it.size.data));
+        let others = self.groups.iter().filter(|it| it.shrinkage() == 0 && it.first_record.is_some());
+        room.is_none_or(|room| room < needed(others))
+    }
+
+    fn checkpoints_due(&self, paced: Vec<Group>, is_stuck: bool) -> Vec<Group> {
+        let wants_all = self.has_garbage_over(2, 3) || self.is_idle_and_wasteful();
+        let mut extra = self.shrunken();
+        let shrinkage: u64 = extra.iter().map(|it| it.shrinkage()).sum();
+        if !wants_all && !self.has_garbage_over(1, 2) && shrinkage <= self.tolerance() {
+            extra.clear();
+        }
+        let mut dirty: Vec<_> = self.groups.iter().filter(|it| it.first_record.is_some() && !is_stuck).collect();
+        dirty.sort_by_key(|it| it.first_record);
+        extra.extend(dirty.iter().filter(|it| wants_all && it.shrinkage() == 0));
+        extra.retain(|it| it.may_begin && it.written.is_none());
+
+        // Old files are deleted only after the whole list, so it should be short, and must fit beside the log's credit.
+        let under_way = self.groups.iter().filter(|it| it.written.is_some()).map(|it| it.size.data);
+        let (mut total, mut due) = (under_way.sum::<u64>(), Vec::new());
+        let paced = dirty.into_iter().filter(|it| it.may_begin && paced.contains(&it.group));
+        let candidates =
+            extra.into_iter().map(|it| (it, self.largest + self.segment)).chain(paced.map(|it| (it, u64::MAX)));
+        for (it, most) in candidates {
+            if total + it.size.data <= (self.room - self.spare / 2).min(most) && !due.contains(&it.group) {
+                total += it.size.data;
+                due.push(it.group);
+            }
+        }
+        due
+    }
+
+    /// Snapshots that do not fit together arrive one at a time. The one that is furthest along goes on the longest.
+    fn snapshots_to_abandon(&self, low_water: u64) -> Vec<Group> {
+        let mut receiving: Vec<_> = self.groups.iter().filter(|it| it.size.is_receiving).collect();
+        receiving.sort_by_key(|it| std::cmp::Reverse(it.size.data));
+        let kept = match self.spare {
+            spare if spare <= low_water => 0,
+            spare if spare <= 2 * low_water => 1,
+            _ => usize::MAX,
+        };
+        receiving.iter().skip(kept).map(|it| it.group).collect()
+    }
+
+    fn limits(&self) -> Limits {
+        let mut segment_bytes = self.segment.min((self.headroom / 12).max(self.least_garbage() / 4));
+        if self.is_idle_and_wasteful() {
+            segment_bytes = segment_bytes.min(self.segment / 16);
+        }
+        // Beyond what checkpoints need, the reserve has room for the deletes that come before them.
+        let for_deletes = (self.segment / 4 + self.measured.used / 2).min(2 * self.segment).min(self.margin);
+        let written = self.room - self.measured.capacity.free - self.measured.reserved;
+        let wanted = needed(self.groups.iter()).saturating_sub(written) + for_deletes;
+        let is_right = (wanted..=(wanted + written) * 3 / 2).contains(&self.measured.reserved);
+        Limits {
+            segment_bytes: segment_bytes.max(1),
+            is_trimming: self.has_garbage_over(1, 2) || self.is_idle_and_wasteful(),
+            max_recycled_checkpoint: self.largest + self.largest / 2,
+            new_reserve: (!is_right || self.measured.was_refused).then_some(wanted + wanted / 8),
+        }
+    }
+}

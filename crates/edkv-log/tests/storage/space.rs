@@ -1,0 +1,260 @@
+//! A host that obeys the review of the space never runs out of it, whoever else fills the disk.
+
+use std::sync::Arc;
+
+use edkv_log::{Batch, Disk, Error, Group, Log, MemDisk, Options, Space, StateSize, Witness, open};
+use fastrand::Rng;
+
+use crate::rig::{Rig, Step, owner, replay};
+
+/// The defaults, divided by 256.
+const SEGMENT: u64 = 64 << 10;
+const OPTIONS: Options = Options { segment_bytes: SEGMENT, min_log_bytes: 4 * SEGMENT };
+const VALUE: u64 = 500;
+const DELETE: usize = 12;
+const OVERHEAD: u64 = 100;
+
+/// Each group's state is a number of values. A record's first byte says whether it adds one, removes one or neither.
+struct Host {
+    disk: MemDisk,
+    tmpfs: MemDisk,
+    log: Log,
+    values: Vec<u64>,
+    space: Space,
+    rng: Rng,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Write {
+    Delete,
+    Overwrite,
+    Add,
+}
+
+impl Host {
+    fn new(groups: usize, capacity: Option<u64>, seed: u64) -> Host {
+        let (disk, tmpfs) = (MemDisk::new(), MemDisk::new());
+        disk.set_capacity(capacity);
+        let (log, _) = open(Arc::new(disk.clone()), Witness::on(&tmpfs), &owner(), OPTIONS, seed).unwrap();
+        let mut host =
+            Host { disk, tmpfs, log, values: vec![0; groups], space: Space::default(), rng: Rng::with_seed(seed) };
+        host.settle(false);
+        host
+    }
+
+    fn live(&self) -> u64 {
+        self.values.iter().sum::<u64>() * VALUE
+    }
+
+    fn review(&mut self, is_idle: bool) {
+        let size = |group: Group| {
+            Some(StateSize { data: self.values[group as usize] * VALUE + OVERHEAD, ..StateSize::default() })
+        };
+        self.space = self.log.review_space(size, is_idle).unwrap().unwrap();
+    }
+
+    /// Does one round of the background work.
+    fn work(&mut self, is_idle: bool) {
+        self.review(is_idle);
+        self.log.chores().into_iter().for_each(|chores| chores.run().unwrap());
+        self.log.write([]).unwrap();
+        for group in self.space.checkpoints_due.clone() {
+            let (mut batch, id) = (Batch::new(), self.rng.u64(..));
+            batch.begin_checkpoint(group, id);
+            let mut writer = self.log.checkpoints().create(group, id).unwrap();
+            writer.write(&vec![0; (self.values[group as usize] * VALUE) as usize]).unwrap();
+            batch.finish_checkpoint(group, id, writer.finish().unwrap());
+            self.log.write([&batch]).unwrap();
+        }
+    }
+
+    fn settle(&mut self, is_idle: bool) {
+        (0..20 + self.values.len()).for_each(|_| self.work(is_idle));
+        assert_eq!(self.space.checkpoints_due, [], "checkpoints go on for ever");
+    }
+
+    /// Returns whether the write was taken. The background work is mostly late, unless writes are paused.
+    fn write(&mut self, write: Write) -> bool {
+        self.review(false);
+        for round in 0.. {
+            assert!(round < 100, "writes stay paused: {:?}", self.space);
+            if self.space.credit_bytes > 0 && self.rng.u8(..10) > 0 {
+                break;
+            }
+            self.work(false);
+            self.review(false);
+        }
+        let groups = (0..self.values.len()).filter(|&group| write == Write::Add || self.values[group] > 0);
+        let group = self.rng.choice(groups.collect::<Vec<_>>());
+        let Some(group) = group.filter(|_| write == Write::Delete || self.space.growth_bytes > 0) else { return false };
+        let mut batch = Batch::new();
+        let length = if write == Write::Delete { DELETE } else { VALUE as usize };
+        batch.record(group as Group, |bytes| bytes.extend(vec![write as u8; length]));
+        self.log.write([&batch]).unwrap();
+        self.values[group] = self.values[group] + write as u64 - 1;
+        true
+    }
+
+    fn restart(&mut self) {
+        self.disk.power_loss(self.rng.u64(..));
+        let entropy = self.rng.u64(..);
+        let (log, recovered) =
+            open(Arc::new(self.disk.clone()), Witness::on(&self.tmpfs), &owner(), OPTIONS, entropy).unwrap();
+        assert_eq!(recovered.loss, None, "{}", recovered.finding);
+        let state = replay(&recovered);
+        for (group, &values) in self.values.iter().enumerate() {
+            let items = state.get(&(group as Group)).into_iter().flatten();
+            let count = |item: &Vec<u8>| match item.first() {
+                Some(0) if item.len() == DELETE => -1,
+                Some(0) | None => item.len() as i64 / VALUE as i64,
+                Some(&write) => i64::from(write) - 1,
+            };
+            assert_eq!(items.map(count).sum::<i64>(), values as i64);
+        }
+        self.log = log;
+    }
+
+    /// Another program takes all that is free.
+    fn take_free_space(&self) {
+        self.disk.set_capacity(Some(self.disk.used()));
+    }
+}
+
+fn each_layout(test: impl Fn(usize, u64, u64)) {
+    for (seed, (groups, segments)) in [(1, 4), (1, 40), (3, 8), (8, 4), (8, 30), (40, 16)].into_iter().enumerate() {
+        println!("{groups} groups on a disk of {segments} segments");
+        test(groups, segments * SEGMENT, seed as u64);
+    }
+}
+
+#[test]
+fn growth_is_refused_in_time_and_deletes_give_the_disk_back() {
+    each_layout(|groups, capacity, seed| {
+        let mut host = Host::new(groups, Some(capacity), seed);
+        for _ in 0..2 {
+            while host.write(Write::Add) {}
+            let largest = host.values.iter().max().unwrap() * VALUE;
+            assert!(host.live() + 2 * largest > capacity * 3 / 4, "refused at {} of {capacity}", host.live());
+            host.restart();
+            while host.write(Write::Delete) {}
+            host.settle(true);
+            assert!(host.disk.used() < SEGMENT, "{} bytes are in use, for no data", host.disk.used());
+        }
+    });
+}
+
+#[test]
+fn overwrites_are_never_refused_on_a_disk_that_the_data_fit() {
+    each_layout(|groups, capacity, seed| {
+        let mut host = Host::new(groups, Some(capacity), seed);
+        while host.space.growth_bytes > capacity / 32 {
+            assert!(host.write(Write::Add));
+        }
+        (0..5 * capacity / VALUE).for_each(|_| assert!(host.write(Write::Overwrite), "{:?}", host.space));
+        host.restart();
+    });
+}
+
+#[test]
+fn a_disk_that_another_program_has_filled_still_starts_and_takes_every_delete() {
+    each_layout(|groups, size, seed| {
+        let mut host = Host::new(groups, Some(1000 * SEGMENT), seed);
+        (0..size / VALUE).for_each(|_| assert!(host.write(Write::Add)));
+        host.settle(false);
+        for _ in 0..3 {
+            host.take_free_space();
+            host.restart();
+        }
+        host.take_free_space();
+        while host.write(Write::Delete) {}
+        assert_eq!(host.live(), 0);
+        host.restart();
+        host.disk.set_capacity(Some(1000 * SEGMENT));
+        assert!(host.write(Write::Add));
+    });
+}
+
+#[test]
+fn on_an_ample_disk_the_files_follow_the_live_data() {
+    each_layout(|groups, size, seed| {
+        let mut host = Host::new(groups, None, seed);
+        (0..size / VALUE).for_each(|_| assert!(host.write(Write::Add)));
+        for kept in [size, size / 2, size / 10, 0] {
+            while host.live() > kept {
+                host.write(Write::Delete);
+            }
+            (0..3 * size / VALUE).for_each(|_| _ = host.write(Write::Overwrite));
+            let (live, largest) = (host.live(), host.values.iter().max().unwrap() * VALUE);
+            host.settle(false);
+            assert!(host.space.used_bytes < live * 7 / 2 + 6 * largest + 13 * SEGMENT, "{:?} for {live}", host.space);
+            host.settle(true);
+            assert!(host.space.used_bytes < live * 3 / 2 + SEGMENT / 2, "{:?} for {live}", host.space);
+        }
+    });
+}
+
+#[test]
+fn a_segment_that_one_frame_has_filled_is_freed_too() {
+    let mut host = Host::new(1, None, 1);
+    for bytes in [SEGMENT / 2, SEGMENT / 2, SEGMENT / 2] {
+        let mut batch = Batch::new();
+        batch.record(0, |record| record.extend(vec![Write::Overwrite as u8; bytes as usize]));
+        host.log.write([&batch]).unwrap();
+        host.settle(false);
+    }
+    host.settle(true);
+    assert!(host.space.used_bytes < SEGMENT / 4, "{:?}", host.space);
+}
+
+#[test]
+fn a_write_that_finds_no_room_is_not_confirmed_and_can_be_repeated() {
+    for (free, is_crash) in (0..700).step_by(7).flat_map(|free| [(free, false), (free, true)]) {
+        let mut rig = Rig::after(&[Step::Record(0, 150), Step::Flush, Step::Chores]);
+        let mut batch = Batch::new();
+        batch.record(7, |bytes| bytes.extend([1; 700]));
+        rig.disk.set_capacity(Some(rig.disk.used() + free));
+        (0..2).for_each(|_| assert!(rig.log().write([&batch]).unwrap_err().is_disk_full()));
+        rig.disk.set_capacity(None);
+        if is_crash {
+            rig.disk.power_loss(free);
+        } else {
+            rig.log().write([&batch]).unwrap();
+            rig.flushed.insert(7, vec![vec![1; 700]]);
+            rig.written = rig.flushed.clone();
+            (0..10).for_each(|_| rig.put());
+        }
+        rig.steps(&[Step::Restart]);
+    }
+}
+
+#[test]
+fn a_flush_that_fails_for_want_of_space_is_final() {
+    let mut host = Host::new(1, None, 1);
+    let mut batch = Batch::new();
+    batch.record(0, |bytes| bytes.push(1));
+    host.disk.set_failing_flushes(true);
+    assert!(!host.log.write([&batch]).unwrap_err().is_disk_full());
+    assert!(!host.log.checkpoints().create(0, 1).unwrap().finish().unwrap_err().is_disk_full());
+    host.disk.set_failing_flushes(false);
+    assert!(matches!(host.log.write([&batch]), Err(Error::Poisoned)));
+}
+
+#[test]
+fn a_checkpoint_that_finds_no_room_leaves_nothing_and_is_asked_for_again() {
+    let mut host = Host::new(1, None, 1);
+    let mut batch = Batch::new();
+    batch.record(0, |bytes| bytes.extend(vec![Write::Overwrite as u8; SEGMENT as usize]));
+    batch.begin_checkpoint(0, 1);
+    host.log.write([&batch]).unwrap();
+    host.take_free_space();
+    let mut writer = host.log.checkpoints().create(0, 1).unwrap();
+    writer.write(&vec![0; SEGMENT as usize]).unwrap();
+    assert!(writer.finish().unwrap_err().is_disk_full());
+    assert!(!host.disk.list().unwrap().iter().any(|name| name.starts_with("checkpoint")));
+
+    batch.clear();
+    batch.abandon_checkpoint(0, 1);
+    host.log.write([&batch]).unwrap();
+    host.review(true);
+    assert_eq!(host.space.checkpoints_due, [0]);
+}

@@ -1,0 +1,202 @@
+//! Small disks, and disks that another program fills. No node may exit, and none needs an operator afterwards.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use edkv_cluster::Window;
+use edkv_lab::{Cluster, DiskFile, Flushes, Node, Options, wait_for};
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::Reply;
+
+use crate::support::{Records, Router, led_by_a0, ok, single, start, wait_until};
+
+const MIB: u64 = 1 << 20;
+const SMALL_DISK: u64 = 64 * MIB;
+const LARGE_DISK: u64 = 1 << 40;
+
+fn on_small_disks(options: Options) -> Result<Cluster> {
+    let cluster = start(options)?;
+    cluster.nodes().iter().try_for_each(|node| node.set_disk_size(SMALL_DISK, 0))?;
+    Ok(cluster)
+}
+
+fn large(numbers: std::ops::Range<usize>) -> Records {
+    Records { numbers, ..Records::large(0) }
+}
+
+fn is_disk_full(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(ErrorReply::Other(text)) if text.starts_with("DISKFULL"))
+}
+
+/// Puts records until one is refused for the disk, and returns those before it, synced.
+fn fill(router: &mut Router) -> Result<Records> {
+    let marks = router.mark_all()?;
+    for (count, (key, value)) in large(0..2000).pairs().enumerate() {
+        let reply = router.call(&["SET", &key, &value])?;
+        if reply != ok() {
+            ensure!(is_disk_full(&reply), "{reply:?}");
+            return router.sync_from(&marks).map(|()| large(0..count));
+        }
+    }
+    bail!("twice the disk's size was taken")
+}
+
+fn delete(router: &mut Router, records: &Records) -> Result<()> {
+    let marks = router.mark_all()?;
+    for (key, _) in records.pairs() {
+        let reply = router.call(&["DEL", &key])?;
+        ensure!(matches!(reply, Reply::Int(_)), "{reply:?}");
+    }
+    router.sync_from(&marks)
+}
+
+fn wait_for_puts(router: &mut Router, is_taken: bool) -> Result<()> {
+    for (key, _) in router.mark_all()? {
+        wait_for(&format!("a put to be taken: {is_taken}"), || {
+            let reply = router.call(&["ED.SET", &key, "probe", "DURABLE"])?;
+            ensure!(if is_taken { !matches!(reply, Reply::Error(_)) } else { is_disk_full(&reply) }, "{reply:?}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+fn wait_until_nearly_empty(node: &Node) -> Result<()> {
+    wait_for("the disk to be given back", || {
+        let mebibytes = node.disk_bytes()? / MIB;
+        ensure!(mebibytes < 16, "{} has {mebibytes} MiB on disk", node.id());
+        Ok(())
+    })
+}
+
+#[test]
+fn small_disks_refuse_growth_restart_and_take_it_again_after_deletes() -> Result<()> {
+    let cluster = on_small_disks(led_by_a0())?;
+    let mut router = Router::new(&cluster);
+    for _ in 0..2 {
+        let records = fill(&mut router)?;
+        assert!(records.numbers.end > 450, "only {} values of 64 KiB fit", records.numbers.end);
+        cluster.kill_all();
+        cluster.nodes().iter().try_for_each(Node::start)?;
+        router.check(&records)?;
+        delete(&mut router, &records)?;
+        cluster.nodes().iter().try_for_each(wait_until_nearly_empty)?;
+        wait_for_puts(&mut router, true)?;
+    }
+    cluster.check_none_exited()
+}
+
+#[test]
+fn overwrites_of_many_times_a_small_disk_are_all_taken() -> Result<()> {
+    let cluster = on_small_disks(led_by_a0())?;
+    let mut router = Router::new(&cluster);
+    (1..=12).try_for_each(|version| router.save(&Records::large(version)))?;
+    router.check(&Records::large(12))?;
+    cluster.check_none_exited()
+}
+
+#[test]
+fn deletes_expiry_and_flushall_each_free_the_disk_of_a_node_that_then_goes_idle() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, mut router, records) = (cluster.node("a0"), Router::new(&cluster), large(0..1200));
+    for way in ["DEL", "PEXPIRE", "FLUSHALL"] {
+        router.save(&records)?;
+        match way {
+            "DEL" => delete(&mut router, &records)?,
+            "PEXPIRE" => records.pairs().try_for_each(|(key, _)| router.call(&[way, &key, "500"]).map(drop))?,
+            _ => assert_eq!(node.connect()?.call(&[way])?, ok()),
+        }
+        wait_until_nearly_empty(node).context(way)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_is_short_of_disk_shows_and_stops_growth_only_while_it_runs() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (follower, mut router) = (cluster.node("c0"), Router::new(&cluster));
+    follower.set_disk_size(SMALL_DISK, 0)?;
+    let records = fill(&mut router)?;
+    follower.set_disk_size(SMALL_DISK, 2 * MIB)?;
+    wait_for_puts(&mut router, false)?;
+
+    assert_eq!((follower.metric("edkv_disk_full")?, cluster.node("a0").metric("edkv_disk_full")?), (1.0, 0.0));
+    let status = cluster.tool(&["status"])?.output()?;
+    let printed = String::from_utf8(status.stdout)?;
+    assert!(!status.status.success() && printed.contains("On c0, the disk is too full"), "{printed}");
+    router.check(&records)?;
+
+    cluster.check_none_exited()?;
+    follower.kill();
+    wait_for_puts(&mut router, true)
+}
+
+#[test]
+fn disks_that_another_program_has_filled_start_serve_and_take_deletes() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (mut router, records) = (Router::new(&cluster), large(0..400));
+    router.save(&records)?;
+    for _ in 0..3 {
+        cluster.kill_all();
+        cluster.nodes().iter().try_for_each(|node| node.take_free_space(LARGE_DISK).and_then(|()| node.start()))?;
+        cluster.wait_ready()?;
+    }
+    wait_for_puts(&mut router, false)?;
+    router.check(&records)?;
+    delete(&mut router, &records)?;
+    cluster.nodes().iter().try_for_each(wait_until_nearly_empty)?;
+
+    cluster.nodes().iter().try_for_each(|node| node.set_disk_size(LARGE_DISK, 0))?;
+    wait_for_puts(&mut router, true)?;
+    cluster.check_none_exited()
+}
+
+#[test]
+fn a_write_that_even_the_reserve_cannot_take_waits_unconfirmed() -> Result<()> {
+    let window = Window { age: Duration::from_secs(600), ..Window::default() };
+    let cluster = start(Options { shards: 1, window, ..single() })?;
+    let (node, mut router, records) = (cluster.node("a0"), Router::new(&cluster), large(0..40));
+    router.save(&records)?;
+    let (marks, value) = (router.mark_all()?, "x".repeat(1 << 20));
+    let logged = || Ok::<_, anyhow::Error>(node.files(DiskFile::Log)?.last().context("no log")?.metadata()?.len());
+
+    // The second put is acknowledged while the first is being flushed. Then whatever the node frees is gone at once.
+    let before = logged()?;
+    node.set_flushes(Flushes::Hung)?;
+    assert_eq!(router.call(&["SET", "first", &value])?, ok());
+    wait_until("the first put to be written", || Ok(logged()? >= before + MIB))?;
+    assert_eq!(router.call(&["SET", "second", &value])?, ok());
+    node.set_disk_size(LARGE_DISK, LARGE_DISK)?;
+    node.set_flushes(Flushes::Normal)?;
+    wait_until("the reserve to be used up", || node.status().map(|it| it.disk.is_full && it.disk.reserved_bytes == 0))?;
+    let synced = node.connect()?.call(&["ED.SYNC", "second", &marks[0].1, "TIMEOUT", "1000"])?;
+    assert!(matches!(synced, Reply::Error(ErrorReply::Timeout(_))), "{synced:?}");
+    router.check(&records)?;
+
+    node.set_disk_size(LARGE_DISK, 0)?;
+    router.sync_from(&marks)?;
+    wait_for_puts(&mut router, true)?;
+    node.kill();
+    node.start()?;
+    assert_eq!(router.call(&["GET", "second"])?.as_bytes(), Some(value.as_bytes()));
+    Ok(())
+}
+
+#[test]
+fn snapshots_that_do_not_fit_are_given_up_and_arrive_once_they_do() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (follower, mut router) = (cluster.node("c0"), Router::new(&cluster));
+    router.save(&large(0..300))?;
+    follower.kill();
+    router.save(&large(300..1500))?;
+    follower.set_disk_size(SMALL_DISK, 0)?;
+    follower.start()?;
+    wait_until("the follower to be full", || Ok(follower.status()?.disk.is_full))?;
+
+    delete(&mut router, &large(300..1500))?;
+    cluster.wait_ready()?;
+    wait_for_puts(&mut router, true)?;
+    cluster.check_none_exited()?;
+    cluster.node("a0").kill();
+    router.check(&large(0..300))
+}
