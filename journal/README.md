@@ -85,7 +85,8 @@ Each page begins where the one before fell short.
 - [Where the placement lives](where-the-placement-lives.md): in one more replicated group, which no put needs.
 - [Settings, addresses and the lease have one home](one-home-for-settings.md): the placement, and the file only finds the cluster.
 - [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
-- [Refounding a shard](refounding-a-shard.md): a restore and a forced recovery both begin a new history, on one replica.
+- [Refounding a shard](refounding-a-shard.md): a restore and a forced recovery both begin a new history, on one replica. Its ranking by a clock, and the restore in place, are superseded by the next page.
+- [Fencing a recovery](fencing-a-recovery.md): a majority promises first, no clock ranks histories, and a failed command says what is pending.
 
 ## Clients and strangers
 

@@ -116,9 +116,8 @@ impl Local {
 
     /// See [`Replica::refound`](crate::Replica::refound). Its promises still bind it, because the old history's leader
     /// may be counting on them.
-    pub(crate) fn refound(&mut self, now: Time, term: Term) -> History {
-        let first = Position { term: term.max(self.term().next()), index: self.log.last().index.max(Index(1)) + 1 };
-        let history = History(self.random());
+    pub(crate) fn refound(&mut self, now: Time, history: History, term: Term) {
+        let first = Position { term: term.max(self.term()), index: self.log.last().index.max(Index(1)) + 1 };
         let ledger = Ledger::refounding(history, first, Roster::of_voters([self.id]));
         self.disk.install(ledger.clone(), Index(0));
         self.log = Log::after(ledger);
@@ -128,7 +127,10 @@ impl Local {
         (self.ending_loss, self.interregnum) = Default::default();
         self.outbox.clear();
         self.campaign_after(now);
-        history
+    }
+
+    pub(crate) fn clear_outbox(&mut self) {
+        self.outbox.clear();
     }
 
     // Promises and timers.

@@ -306,13 +306,27 @@ impl Replica {
 
 /// The last resort.
 impl Replica {
-    /// Leaves the group, and its log, for a new history of which this replica is the only member. That begins in `term`
+    /// Follows nobody and drops its unsent messages, in `term` if that is later than its own.
+    pub fn step_down(&mut self, now: Time, term: Term) {
+        self.role.stand_down(&mut self.local, now);
+        self.local.clear_outbox();
+        if term > self.term() {
+            self.local.enter_term(term);
+        }
+    }
+
+    /// Whether a leader may be relying on it not to vote: it has heard one within a lease, or has only just started.
+    pub fn is_bound(&self, now: Time) -> bool {
+        self.local.is_bound(now)
+    }
+
+    /// Leaves the group, and its log, for `history`, of which this replica is the only member. That begins in `term`
     /// or later, with whatever state the host now takes for committed; the next write installs it like a snapshot.
     ///
     /// Its first epoch serves nobody and will end cut, so that no sync of "all that ever was" can succeed.
-    pub fn refound(&mut self, now: Time, term: Term) -> History {
+    pub fn refound(&mut self, now: Time, history: History, term: Term) {
         self.role = Role::Follower(Follower::default());
-        self.local.refound(now, term)
+        self.local.refound(now, history, term);
     }
 }
 

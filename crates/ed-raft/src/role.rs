@@ -169,7 +169,7 @@ impl Role {
 
     /// Becomes a follower of nobody. A leader thereby releases its term, if only to itself: should it win the next
     /// one, its epoch will have ended whole.
-    fn stand_down(&mut self, local: &mut Local, now: Time) {
+    pub(crate) fn stand_down(&mut self, local: &mut Local, now: Time) {
         if let Self::Leader(leader) = self {
             if let Some(probation) = leader.probation(local, now) {
                 local.begin_probation(probation);

@@ -10,9 +10,24 @@ use crate::{Node, Placement, RemovedNode, Settings, ShardPlacement};
 /// No cluster ever gets this far, so there is always room for the next version.
 const UNREACHABLE_VERSION: u64 = 1 << 62;
 
+/// A version's lowest bits count changes. The next are random, and the rest are the generation of the registry's history.
+const CHANGE_BITS: u32 = 24;
+const RANDOM_BITS: u32 = 12;
+
+/// What brings an earlier version up to date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update(Contents);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Contents {
+    Changes(Changes),
+    /// For a version from before a recovery of the registry, which may have changes that this one never had.
+    Whole(Placement),
+}
+
 /// All that changed after version `since`, as it stands at `version`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Update {
+struct Changes {
     since: u64,
     version: u64,
     pace: u32,
@@ -23,10 +38,40 @@ pub struct Update {
 }
 
 impl Placement {
+    /// How many generations fit in a version.
+    pub const GENERATIONS: u64 = UNREACHABLE_VERSION >> (CHANGE_BITS + RANDOM_BITS);
+
+    /// The generation of the last recovery of the registry, or zero.
+    pub fn generation(&self) -> u64 {
+        self.version >> (CHANGE_BITS + RANDOM_BITS)
+    }
+
+    /// The first version after a recovery of the registry, unless this is later. It outranks whatever a node that was out
+    /// of reach has had from the old history. `random` tells apart two recoveries that knew nothing of each other.
+    pub fn recovered_in(&self, generation: u64, random: u64) -> Option<Self> {
+        let version = ((generation << RANDOM_BITS) | (random % (1 << RANDOM_BITS))) << CHANGE_BITS;
+        let mut next = (generation > self.generation()).then(|| Self { version, ..self.clone() })?;
+        next.shards.iter_mut().chain([&mut next.registry]).for_each(|placed| placed.revision = version);
+        Some(next)
+    }
+
+    /// `later`, unless that is no news, or impossible, or of another cluster.
+    pub fn replaced_by(&self, later: Self) -> Option<Self> {
+        let is_ours = later.cluster_id == self.cluster_id && later.shards.len() == self.shards.len();
+        (is_ours && later.version > self.version && later.is_possible()).then_some(later)
+    }
+
     /// What a node that has version `since` lacks, if anything.
     pub fn since(&self, since: u64) -> Option<Update> {
+        let is_same_history = since >> CHANGE_BITS == self.version >> CHANGE_BITS;
+        let contents =
+            || if is_same_history { Contents::Changes(self.changes(since)) } else { Contents::Whole(self.clone()) };
+        (self.version > since).then(|| Update(contents()))
+    }
+
+    fn changes(&self, since: u64) -> Changes {
         let groups = self.groups().filter(|(_, placed)| placed.revision > since);
-        (self.version > since).then(|| Update {
+        Changes {
             since,
             version: self.version,
             pace: self.pace,
@@ -34,11 +79,15 @@ impl Placement {
             nodes: self.nodes.iter().filter(|node| node.revision > since).cloned().collect(),
             removed: self.removed.iter().filter(|node| node.revision > since).cloned().collect(),
             groups: groups.map(|(number, placed)| (number, placed.clone())).collect(),
-        })
+        }
     }
 
     /// The version that `update` leads to, unless that is no news, or impossible, or it starts from a later one than this.
-    pub fn updated(&self, update: Update) -> Option<Self> {
+    pub fn updated(&self, Update(contents): Update) -> Option<Self> {
+        let update = match contents {
+            Contents::Whole(later) => return self.replaced_by(later),
+            Contents::Changes(changes) => changes,
+        };
         if !(update.since..update.version).contains(&self.version) {
             return None;
         }

@@ -39,6 +39,7 @@ mod node;
 mod pacing;
 pub mod peers;
 pub mod placing;
+pub mod recovery;
 mod security;
 mod serve;
 mod session;

@@ -11,11 +11,11 @@ use ed_raft::Boot;
 use edkv_cluster::Placement;
 use edkv_log::{Recovered, Reserve};
 
-use crate::backup;
 use crate::bootstrap::save_placement;
 use crate::node::Node;
 use crate::placing::{self, Planning};
-use crate::shard::{RecoveryError, Shard};
+use crate::shard::RecoveryError;
+use crate::{backup, clock};
 
 /// How often it has the replicas tended while the placement stays the same.
 const TEND_EVERY: Duration = Duration::from_millis(250);
@@ -92,7 +92,7 @@ impl Steward {
                     tokio::task::spawn_blocking(move || backup::save(remains, &node.placement(), &data)).await??;
                 tracing::warn!(shard = group, "the shard has a new history; the old keys are in {}", file.display());
             }
-            self.node.with_shard(group, Shard::give_way);
+            self.node.with_shard(group, |shard| shard.give_way(clock::now()));
         }
         Ok(())
     }

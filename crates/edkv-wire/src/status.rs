@@ -128,8 +128,14 @@ pub struct ReplicaStatus {
     pub voters: Vec<String>,
     /// Its history, as in a receipt, once it knows of a commit.
     pub history: Option<String>,
-    /// The term in which a recovery or a restore began that history, if one did.
+    /// The generation of the recovery that began that history, if one did. It is the history's first term.
     pub refounded_in: Option<u64>,
+    /// It accepts no further recovery of this generation or an earlier one.
+    pub promised: u64,
+    /// Whether it has promised itself to a recovery's history, which has not reached it yet.
+    pub fenced: bool,
+    /// Whether it holds a recovery's history, which has too few voters to serve yet.
+    pub recovering: bool,
     /// The term of the last entry in its log.
     pub last_term: u64,
     /// The index of that entry.

@@ -16,7 +16,7 @@ use crate::text::{print, table};
 pub(crate) struct Args {
     /// The data directory. If its node is running, files that come and go may look like damage
     data: PathBuf,
-    /// Also write all that each shard holds, durable or not, to this new directory, for `edkv restore`
+    /// Also write all that each shard holds, durable or not, to this new directory, as a backup
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,
     /// Print one JSON object, which lists the files too

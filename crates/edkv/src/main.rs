@@ -68,8 +68,6 @@ enum Command {
     Config(config::Args),
     /// Copy every shard's durable state to a directory, while the cluster serves
     Backup(salvage::backup::Args),
-    /// Put a backup in the place of what a cluster holds
-    Restore(salvage::restore::Args),
     /// Force shards that have lost their quorum for good to go on. This may lose synced puts
     Recover(salvage::recover::Args),
     /// Show what a stopped node's data directory holds
@@ -110,7 +108,6 @@ fn main() -> ExitCode {
         Command::Home(args) => node::home(args),
         Command::Config(args) => config::run(args),
         Command::Backup(args) => salvage::backup::run(args),
-        Command::Restore(args) => salvage::restore::run(args),
         Command::Recover(args) => salvage::recover::run(args),
         Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => completions(shell),

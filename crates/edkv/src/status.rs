@@ -38,9 +38,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &survey)).collect();
         let serving = shards.iter().filter(|shard| shard.leader.is_some()).count();
         let ready = nodes.iter().filter(|node| node.is_ready()).count();
+        let pending = survey.pending_recoveries();
         let is_whole = survey.leader(survey.shards).is_some() && shards.iter().all(|shard| shard.is_whole(&survey));
         let has_room = !nodes.iter().any(Node::is_disk_full);
-        let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room) {
+        let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room && pending.is_empty()) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
             (false, _) => (Exit::Unavailable, "unavailable"),
@@ -59,7 +60,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         parts.extend(args.shards.then(|| shard_table(&shards)));
         parts.extend((!problems.is_empty()).then(|| problems.join("\n")));
         let json =
-            json!({ "cluster": cluster, "cluster_id": survey.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "problems": problems });
+            json!({ "cluster": cluster, "cluster_id": survey.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "problems": problems });
         Ok(Report { exit, text: line(parts.join("\n\n")), advice: String::new(), json })
     })
 }

@@ -5,17 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edkv_client::{Client, NodeInfo};
+use edkv_node::recovery::{Outlook, is_pending};
 use edkv_wire::status::{DiskStatus, NodeStatus, ReplicaStatus};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::text::gather;
+use crate::text::{gather, group_names};
 
 /// How many nodes are asked at once: well within the usual limit of 1,024 open files.
-const MAX_ASKING: usize = 128;
+pub(crate) const MAX_ASKING: usize = 128;
 /// A node that takes longer than this to describe itself counts as down.
-const NODE_PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const NODE_PATIENCE: Duration = Duration::from_secs(2);
 /// NTP keeps clocks far closer than this. The alert `EdkvClockSkew` has the same bound.
 const NOTABLE_SKEW_MS: u64 = 1000;
 
@@ -44,23 +45,6 @@ pub(crate) struct Node {
 pub(crate) struct Replica<'a> {
     pub(crate) node: &'a NodeInfo,
     pub(crate) state: &'a ReplicaStatus,
-}
-
-/// Whether a group can go on without an operator.
-#[derive(PartialEq, Eq)]
-pub(crate) enum Outlook {
-    /// It has a leader.
-    Led,
-    /// It has one, but the replicas that answered make no quorum. Unless others answer that leader, it will step down.
-    Lapsing,
-    /// The replicas that answered make a quorum.
-    Electing,
-    /// They do not. These voters are missing.
-    Waiting(Vec<String>),
-    /// These voters are missing, and those that answered hold nothing, as at a first start.
-    Blank(Vec<String>),
-    /// Half or more of its disks are known to have lost data.
-    DisksLost,
 }
 
 impl Survey {
@@ -115,11 +99,6 @@ impl Survey {
         self.any_status().and_then(|status| status.cluster_id.as_deref()).unwrap_or_default()
     }
 
-    /// How many replicas each group should have.
-    pub(crate) fn copies(&self) -> usize {
-        self.any_status().map_or(1, |status| status.copies)
-    }
-
     pub(crate) fn replicas(&self, group: u32) -> impl Iterator<Item = Replica<'_>> {
         let nodes = self.holders.get(group as usize).into_iter().flatten().map(|&place| &self.nodes[place]);
         nodes.filter_map(move |node| {
@@ -132,39 +111,17 @@ impl Survey {
         self.replicas(group).filter(|replica| replica.state.serving).max_by_key(|replica| replica.state.epoch)
     }
 
-    /// The replica of the latest history whose log goes furthest.
-    pub(crate) fn best(&self, group: u32) -> Option<Replica<'_>> {
-        self.replicas(group).max_by_key(|Replica { state, .. }| {
-            (state.refounded_in, state.last_term, state.last_index, state.commit_index, state.is_home)
-        })
+    fn outlook(&self, group: u32) -> Outlook {
+        // A node that waits to join has lost whatever it held.
+        let lost = ReplicaStatus { has_forgotten: true, ..ReplicaStatus::default() };
+        let waiting = self.nodes.iter().filter(|node| node.status.as_ref().is_some_and(|it| it.cluster_id.is_none()));
+        let replicas = self.replicas(group).map(|replica| (replica.node.id.as_str(), replica.state));
+        Outlook::of(&replicas.chain(waiting.map(|node| (node.info.id.as_str(), &lost))).collect::<Vec<_>>())
     }
 
-    pub(crate) fn outlook(&self, group: u32) -> Outlook {
-        let Some(Replica { state: best, .. }) = self.best(group) else { return Outlook::Waiting(Vec::new()) };
-        let shares_history =
-            |replica: &Replica| replica.state.history.is_none() || replica.state.history == best.history;
-        let voters: Vec<_> =
-            self.replicas(group).filter(|it| shares_history(it) && best.voters.contains(&it.node.id)).collect();
-        let count = |is: fn(&ReplicaStatus) -> bool| voters.iter().filter(|voter| is(voter.state)).count();
-        let mut missing = best.voters.clone();
-        missing.retain(|id| voters.iter().all(|voter| voter.node.id != *id));
-
-        let is_forgotten = best.history.is_some() && 2 * count(|it| it.has_forgotten) >= best.voters.len();
-        // Only all of its founders together can begin a shard, and one that has moved has lost some of them.
-        let can_begin = best.history.is_some() || count(|it| !it.voters.is_empty()) >= self.copies();
-        let is_whole = missing.is_empty() && !voters.is_empty() && can_begin;
-        let is_quorum = 2 * count(|it| it.proved) > best.voters.len() || is_whole;
-        if is_forgotten || count(|it| it.suspects_data_loss) > 0 {
-            Outlook::DisksLost
-        } else if count(|it| it.leader.is_some()) > 0 {
-            if is_quorum { Outlook::Led } else { Outlook::Lapsing }
-        } else if is_quorum {
-            Outlook::Electing
-        } else if best.history.is_none() && !missing.is_empty() {
-            Outlook::Blank(missing)
-        } else {
-            Outlook::Waiting(missing)
-        }
+    /// The groups that a recovery has reached, and has neither finished nor been cancelled for.
+    pub(crate) fn pending_recoveries(&self) -> Vec<u32> {
+        (0..=self.shards).filter(|&group| self.replicas(group).any(|replica| is_pending(replica.state))).collect()
     }
 
     /// What a replica says is wrong, unless it has not seen that disks are lost, and would say to start running nodes.
@@ -176,11 +133,24 @@ impl Survey {
     /// All that is wrong, and what to do about it.
     pub(crate) fn problems(&self) -> Vec<String> {
         let unserved = (0..self.shards).filter(|&shard| self.leader(shard).is_none());
-        let advice = unserved.map(|shard| (shard, self.outlook(shard).advice()));
-        let mut problems: Vec<_> = gather(advice).map(|advice| format!("Nobody serves {advice}")).collect();
+        let advised = unserved.map(|shard| (shard, advice(self.outlook(shard))));
+        let mut problems: Vec<_> = gather(advised).map(|advice| format!("Nobody serves {advice}")).collect();
         if self.leader(self.shards).is_none() {
-            let advice = self.outlook(self.shards).advice();
+            let advice = match self.outlook(self.shards) {
+                Outlook::NoCopy => "no running node has a replica of it. Start its nodes with their disks if you can. \
+                    If not, `edkv recover` rebuilds it from the placement that every node keeps."
+                    .into(),
+                outlook => advice(outlook),
+            };
             problems.push(format!("Nobody leads the registry, so nodes cannot be added or removed: {advice}"));
+        }
+        let pending = self.pending_recoveries();
+        if !pending.is_empty() {
+            problems.push(format!(
+                "A recovery of {} is pending. If no `edkv recover` is running, run it again to finish, or \
+                 `edkv recover --cancel`.",
+                group_names(&pending, self.shards)
+            ));
         }
         for node in &self.nodes {
             let NodeInfo { id, address, .. } = &node.info;
@@ -208,28 +178,25 @@ impl Survey {
     }
 }
 
-impl Outlook {
-    /// For a group that nobody serves.
-    pub(crate) fn advice(&self) -> String {
-        match self {
-            Self::Led | Self::Lapsing => "its leader is not serving at the moment; see what its replicas say.".into(),
-            Self::Electing => {
-                "enough replicas are running to elect a leader. If this lasts, check the network between them.".into()
-            }
-            Self::Waiting(missing) => format!(
-                "too few replicas are running with disks known to be current. Start {}. If those disks are gone for \
-                 good, `edkv recover` goes on without them, and may lose synced puts.",
-                if missing.is_empty() { "its nodes".to_owned() } else { missing.join(" and ") }
-            ),
-            Self::Blank(missing) => format!(
-                "the running replicas hold nothing. A new cluster serves once all of its nodes have started, so start \
-                 {}. If it is not new, those nodes have whatever is left of the data.",
-                missing.join(" and ")
-            ),
-            Self::DisksLost => "half or more of its disks have lost data. Put one of them back if you can. If not, \
-                `edkv recover` goes on from what is left, and may lose synced puts."
-                .into(),
+/// For a group that nobody serves.
+fn advice(outlook: Outlook) -> String {
+    match outlook {
+        Outlook::Led | Outlook::Lapsing => "its leader is not serving at the moment; see what its replicas say.".into(),
+        Outlook::Electing => {
+            "enough replicas are running to elect a leader. If this lasts, check the network between them.".into()
         }
+        Outlook::Recovering => "a recovery is pending.".into(),
+        Outlook::Waiting(missing) => format!(
+            "too few replicas are running with disks known to be current. Start {}. If those disks are gone for \
+             good, `edkv recover` goes on without them, and may lose synced puts.",
+            missing.join(" and ")
+        ),
+        Outlook::DisksLost => "half or more of its disks have lost data. Put one of them back if you can. If not, \
+            `edkv recover` goes on from what is left, and may lose synced puts."
+            .into(),
+        Outlook::NoCopy => "no running node has a copy. Start its nodes with their disks if you can. If every copy is \
+            gone, it stays down until you choose what it holds: `edkv recover --from BACKUP`, or `--empty`."
+            .into(),
     }
 }
 

@@ -33,6 +33,13 @@ pub(crate) fn list(shards: &[u32]) -> String {
     format!("shard{} {}", if shards.len() == 1 { "" } else { "s" }, runs.collect::<Vec<_>>().join(", "))
 }
 
+/// Some groups, in order, as `shards 0-3 and the registry`.
+pub(crate) fn group_names<'a>(groups: impl IntoIterator<Item = &'a u32>, registry: u32) -> String {
+    let (shards, registry): (Vec<u32>, Vec<u32>) = groups.into_iter().partition(|&&group| group != registry);
+    let parts = [(!shards.is_empty()).then(|| list(&shards)), registry.first().map(|_| "the registry".into())];
+    parts.into_iter().flatten().collect::<Vec<_>>().join(" and ")
+}
+
 /// Says each remark once, after the [`list`] of shards that it is about.
 pub(crate) fn gather(remarks: impl Iterator<Item = (u32, String)>) -> impl Iterator<Item = String> {
     let mut shards_by_remark = BTreeMap::<_, Vec<_>>::new();

@@ -15,6 +15,8 @@ pub enum Change {
     Add(NodeId),
     /// Makes a learner a voter.
     Promote(NodeId),
+    /// Makes a learner a voter even if it is down or behind, provided that a majority of the voters is not.
+    PromoteUnfit(NodeId),
     /// Removes a voter or a learner.
     Remove(NodeId),
 }
@@ -52,13 +54,15 @@ impl Leader {
         if roster != local.log.ledger().roster() {
             return Err(ChangeError::Busy);
         }
-        let (Change::Add(id) | Change::Promote(id) | Change::Remove(id)) = change;
+        let (Change::Add(id) | Change::Promote(id) | Change::PromoteUnfit(id) | Change::Remove(id)) = change;
         let next = match (change, roster.member(id)) {
             (Change::Add(_), None) => roster.with(Member { id, voter: false, admission: None }),
             (Change::Promote(_), Some(member)) if !member.voter && !self.is_fit(local, now, member) => {
                 return Err(ChangeError::NotReady);
             }
-            (Change::Promote(_), Some(&member)) if !member.voter => roster.with(Member { voter: true, ..member }),
+            (Change::Promote(_) | Change::PromoteUnfit(_), Some(&member)) if !member.voter => {
+                roster.with(Member { voter: true, ..member })
+            }
             (Change::Remove(_), Some(_)) if id != local.id => roster.without(id),
             _ => return Err(ChangeError::Inapplicable),
         };

@@ -81,15 +81,19 @@ fn plan(host: &impl Host) -> Result<Option<Receipt>, Refusal> {
 
 fn read(host: &impl Host) -> Result<Reading, Refusal> {
     let mut reply = Writer::default();
-    let (is_durable, mark) = visit(host, |registry| {
+    let (is_durable, mark, generation) = visit(host, |registry| {
         let (now, receipt) = (host.now(), run(registry, host.now(), &[b"get", KEY], &mut reply)?);
-        Ok((receipt.index <= registry.serving(now)?.index, registry.mark(now)?))
+        let generation = registry.replica().ledger().refounded_in().unwrap_or_default();
+        Ok((receipt.index <= registry.serving(now)?.index, registry.mark(now)?, generation))
     })?;
     let decode = |bytes: &[u8]| postcard::from_bytes::<Placement>(bytes).expect("only `write` sets the key");
     let stored = Reply::parse(reply.as_bytes()).ok().flatten().and_then(|(reply, _)| reply.as_bytes().map(decode));
     // The registry starts empty, and one that was recovered by force may have gone back.
     let known = host.placement();
     let placement = stored.filter(|stored| stored.version > known.version).unwrap_or_else(|| Placement::clone(&known));
+    if let Some(recovered) = placement.recovered_in(generation.0, mark.history) {
+        return write(host, mark, &recovered).and(Err(Refusal::Settling));
+    }
     Ok(Reading { placement, is_durable, mark })
 }
 

@@ -49,9 +49,13 @@ pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
     for (group, placed) in placement.groups() {
         if host.with_shard(group, |shard| shard.is_gone()) == Some(true) {
             host.disown(group);
-            tracing::info!(shard = group, "deleted a replica that has moved away or was superseded");
+            tracing::info!(shard = group, "deleted a replica that has moved away");
         }
-        let tend = |shard: &mut Shard| direct(shard, placement, homes.node_of(group));
+        let heard = host.leaders().of(group);
+        let tend = |shard: &mut Shard| {
+            direct(shard, placement, homes.node_of(group));
+            heard.into_iter().for_each(|reign| shard.outdate(host.now(), reign.epoch, reign.leader));
+        };
         let is_there = host.with_shard(group, tend).is_some();
         if !is_there && placed.is_held_by(host.id().0) {
             start_replica(host, group, placement, boot, None).expect("there is nothing to misread");

@@ -34,7 +34,6 @@ use self::keyspace::Listing;
 pub(crate) use self::placement::{init_reply, init_request};
 use self::replies::Replies;
 use self::routing::Batch;
-use self::salvage::Salvage;
 use self::transaction::Transaction;
 use crate::audit::Who;
 use crate::clock;
@@ -69,7 +68,8 @@ pub(crate) struct Session<'a> {
     is_yielding: bool,
     transaction: Transaction,
     listing: Option<Box<Listing>>,
-    salvage: Option<Box<Salvage>>,
+    /// The keys that `ED.BACKUP` is reading.
+    backup: Option<Box<edkv_store::Snapshot>>,
     name: Vec<u8>,
     /// Nothing more is run: the client has quit, or its input cannot be followed.
     is_closing: bool,
@@ -115,7 +115,7 @@ impl<'a> Session<'a> {
             is_yielding: false,
             transaction: Transaction::default(),
             listing: None,
-            salvage: None,
+            backup: None,
             name: Vec::new(),
             is_closing: false,
         }
@@ -199,7 +199,7 @@ impl<'a> Session<'a> {
 
     /// Whether it keeps a snapshot of a shard alive, for a backup.
     pub(crate) fn holds_snapshot(&self) -> bool {
-        matches!(self.salvage.as_deref(), Some(Salvage::Backup(_)))
+        self.backup.is_some()
     }
 
     /// Gives back the memory that it keeps only to use again.
@@ -286,6 +286,6 @@ impl<'a> Session<'a> {
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         self.forget_watches();
-        self.node.memory.discard(self.salvage.take().into_iter().map(|snapshot| snapshot as _).collect());
+        self.node.memory.discard(self.backup.take().into_iter().map(|snapshot| snapshot as _).collect());
     }
 }

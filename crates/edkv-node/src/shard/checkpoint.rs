@@ -11,7 +11,7 @@ use edkv_store::Snapshot;
 
 use super::output::LogEntry;
 use super::records::Record;
-use super::{Shard, Urgency};
+use super::{Fence, Shard, Urgency};
 
 impl Shard {
     /// Notes in the log that a checkpoint begins, and takes the shard's state, at almost no cost. It cannot while a
@@ -26,7 +26,7 @@ impl Shard {
         self.output.log.push(LogEntry::BeginCheckpoint { id });
         self.stir(Urgency::News);
         let (image, keys) = (self.replica.image(), self.store.snapshot());
-        Some(Checkpoint { shard: self.number, instance: self.instance, id, image, keys, size: None })
+        Some(Checkpoint { shard: self.number, instance: self.instance, id, image, fence: self.fence, keys, size: None })
     }
 
     /// Lets a checkpoint that has been [written](Checkpoint::write) take the place of the records before its beginning.
@@ -48,6 +48,7 @@ pub struct Checkpoint {
     instance: u64,
     id: u64,
     image: Stored,
+    fence: Fence,
     keys: Snapshot,
     size: Option<u64>,
 }
@@ -63,6 +64,7 @@ impl Checkpoint {
             file.write(&bytes)
         };
 
+        put(Record::Fence(self.fence))?;
         put(Record::Begin)?;
         while self.keys.next_chunk(&mut chunk) {
             put(Record::Keys(Cow::Borrowed(&chunk)))?;

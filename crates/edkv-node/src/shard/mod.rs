@@ -9,6 +9,7 @@ mod applying;
 mod budget;
 mod checkpoint;
 mod disk_space;
+mod fence;
 mod moving;
 mod output;
 mod records;
@@ -22,25 +23,28 @@ mod transfer;
 mod waiting;
 mod wall_clock;
 
+use std::mem::take;
 use std::task::Waker;
 
-use ed_raft::{Body, Entry, LinkState, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
+use ed_raft::{Body, Boot, Entry, History, LinkState, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
 use edkv_store::{Store, Work, validate};
 use serde::{Deserialize, Serialize};
 
 pub use self::budget::{Budget, Usage};
 pub use self::checkpoint::Checkpoint;
 pub use self::disk_space::{DISK_FULL, DiskLimits};
+use self::fence::Fence;
+pub use self::fence::StepError;
 use self::moving::Moving;
 pub use self::moving::{Dismissal, Target};
 use self::output::LogEntry;
 pub use self::output::Output;
 use self::records::Record;
 pub use self::records::{FirstReplica, RecoveryError, Start, create_replicas};
-pub use self::refounding::{Export, Pedigree};
+use self::refounding::HistorySearch;
+pub use self::refounding::{Export, HistoryInfo};
 use self::reports::Reports;
 pub use self::reports::{Report, Shortage};
-pub use self::restoring::RestoreError;
 use self::steering::Steering;
 pub use self::steering::StopStatus;
 use self::transfer::{Incoming, Outgoing, PartCounts};
@@ -88,19 +92,23 @@ pub enum Letter {
     Leaving,
     /// The leader's answer, if it may.
     Dismissed(Dismissal),
-    /// To a replica of another history.
-    Pedigree(Pedigree),
+    /// The protocol's own, from a recovery's history that does not serve yet. Only a replica fenced for it may join it.
+    ShortHanded(Message),
+    /// From a replica of this history that has no leader: does the receiver hold another?
+    HistoryQuery(Option<History>),
+    /// The answer, if it does.
+    HistoryInfo(HistoryInfo),
 }
 
 impl Letter {
     /// Whether it should pass any entries and snapshots that are on their way. See [`Body::is_express`].
     pub fn is_express(&self) -> bool {
-        matches!(self, Self::Raft(message, _) if message.body.is_express())
+        matches!(self, Self::Raft(message, _) | Self::ShortHanded(message) if message.body.is_express())
     }
 
     /// Whether the host must pad it. See [`Body::Probe`].
     pub fn is_probe(&self) -> bool {
-        matches!(self, Self::Raft(Message { body: Body::Probe(_), .. }, _))
+        matches!(self, Self::Raft(message, _) | Self::ShortHanded(message) if matches!(message.body, Body::Probe(_)))
     }
 }
 
@@ -113,6 +121,8 @@ pub struct FlushToken {
     parts: Option<(TransferId, u64)>,
     /// See [`PartCounts::logged`].
     parts_logged: u64,
+    /// How many fences it had stored.
+    fences: u32,
 }
 
 /// How soon a shard should be collected from.
@@ -142,8 +152,15 @@ pub struct Shard {
     steering: Steering,
     moving: Moving,
     reports: Reports,
-    /// Once set, the replica stores and sends nothing more.
-    knows_later_history: bool,
+    /// What the log found out about the disk at the start.
+    boot: Boot,
+    fence: Fence,
+    /// How many fences it has given to the log, and how many of those are on disk.
+    fences_stored: u32,
+    fences_flushed: u32,
+    search: HistorySearch,
+    /// While set, the replica stores and sends nothing.
+    is_superseded: bool,
     /// Why it serves nobody, even when the protocol would let it.
     withholding: Option<Refusal>,
     /// The snapshot being sent to a follower. One at a time is enough.
@@ -198,21 +215,25 @@ impl Shard {
         let slice = self.slice(letter.is_express());
         match letter {
             _ if self.is_halted() => return,
-            Letter::Raft(mut message, report) if message.header.from == from && can_apply(&message) => {
-                self.drop_excess_entries(&mut message);
-                self.limit_backlog(&mut message);
-                self.notice_history(message.header);
-                self.replica.step(now.time, message);
-                report.into_iter().for_each(|report| self.hear_report(now, from, report));
-            }
-            Letter::Raft(..) => {}
+            Letter::Raft(message, report) => self.step(now, from, message, report, false),
+            Letter::ShortHanded(message) => self.step(now, from, message, None, true),
             Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
             Letter::Stored { transfer, parts } => self.parts_stored(now, transfer, parts),
             Letter::Leaving => self.let_go(now, from),
             Letter::Dismissed(dismissal) => self.take_leave(dismissal),
-            Letter::Pedigree(theirs) => self.compare_pedigrees(now, from, theirs),
+            Letter::HistoryQuery(theirs) => self.answer_history_query(from, theirs),
+            Letter::HistoryInfo(info) => self.hear_history(now, from, info),
         }
         self.digest(now, is_routine, slice);
+    }
+
+    fn step(&mut self, now: Now, from: NodeId, mut message: Message, report: Option<Report>, is_short_handed: bool) {
+        if message.header.from == from && can_apply(&message) && self.admits(now, message.header, is_short_handed) {
+            self.drop_excess_entries(&mut message);
+            self.limit_backlog(&mut message);
+            self.replica.step(now.time, message);
+            report.into_iter().for_each(|report| self.hear_report(now, from, report));
+        }
     }
 
     /// The [express](Letter::is_express) letters, for a host that will send them before the next collection would.
@@ -221,7 +242,11 @@ impl Shard {
         if !self.is_halted() {
             self.replica.poll_express(&mut messages);
         }
-        messages.into_iter().map(|message| self.reports.attach(message)).collect()
+        messages.into_iter().map(|message| self.enclose(message)).collect()
+    }
+
+    fn enclose(&self, message: Message) -> (NodeId, Letter) {
+        if self.is_recovering() { (message.to, Letter::ShortHanded(message)) } else { self.reports.attach(message) }
     }
 
     /// The same, with pulses if it leads and a collection is overdue.
@@ -239,6 +264,7 @@ impl Shard {
             let is_routine = self.is_serving(now);
             self.replica.flushed(now.time, token.write);
             self.parts_flushed(token);
+            self.fences_flushed = self.fences_flushed.max(token.fences);
             self.digest(now, is_routine, self.slice(false));
         }
     }
@@ -260,7 +286,7 @@ impl Shard {
 
     /// The clients whose wait is over, for a host that will wake them before the next collection would.
     pub fn take_woken(&mut self) -> Vec<Waker> {
-        std::mem::take(&mut self.output.woken)
+        take(&mut self.output.woken)
     }
 
     /// Follows news from a peer or the log. A leader that is serving need not hurry to reply to routine news. If it
@@ -288,6 +314,7 @@ impl Shard {
             instance: self.instance,
             write: self.last_write,
             parts,
+            fences: self.fences_stored,
             parts_logged: self.part_counts.logged,
         };
         self.output.token = (!self.output.log.is_empty()).then_some(token);
@@ -298,22 +325,27 @@ impl Shard {
 
     /// Returns when more will be due.
     fn work(&mut self, now: Now, may_transfer: bool) -> Time {
-        self.replica.tick(now.time);
+        // A fenced replica stands for no election.
+        if !self.is_fenced() {
+            self.replica.tick(now.time);
+        }
         self.steer(now);
         self.level_keys(self.slice(false));
         let expire_at = self.expire(now);
         let next_part_at = self.drive_transfers(now, may_transfer);
         self.gather_writes();
-        let Output { messages, letters, .. } = &mut self.output;
-        self.replica.poll_messages(now.time, messages);
-        letters.splice(..0, messages.drain(..).map(|message| self.reports.attach(message)));
+        let (mut messages, mut letters) = (take(&mut self.output.messages), take(&mut self.output.letters));
+        self.replica.poll_messages(now.time, &mut messages);
+        letters.splice(..0, messages.drain(..).map(|message| self.enclose(message)));
+        (self.output.messages, self.output.letters) = (messages, letters);
+        let tick_at = if self.is_fenced() { Time::NEVER } else { self.replica.deadline() };
         let level_at = if self.is_level() { Time::NEVER } else { now.time };
-        self.replica.deadline().min(level_at).min(expire_at).min(next_part_at)
+        tick_at.min(level_at).min(expire_at).min(next_part_at).min(self.query_histories(now))
     }
 
-    /// Whether it only waits to be dropped, and stores and sends nothing more.
+    /// Whether it only waits to be dropped or made blank, and stores and sends nothing meanwhile.
     fn is_halted(&self) -> bool {
-        self.moving.is_dismissed || self.knows_later_history
+        self.moving.is_dismissed || self.is_superseded
     }
 
     fn gather_writes(&mut self) {

@@ -84,16 +84,27 @@ impl Shard {
         self.moving.is_dismissed && self.output.log.is_empty()
     }
 
+    /// The nodes that should hold the shard, or that it is moving from.
+    pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.moving.target.iter().flat_map(Target::holders)
+    }
+
     /// How many voters the target has.
     pub(super) fn members_wanted(&self) -> usize {
         self.moving.target.as_ref().map_or(0, |target| target.members.len())
     }
 
     /// The bytes a second at which to send `to` the snapshot that is about to begin. A voter has no limit, since the shard
-    /// is a copy short until it has caught up. Each new attempt goes twice as fast: a copy that the shard's writes
+    /// is a copy short until it has caught up, and nor has any member of a shard that a recovery is waiting for.
+    /// Each new attempt goes twice as fast: a copy that the shard's writes
     /// outrun would otherwise begin again for ever.
     pub(super) fn next_copy_rate(&mut self, to: NodeId) -> Option<u64> {
-        let rate = self.moving.target.as_ref()?.rate.filter(|_| !self.replica.roster().is_voter(to))?;
+        let rate = self
+            .moving
+            .target
+            .as_ref()?
+            .rate
+            .filter(|_| !self.replica.roster().is_voter(to) && !self.is_short_handed())?;
         self.moving.copies_begun += 1;
         rate.checked_mul(1u64.checked_shl(self.moving.copies_begun - 1)?)
     }
@@ -141,11 +152,17 @@ impl Shard {
         let is_spare =
             |member: &Member| if member.voter { self.has_all_voters(target) } else { !self.is_short_handed() };
         let may_go = |member: &&Member| !target.members.contains(&member.id) && is_spare(member);
-        coming.chain(roster.members().iter().filter(may_go).map(|member| Change::Remove(member.id))).collect()
+        // Three of five would commit on two copies, so a recovery that lacks two nodes counts one of them all the same.
+        let absent = target.members.iter().filter(|_| self.is_short_handed()).map(|&id| Change::PromoteUnfit(id));
+        coming
+            .chain(absent)
+            .chain(roster.members().iter().filter(may_go).map(|member| Change::Remove(member.id)))
+            .collect()
     }
 
-    /// Whether this history is new, and the nodes that have not joined it could be a quorum of the old one. Either end
-    /// of a move may vote in that. So all are added as learners, and none is promoted, which keeps the shard from serving.
+    /// Whether this history is new, and the nodes that have not joined it could be a quorum of the old one, should their
+    /// fences be lifted or lost. Either end of a move may vote in that.
+    /// So all are added as learners, and none is promoted, which keeps the shard from serving.
     fn has_room_for_a_rival(&self, now: Now, target: &Target) -> bool {
         let absent = target.holders().filter(|&id| !self.replica.is_fit(now.time, id));
         self.is_short_handed() && 2 * absent.count() > target.members.len()
@@ -177,7 +194,7 @@ impl Shard {
         let is_current = ledger.last().index <= commit && self.leading.is_none();
         match ledger.history() {
             _ if !self.is_unwanted() => {}
-            // The shard's real members never held this data. It must be neither served nor deleted.
+            // The shard's members never held this data, so it must be set aside, as a superseded replica's is.
             Some(own) if own != history => self.close(),
             _ if is_current => self.dismiss(),
             _ => {}

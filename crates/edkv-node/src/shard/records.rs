@@ -11,7 +11,7 @@ use edkv_store::{Malformed, Store, Work};
 use serde::{Deserialize, Serialize};
 
 use super::refounding::apply_all;
-use super::{Budget, DiskLimits, Moving, Now, Output, Reports, Shard, Steering, Urgency};
+use super::{Budget, DiskLimits, Fence, HistorySearch, Moving, Now, Output, Reports, Shard, Steering, Urgency};
 
 /// The variants' order is the format on disk: add new ones at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub(super) enum Record<'a> {
     Keys(#[serde(with = "serde_bytes", borrow)] Cow<'a, [u8]>),
     /// A write that begins a new history, with the keys that all the entries before it add up to.
     Refounded(Write),
+    /// Replaces the replica's fence.
+    Fence(Fence),
 }
 
 impl Record<'_> {
@@ -105,6 +107,7 @@ struct Replay {
     stored: Stored,
     store: Store,
     unfinished: Option<Store>,
+    fence: Fence,
     seed: u64,
     /// How much of what is committed stays in the log in memory. The rest is applied as it is read.
     kept_bytes: u64,
@@ -129,6 +132,7 @@ impl Replay {
                     self.recent_bytes = 0;
                 }
             }
+            Record::Fence(fence) => self.fence = fence,
             Record::Refounded(write) => {
                 apply_all(&mut self.store, self.stored.ledger.last().index, &self.stored.entries);
                 self.stored.apply(write)?;
@@ -148,6 +152,7 @@ impl Shard {
             stored: Stored::default(),
             store: Store::new(seed),
             unfinished: None,
+            fence: Fence::default(),
             seed,
             kept_bytes: start.config.buffer_bytes,
             recent_bytes: 0,
@@ -167,7 +172,12 @@ impl Shard {
             steering: Steering::default(),
             moving: Moving::default(),
             reports: Reports::new(now),
-            knows_later_history: false,
+            boot,
+            fence: replay.fence,
+            fences_stored: 0,
+            fences_flushed: 0,
+            search: HistorySearch::default(),
+            is_superseded: false,
             withholding: None,
             outgoing: None,
             incoming: None,

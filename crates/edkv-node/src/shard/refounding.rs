@@ -1,32 +1,41 @@
-//! Starting a shard's history afresh, because an operator says so: after its quorum is lost, or from a backup.
+//! Giving a shard a new history, in an operator's [recovery](crate::recovery).
 //!
-//! One replica **refounds** the shard. In a single write it takes a new history, of which it is the only member, and
-//! keeps its own keys or takes a backup's. No receipt of the old history means anything in the new one. It then leads,
-//! and [moves](super::moving) the shard onto the other nodes like any shard that is short of members. It serves nobody
-//! until a commit makes as many copies as it always did, and too few nodes are left to keep the old history going.
+//! Once a majority is [fenced](super::fence), one of them begins the history. In a single write it becomes the only
+//! member, and keeps its own keys or takes a backup's. No receipt of the old history means anything in the new one. It
+//! then leads, and [moves](super::moving) the shard onto the other nodes. Until a commit makes as many copies as it
+//! always did, the history is **short-handed**: it serves nobody, and only the replicas fenced for it will join it.
 //!
-//! Replicas of different histories ignore each other, except to compare [`Pedigree`]s. One that finds its history
-//! **superseded** falls silent. Its host saves its [remains](Shard::remains), and only then lets it give way to a blank
-//! replica, which the new history fills. If the host crashes first, the replica is merely superseded again.
-//!
-//! The history that began in the later term stands, and it is the operator who names that term. A node's own calendar
-//! has no say: if it were ahead, a recovery that was given up could come back and supersede the one that serves.
+//! A replica is **superseded** when the history that it is fenced for reaches it, or when a majority of the shard's
+//! nodes report another history. Its host saves its [remains](Shard::remains), and only then lets it start again blank.
 
-use ed_raft::{Entry, Header, History, Index, NodeId, Payload, Term};
+use std::collections::BTreeMap;
+
+use ed_raft::{Boot, Entry, Header, History, Index, NodeId, Payload, Replica, Roster, Stored, Term, Time};
+use edkv_cluster::Placement;
 use edkv_store::{Snapshot, Store, Work};
 use edkv_wire::Receipt;
 use serde::{Deserialize, Serialize};
 
+use super::fence::Fence;
 use super::output::LogEntry;
 use super::records::Record;
-use super::{Letter, Now, Shard, Urgency};
+use super::{Letter, Now, Shard, StepError, Urgency};
 
-/// Which history a replica is of, and how recent that is.
+/// The answer to a [`Letter::HistoryQuery`] from a replica of another history.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Pedigree {
+pub struct HistoryInfo {
+    /// The history that the query named. A late answer must not count against one that began afterwards.
+    asked_by: Option<History>,
     history: History,
-    /// The term in which it was refounded. One that was founded in the ordinary way supersedes nothing.
-    refounded_in: Option<Term>,
+    generation: Term,
+    has_leader: bool,
+}
+
+/// The search of a replica with no leader for a history that has replaced its own.
+#[derive(Default)]
+pub(super) struct HistorySearch {
+    next_query: Time,
+    answers: BTreeMap<NodeId, HistoryInfo>,
 }
 
 /// A shard's keys at one moment, to be read away from its lock.
@@ -45,90 +54,155 @@ impl Shard {
         Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot() })
     }
 
-    /// Refounds the shard from all that this replica holds, in a term later than `after`, and returns the new history.
-    /// It will not while it knows of a leader.
-    pub fn refound(&mut self, now: Now, after: Term) -> Option<History> {
-        if self.replica.leader().is_some() || self.is_halted() {
-            return None;
+    /// Begins the history that it is fenced for, with all that it holds.
+    pub fn refound(&mut self, now: Now, generation: Term) -> Result<(), StepError> {
+        if !self.has_begun(generation) {
+            let history = self.fenced_for(generation).ok().filter(|_| !self.is_halted()).ok_or(StepError::Outdated)?;
+            self.keep_tail();
+            self.begin_history(now, history, Record::Refounded);
         }
-        self.output.garbage.extend(self.incoming.take().map(|incoming| Box::new(incoming) as _));
-        self.keep_tail();
-        Some(self.begin_history(now, after, Record::Refounded))
+        Ok(())
     }
 
-    /// Whether a later history has taken the place of this replica's, and its remains wait to be saved.
+    /// Whether it waits for its host to save its remains.
     pub fn is_superseded(&self) -> bool {
-        self.knows_later_history && !self.moving.is_dismissed
+        self.is_superseded && !self.moving.is_dismissed
     }
 
     /// All that this replica holds, durable or not, if it has a history. It is of no further use afterwards.
     pub fn remains(&mut self) -> Option<Export> {
         let (history, last) = (self.replica.ledger().history()?, self.replica.last());
-        self.knows_later_history = true;
+        self.is_superseded = true;
         self.keep_tail();
         let as_of = self.for_client(ed_raft::Receipt { history, epoch: last.term, index: last.index });
         Some(Export { as_of, keys: self.store.snapshot() })
     }
 
-    /// Has a superseded replica forgotten, once its remains are safe. It will soon be [gone](Self::is_gone).
-    pub fn give_way(&mut self) {
-        if self.is_superseded() {
-            self.dismiss();
-            self.stir(Urgency::News);
+    /// Makes a superseded replica blank, once its remains are safe. Only its fence is kept.
+    pub fn give_way(&mut self, now: Now) {
+        if !self.is_superseded() {
+            return;
         }
+        let boot = Boot { seed: self.rng.u64(..), ..self.boot };
+        let config = self.replica.config().clone();
+        self.replica = Replica::start(self.replica.id(), config, Stored::default(), boot, now.time);
+        let old_keys = std::mem::replace(&mut self.store, Store::new(self.rng.u64(..)));
+        self.output.garbage.push(Box::new((old_keys, self.incoming.take(), self.outgoing.take())));
+        (self.instance, self.last_write, self.is_superseded) = (self.rng.u64(..), Default::default(), false);
+        self.output.log.push(LogEntry::Forget);
+        self.store_fence(self.fence);
+        self.level_keys(Work::UNLIMITED);
+    }
+
+    /// Whether it holds a recovery's history, and has never heard that this has enough voters to serve.
+    pub fn is_recovering(&self) -> bool {
+        self.has_too_few_voters(self.replica.roster())
+    }
+
+    /// Whether a recovery began its history, and a commit would still make fewer copies than the placement asks for.
+    pub(super) fn is_short_handed(&self) -> bool {
+        self.has_too_few_voters(self.replica.ledger().roster())
+    }
+
+    fn has_too_few_voters(&self, roster: &Roster) -> bool {
+        self.replica.ledger().refounded_in().is_some() && roster.voters().count() / 2 < self.members_wanted() / 2
+    }
+
+    pub(super) fn has_begun(&self, generation: Term) -> bool {
+        self.fence.generation == generation && self.fence.history.is_some() && !self.is_fenced()
     }
 
     /// Takes a new history for the keys that the store holds. `record` must tell a replay where to find those.
-    pub(super) fn begin_history(
-        &mut self,
-        now: Now,
-        after: Term,
-        record: fn(ed_raft::Write) -> Record<'static>,
-    ) -> History {
+    pub(super) fn begin_history(&mut self, now: Now, history: History, record: fn(ed_raft::Write) -> Record<'static>) {
         self.gather_writes();
-        let history = self.replica.refound(now.time, after.next());
+        self.replica.refound(now.time, history, self.fence.generation);
         let (id, write) = self.replica.poll_write().expect("a new history must be stored");
         self.last_write = id;
         self.output.log.push(LogEntry::Record(record(write)));
         self.level_keys(Work::UNLIMITED);
         self.stir(Urgency::News);
-        history
     }
 
-    /// Whether it was refounded, and a commit would still make fewer copies than the placement asks for.
-    pub(super) fn is_short_handed(&self) -> bool {
-        let ledger = self.replica.ledger();
-        ledger.refounded_in().is_some() && ledger.roster().voters().count() / 2 < self.members_wanted() / 2
-    }
-
-    /// Tells the sender of a message which history this is, if it is of another.
-    pub(super) fn notice_history(&mut self, sender: Header) {
-        if sender.history.is_some() && sender.history != self.replica.ledger().history() {
-            self.introduce_to(sender.from);
+    /// Whether the protocol may see a message. One from the history that a replica is fenced for supersedes the replica:
+    /// only a leader sends the first, so that history is on disk.
+    pub(super) fn admits(&mut self, now: Now, sender: Header, is_short_handed: bool) -> bool {
+        let ours = self.replica.ledger().history();
+        match self.awaited_history() {
+            None => !is_short_handed || sender.history == ours,
+            Some(awaited) if sender.history != Some(awaited) => false,
+            Some(_) if ours.is_none() => true,
+            Some(_) => {
+                self.supersede(now);
+                false
+            }
         }
     }
 
-    pub(super) fn compare_pedigrees(&mut self, now: Now, from: NodeId, theirs: Pedigree) {
-        let Some(ours) = self.pedigree().filter(|ours| ours.history != theirs.history) else { return };
-        if theirs.refounded_in > ours.refounded_in {
-            self.replica.abdicate(now.time);
-            self.knows_later_history = true;
-        } else if theirs.refounded_in < ours.refounded_in {
-            self.introduce_to(from);
+    /// Asks the shard's other nodes for their histories, once in every lease without a leader. Returns when it next will.
+    pub(super) fn query_histories(&mut self, now: Now) -> Time {
+        let (ours, next_query) = (self.replica.ledger().history(), now.time + self.replica.config().lease);
+        if self.has_leader() || (ours.is_none() && !self.is_fenced()) {
+            self.search.next_query = next_query;
+            return Time::NEVER;
+        }
+        if now.time >= self.search.next_query {
+            self.search.next_query = next_query;
+            let others: Vec<NodeId> = self.holders().filter(|&id| id != self.replica.id()).collect();
+            self.output.letters.extend(others.into_iter().map(|id| (id, Letter::HistoryQuery(ours))));
+        }
+        self.search.next_query
+    }
+
+    pub(super) fn answer_history_query(&mut self, from: NodeId, asked_by: Option<History>) {
+        let ledger = self.replica.ledger();
+        let Some(history) = ledger.history().filter(|&ours| Some(ours) != asked_by) else { return };
+        if !self.is_fenced() {
+            let generation = ledger.refounded_in().unwrap_or_default();
+            let info = HistoryInfo { asked_by, history, generation, has_leader: self.has_leader() };
+            self.output.letters.push((from, Letter::HistoryInfo(info)));
         }
     }
 
-    fn introduce_to(&mut self, stranger: NodeId) {
-        // A refounding supersedes nothing until it has won a term, which shows that it is on disk.
+    /// A later generation is not enough to supersede a replica. Nodes that lost their disks forgot their fences, so a
+    /// history that is dead may have a later generation than the one that serves. It takes a majority of the nodes.
+    pub(super) fn hear_history(&mut self, now: Now, from: NodeId, info: HistoryInfo) {
         let ledger = self.replica.ledger();
-        let is_on_disk = ledger.refounded_in() != Some(ledger.epoch());
-        let pedigree = self.pedigree().filter(|_| is_on_disk);
-        self.output.letters.extend(pedigree.map(|pedigree| (stranger, Letter::Pedigree(pedigree))));
+        let (ours, generation) = (ledger.history(), ledger.refounded_in().unwrap_or_default());
+        if info.asked_by != ours || self.has_leader() || self.holders().all(|id| id != from) {
+            return;
+        }
+        self.search.answers.insert(from, info);
+        let agrees = |other: &&HistoryInfo| (other.asked_by, other.history) == (ours, info.history);
+        let has_majority = self.search.answers.values().filter(agrees).count() > self.members_wanted() / 2;
+        let prevails = match self.is_fenced() {
+            // Until the awaited history has its voters, only the fence lets this replica join.
+            true if self.awaited_history() == Some(info.history) => info.has_leader,
+            true => info.generation >= self.fence.generation,
+            false => info.generation > generation || info.has_leader || self.is_recovering(),
+        };
+        if has_majority && prevails {
+            self.search.answers.clear();
+            self.store_fence(Fence { generation: self.fence.generation.max(info.generation), history: None });
+            self.supersede(now);
+        }
     }
 
-    fn pedigree(&self) -> Option<Pedigree> {
-        let ledger = self.replica.ledger();
-        Some(Pedigree { history: ledger.history()?, refounded_in: ledger.refounded_in() })
+    /// Gossip says that `leader` leads `epoch`. If this replica serves all the same, that was a history which a recovery
+    /// did not know of. Gossip believes only later epochs, so the shard must go on to one.
+    pub fn outdate(&mut self, now: Now, epoch: Term, leader: NodeId) {
+        let term = self.replica.term();
+        let is_rival = epoch > term || (epoch == term && leader != self.replica.id());
+        if is_rival && epoch.0 < Placement::GENERATIONS && self.is_serving(now) {
+            self.replica.step_down(now.time, epoch);
+            self.level_keys(self.slice(false));
+            self.stir(Urgency::News);
+        }
+    }
+
+    /// Halts a replica that holds anything, until its host has saved that.
+    pub(super) fn supersede(&mut self, now: Now) {
+        self.replica.step_down(now.time, self.replica.term());
+        self.is_superseded = self.replica.ledger().history().is_some();
     }
 
     /// A replica learns of a commit late, so its tail may hold puts that were confirmed as durable.

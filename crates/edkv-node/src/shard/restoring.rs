@@ -1,63 +1,61 @@
-//! Restoring a backup: a [transfer](super::transfer) from the replica's own node, which ends by
-//! [refounding](super::refounding) the shard. The replica goes on as it was until that last step.
+//! A recovery from a backup, or from nothing: a [transfer](super::transfer) from the replica's own node, which ends by
+//! [beginning a history](super::refounding). Every step may be repeated, and needs the replica to be
+//! [fenced](super::fence) for `generation`.
 
-use ed_raft::{History, Term};
-use edkv_store::Store;
+use ed_raft::Term;
 
 use super::records::Record;
-use super::transfer::{Incoming, PARTS_IN_FLIGHT};
-use super::{Now, Part, Shard, TransferId, Urgency};
-
-/// Why a step of a restore was not taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RestoreError {
-    /// Take the same step again in a moment.
-    #[error("the replica is not ready for more")]
-    Busy,
-    /// Begin again.
-    #[error("the restore stalled, or a snapshot took its place")]
-    Interrupted,
-    /// No store can have written that chunk.
-    #[error("that is not a chunk of keys")]
-    Malformed,
-}
+use super::transfer::PARTS_IN_FLIGHT;
+use super::{Now, Part, Shard, StepError, TransferId, Urgency};
 
 impl Shard {
-    /// The first step.
-    pub fn begin_restore(&mut self, now: Now) -> Result<TransferId, RestoreError> {
-        if self.is_halted() {
-            return Err(RestoreError::Busy);
+    /// The first step. A replica that holds anything is superseded, and is busy until its host has saved its keys.
+    pub fn begin_restore(&mut self, now: Now, generation: Term) -> Result<(), StepError> {
+        self.fenced_for(generation)?;
+        if self.replica.ledger().history().is_some() || self.is_halted() {
+            self.supersede(now);
+            return Err(StepError::Busy);
         }
-        let (me, transfer) = (self.replica.id(), TransferId(self.rng.u64(..)));
-        self.expect_parts(now, me, transfer);
-        self.receive_part(now, me, transfer, 0, Part::Begin);
-        self.stir(Urgency::News);
-        Ok(transfer)
-    }
-
-    /// Takes the next chunk of keys, if the disk has kept up.
-    pub fn restore_keys(&mut self, now: Now, transfer: TransferId, chunk: &[u8]) -> Result<(), RestoreError> {
-        let incoming = self.restoring(transfer)?;
-        let (me, number) = (incoming.from, incoming.received);
-        if number >= incoming.reported + PARTS_IN_FLIGHT {
-            incoming.progressed_at = now.time;
-            return Err(RestoreError::Busy);
+        if self.parts_restored(generation).is_err() {
+            let (me, transfer) = (self.replica.id(), TransferId(generation.0));
+            self.expect_parts(now, me, transfer);
+            self.receive_part(now, me, transfer, 0, Part::Begin);
+            self.stir(Urgency::News);
         }
-        self.receive_part(now, me, transfer, number, Part::Keys(chunk.to_vec()));
-        self.stir(Urgency::News);
-        if self.restoring(transfer)?.received > number { Ok(()) } else { Err(RestoreError::Malformed) }
+        Ok(())
     }
 
-    /// Puts those keys in the place of its own, and refounds the shard in a term later than `after`.
-    pub fn finish_restore(&mut self, now: Now, transfer: TransferId, after: Term) -> Result<History, RestoreError> {
-        let restored = std::mem::replace(&mut self.restoring(transfer)?.store, Store::new(0));
-        self.incoming = None;
-        self.output.garbage.push(Box::new(std::mem::replace(&mut self.store, restored)));
-        Ok(self.begin_history(now, after, Record::Write))
+    /// Takes the chunk of keys that follows `before` others, if the disk has kept up.
+    pub fn restore_keys(&mut self, now: Now, generation: Term, before: u64, chunk: &[u8]) -> Result<(), StepError> {
+        let number = before.saturating_add(1);
+        if self.parts_restored(generation)? == number {
+            let incoming = self.incoming.as_mut().expect("it has parts");
+            if number >= incoming.reported + PARTS_IN_FLIGHT {
+                incoming.progressed_at = now.time;
+                return Err(StepError::Busy);
+            }
+            self.receive_part(now, self.replica.id(), TransferId(generation.0), number, Part::Keys(chunk.to_vec()));
+            self.stir(Urgency::News);
+        }
+        if self.parts_restored(generation)? > number { Ok(()) } else { Err(StepError::Interrupted) }
     }
 
-    fn restoring(&mut self, transfer: TransferId) -> Result<&mut Incoming, RestoreError> {
-        let is_halted = self.is_halted();
-        self.incoming.as_mut().filter(|it| it.transfer == transfer && !is_halted).ok_or(RestoreError::Interrupted)
+    /// Begins the history with those keys, if it has all of the `chunks`.
+    pub fn finish_restore(&mut self, now: Now, generation: Term, chunks: u64) -> Result<(), StepError> {
+        if !self.has_begun(generation) {
+            if self.parts_restored(generation)? - 1 != chunks {
+                return Err(StepError::Interrupted);
+            }
+            let history = self.fenced_for(generation)?;
+            self.store = self.incoming.take().expect("it has parts").store;
+            self.begin_history(now, history, Record::Write);
+        }
+        Ok(())
+    }
+
+    fn parts_restored(&self, generation: Term) -> Result<u64, StepError> {
+        self.fenced_for(generation)?;
+        let incoming = self.incoming.as_ref().filter(|it| it.transfer == TransferId(generation.0) && !self.is_halted());
+        incoming.map(|incoming| incoming.received).ok_or(StepError::Interrupted)
     }
 }

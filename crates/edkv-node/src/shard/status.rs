@@ -27,6 +27,9 @@ impl Shard {
             voters: replica.roster().voters().filter_map(|member| name_of(member.id)).collect(),
             history: ledger.history().map(|history| format!("{:016x}", history.0)),
             refounded_in: ledger.refounded_in().map(|term| term.0),
+            promised: self.fence.generation.0,
+            fenced: self.is_fenced(),
+            recovering: self.is_recovering(),
             last_term: replica.last().term.0,
             last_index: replica.last().index.0,
             commit_index: ledger.last().index.0,
@@ -48,14 +51,13 @@ impl Shard {
     fn problem(&self, now: Now) -> Option<&'static str> {
         let replica = &self.replica;
         Some(match self.serving(now) {
-            _ if self.knows_later_history => {
-                "the shard has been recovered or restored without this replica, whose keys are being set aside"
-            }
+            _ if self.is_superseded => "the shard has a new history, so this replica's keys are being set aside",
+            _ if self.is_fenced() => "a recovery is pending, and this replica takes no part in the old history",
             _ if replica.suspects_data_loss() => {
                 "half or more of its replicas have lost their disks, so synced data may be gone and it will not serve"
             }
             Err(Refusal::Settling) if self.is_short_handed() => {
-                "it was recovered or restored, and will serve once it has been copied to enough of its other nodes; \
+                "it was recovered, and will serve once it has been copied to enough of its other nodes; \
                  start any that are down, with empty disks if need be"
             }
             Ok(_) if self.room(now) > 0 => return None,

@@ -196,7 +196,8 @@ impl Host for Node {
         let (node, config) = (shard.replica().id(), shard.replica().config().clone());
         if shard.is_superseded() {
             shard.remains();
-            shard.give_way();
+            shard.give_way(io.clocks());
+            *connection = Connection::default();
             io.tally.count(Count::Supersessions);
         }
         if shard.is_gone() && target.members.iter().chain(&target.leaving).any(|&id| id == node) {
@@ -423,7 +424,9 @@ impl fmt::Display for Packet {
         match &self.1 {
             Letter::Raft(message, _) => Words(message).fmt(f),
             Letter::Part { number, .. } => write!(f, "part {number} of a snapshot"),
-            Letter::Pedigree(pedigree) => write!(f, "{pedigree:?}"),
+            Letter::ShortHanded(message) => write!(f, "short-handed: {}", Words(message)),
+            Letter::HistoryQuery(_) => write!(f, "asks about histories"),
+            Letter::HistoryInfo(info) => write!(f, "{info:?}"),
             Letter::Stored { parts, .. } => write!(f, "has stored {parts} parts of a snapshot"),
             Letter::Leaving => write!(f, "asks to go"),
             Letter::Dismissed(dismissal) => write!(f, "{dismissal:?}"),

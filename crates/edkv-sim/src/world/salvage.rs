@@ -1,14 +1,16 @@
 //! Runs in which an operator backs up, restores and recovers a shard, while the usual faults go on.
 //!
-//! This operator is more reckless than `edkv` lets one be: it picks any replica, counts no nodes, restores over a shard
-//! that serves, and starts again while an earlier attempt is still spreading. Whichever history is the last must keep
-//! every promise, from the keys that it was given; and once it serves, no other may confirm anything.
+//! This operator is more reckless than `edkv` lets one be. It cuts the network until a shard that serves can be fenced,
+//! often fences no more than a bare majority, picks any of those to go on from, and starts again while an earlier attempt
+//! is still spreading. Whichever history is the last must keep every promise, from the keys that it was given; and once
+//! it serves, no other may confirm anything. The [`cluster`](crate::cluster) runs the real command.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ed_raft::{History, Index, NodeId, Position, Term};
-use edkv_node::shard::{Now, RestoreError, Shard};
+use edkv_node::shard::{Now, Shard};
+use edkv_wire::status::ReplicaStatus;
 
 use super::{Event, World, trace};
 use crate::check::{Answer, Call, Rule, Transcript, Violation, check_promises};
@@ -25,15 +27,14 @@ struct Operator {
     backup: Vec<Vec<u8>>,
     /// What each history began with.
     origins: BTreeMap<History, Values>,
-    /// The latest term in which one began.
-    latest: Term,
 }
 
-impl Operator {
-    /// The term after which to refound, chosen as `edkv` chooses it.
-    fn after(&self, now: Now) -> Term {
-        self.latest.max(Term(now.unix_ms))
-    }
+/// A recovery whose majority has been fenced.
+struct Fenced {
+    generation: Term,
+    history: History,
+    /// The one among them that will begin the history.
+    source: NodeId,
 }
 
 impl World<Node> {
@@ -56,22 +57,33 @@ impl World<Node> {
                 _ if round == 0 => self.take_backup(operator, id),
                 0 if operator.origins.is_empty() => self.disaster(0),
                 0 => self.take_backup(operator, id),
-                1 => self.restore(operator, id),
-                _ => self.recover(operator, id),
+                1 => self.restore(operator),
+                _ => self.recover(operator),
             }
         }
         self.run_for(self.scenario.length / 2);
         self.end_faults();
         self.run_for(self.scenario.config.lease * 20);
         let is_done = |world: &mut Self| {
-            if world.scenario.machines().any(|id| world.replica(id, 0).is_some_and(|it| it.suspects_data_loss())) {
-                let id = world.any_machine();
-                world.recover(operator, id);
+            if world.needs_operator() {
+                world.recover(operator);
                 world.run_for(world.scenario.config.lease * 20);
             }
             world.has_recovered(0)
         };
         self.demand(0, "end with one history", is_done);
+    }
+
+    /// A recovery whose history has begun must finish by itself.
+    fn needs_operator(&mut self) -> bool {
+        let all = self.describe(self.scenario.machines());
+        let has_begun = |generation| all.iter().any(|it| it.refounded_in == Some(generation) && !it.fenced);
+        all.iter().all(|it| it.history.is_none())
+            || all.iter().any(|it| it.suspects_data_loss || (it.fenced && !has_begun(it.promised)))
+    }
+
+    fn describe(&mut self, machines: impl Iterator<Item = NodeId>) -> Vec<ReplicaStatus> {
+        machines.filter_map(|id| self.operate(id, |shard, now| Some(shard.status(now, |_| None)))).collect()
     }
 
     fn take_backup(&mut self, operator: &mut Operator, id: NodeId) {
@@ -83,40 +95,78 @@ impl World<Node> {
         self.io.tally.count(Count::Backups);
     }
 
-    /// Time passes between the steps, so a crash or a snapshot may interrupt it.
-    fn restore(&mut self, operator: &mut Operator, id: NodeId) {
-        let Some(transfer) = self.operate(id, |shard, now| shard.begin_restore(now).ok()) else { return };
-        for chunk in &operator.backup {
-            self.run_for(self.scenario.flush);
-            let taken = self.operate(id, |shard, now| Some(shard.restore_keys(now, transfer, chunk)));
-            assert!(taken != Some(Err(RestoreError::Malformed)), "a backup cannot be read");
-            if taken != Some(Ok(())) {
-                return;
+    /// Fences a majority. If it cannot, it lifts the fences that it can reach, unless an earlier recovery may rest on them.
+    fn fence(&mut self, operator: &Operator) -> Option<Fenced> {
+        let (lease, machines) = (self.scenario.config.lease, self.scenario.machines());
+        if self.any_leader(0).is_some() && !self.is_healed {
+            let until = self.agenda.now + self.io.rng.scaled(lease * 24, 3);
+            self.links.iter_mut().for_each(|link| link.cut_until = link.cut_until.max(until));
+            self.run_for((until - self.agenda.now) / 2);
+        }
+        let mut asked: Vec<NodeId> = machines.clone().collect();
+        self.io.rng.shuffle(&mut asked);
+        let majority = asked.len() / 2 + 1;
+        if !self.is_healed {
+            asked.truncate(self.io.rng.usize(majority..=asked.len()));
+        }
+        let known = self.describe(asked.iter().copied());
+        let generation = Term(known.iter().map(|it| it.term.max(it.promised)).max()?).next();
+        let (history, mut fenced) = (History(self.io.rng.u64(..)), Vec::new());
+        trace!(self, "the operator fences {asked:?} in generation {generation}");
+        for _ in 0..8 {
+            let fence = |shard: &mut Shard, now| shard.fence(now, generation, history).ok();
+            let newly: Vec<_> = asked.iter().copied().filter(|&id| self.operate(id, fence).is_some()).collect();
+            asked.retain(|id| !newly.contains(id));
+            fenced.extend(newly);
+            if fenced.len() >= majority && (asked.is_empty() || !self.is_healed) {
+                return Some(Fenced { generation, history, source: self.io.rng.pick(&fenced) });
             }
+            self.run_for(lease / 4);
+        }
+        let serves = |shard: &mut Shard, now| shard.serving(now).ok();
+        if operator.origins.is_empty()
+            || (self.is_healed && machines.clone().any(|id| self.operate(id, serves).is_some()))
+        {
+            machines.for_each(|id| _ = self.operate(id, |shard, now| shard.lift_fence(now, generation).ok()));
+        }
+        None
+    }
+
+    /// Time passes between the steps, so a crash may interrupt it.
+    fn restore(&mut self, operator: &mut Operator) {
+        let Some(Fenced { generation, history, source }) = self.fence(operator) else { return };
+        // The first try only has the replica's keys set aside.
+        for _ in 0..2 {
+            self.run_for(self.scenario.config.lease / 2);
+            self.operate(source, |shard, now| shard.begin_restore(now, generation).ok());
+        }
+        for (before, chunk) in (0..).zip(&operator.backup) {
+            self.run_for(self.scenario.flush);
+            self.operate(source, |shard, now| shard.restore_keys(now, generation, before, chunk).ok());
         }
         let pause = self.io.rng.scaled(self.scenario.config.lease * 2, 4);
         self.run_for(pause);
-        let finish = |shard: &mut Shard, now| shard.finish_restore(now, transfer, operator.after(now)).ok();
-        if let Some(history) = self.operate(id, finish) {
+        let chunks = operator.backup.len() as u64;
+        if self.operate(source, |shard, now| shard.finish_restore(now, generation, chunks).ok()).is_some() {
             self.io.tally.count(Count::Restores);
             let values = values_in(&operator.backup);
-            self.note_origin(operator, id, history, values);
+            self.note_origin(operator, source, history, values);
         }
     }
 
-    fn recover(&mut self, operator: &mut Operator, id: NodeId) {
-        let Some((old, last)) = self.replica(id, 0).map(|it| (it.ledger().history(), it.last())) else { return };
-        let Some(history) = self.operate(id, |shard, now| shard.refound(now, operator.after(now))) else { return };
+    fn recover(&mut self, operator: &mut Operator) {
+        let Some(Fenced { generation, history, source }) = self.fence(operator) else { return };
+        let Some((old, last)) = self.replica(source, 0).map(|it| (it.ledger().history(), it.last())) else { return };
+        let Some(()) = self.operate(source, |shard, now| shard.refound(now, generation).ok()) else { return };
         self.io.tally.count(Count::Recoveries);
-        let values = self.machines[id].process.as_mut().expect("it has just answered").host.committed(0);
+        let values = self.machines[source].process.as_mut().expect("it has just answered").host.committed(0);
         old.into_iter().for_each(|old| self.check_copy(old, last, &values));
-        self.note_origin(operator, id, history, values);
+        self.note_origin(operator, source, history, values);
     }
 
     /// Often the machine fails at once, before or just after its new history is on disk.
     fn note_origin(&mut self, operator: &mut Operator, id: NodeId, history: History, values: Values) {
-        operator.latest = self.replica(id, 0).expect("it has just answered").term();
-        trace!(self, "the operator refounds n{id} in term {}, with {values:?}", operator.latest);
+        trace!(self, "the operator begins history {history} on n{id}, with {values:?}");
         operator.origins.insert(history, values);
         if self.unlucky(50) {
             let soon = self.agenda.now + self.io.rng.scaled(self.scenario.config.lease * 4, 8);

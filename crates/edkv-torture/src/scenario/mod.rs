@@ -66,7 +66,7 @@ pub static ALL: [Scenario; 25] = [
         .arranged(changes::with_spares),
     Scenario::new("home", "Leaders die as their shards change home", changes::home),
     Scenario::new("backup", "Backups are taken while the tool or a node is killed", salvage::backup),
-    Scenario::new("restore", "A restore meets a crash and a power cut", salvage::restore),
+    Scenario::new("restore", "A recovery from a backup meets a crash and a power cut", salvage::restore),
     Scenario::new("recover", "A lost quorum is recovered, and an old replica returns", salvage::recover),
 ];
 

@@ -1,8 +1,9 @@
-//! Scripts that run `edkv backup`, `restore` and `recover` under load, and crash the tool or the nodes in the middle.
+//! Scripts that run `edkv backup` and `edkv recover` under load, and crash the tool or the nodes in the middle.
 //!
 //! The checker judges one history. So a script that ends one [starts afresh](Stage::start_afresh) as soon as the next
 //! serves, and the [`Pledges`] that it made beforehand judge the change itself.
 
+use std::collections::BTreeSet;
 use std::process::{Child, Stdio};
 use std::thread::sleep;
 
@@ -47,19 +48,26 @@ pub(super) fn backup(stage: &mut Stage) -> Result<()> {
     early.expect_kept(stage, &other, true, "Another cluster restores all that was synced before the backup")
 }
 
-/// A restore is interrupted by a crash and by a power cut, and is then run again.
+/// Most disks are lost. A recovery from a backup is interrupted by a crash and by a power cut, and is then run again.
 pub(super) fn restore(stage: &mut Stage) -> Result<()> {
-    let (cluster, restore) = (stage.cluster, ["restore", "--yes", "whole", "--timeout=60s"]);
+    let (cluster, shards) = (stage.cluster, format!("--shards=0-{}", stage.cluster.file().shards - 1));
+    let restore = ["recover", "--yes", "--from=whole", &shards, "--timeout=60s"];
     let early = Pledges::make(cluster, "early")?;
     Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?.finish()?;
     let late = Pledges::make(cluster, "late")?;
 
     let everyone: Vec<&Node> = stage.nodes().iter().collect();
     for victims in [&everyone[..1], &everyone[..]] {
+        // The first node keeps its disk, and in the first round the later puts with it.
+        for node in &everyone[1..] {
+            stage.kill(node)?;
+            node.wipe_disk().and_then(|()| node.start())?;
+        }
+        wait_for("the nodes to listen", || everyone.iter().try_for_each(|node| node.status().map(drop)))?;
         interrupt(stage, &restore, victims)?;
+        finish(cluster, &restore)?;
         cluster.wait_ready()?;
     }
-    Tool::start(cluster, &restore)?.finish()?;
     go_on(stage, &early, &late)
 }
 
@@ -81,13 +89,7 @@ pub(super) fn recover(stage: &mut Stage) -> Result<()> {
     let running: Vec<&Node> = blank.iter().chain([survivor]).collect();
     wait_for("the nodes to listen", || running.iter().try_for_each(|node| node.status().map(drop)))?;
     interrupt(stage, &recover, &running)?;
-
-    // It rightly refuses, if the first attempt got far enough.
-    wait_for("every shard to be recovered", || {
-        let outcome = Tool::start(cluster, &recover)?.finish();
-        ensure!((0..cluster.file().shards).all(|shard| cluster.leader(shard).is_some()), "{outcome:?}");
-        Ok(())
-    })?;
+    finish(cluster, &recover)?;
     go_on(stage, &early, &late)?;
 
     let is_set_aside = |file: &std::fs::DirEntry| file.path().extension().is_some_and(|it| it == "backup");
@@ -97,14 +99,23 @@ pub(super) fn recover(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+/// Runs a recovery again until every shard serves. It rightly refuses, if the first attempt got far enough.
+fn finish(cluster: &Cluster, args: &[&str]) -> Result<()> {
+    wait_for("every shard to be recovered", || {
+        let outcome = Tool::start(cluster, args)?.finish();
+        ensure!((0..cluster.file().shards).all(|shard| cluster.leader(shard).is_some()), "{outcome:?}");
+        Ok(())
+    })
+}
+
 /// Runs a tool until some shard has a new history and a little longer, and then reboots it and `victims`.
 fn interrupt(stage: &Stage, args: &[&str], victims: &[&Node]) -> Result<()> {
-    let latest = || {
+    let histories = || {
         let replicas = stage.nodes().iter().filter_map(|node| node.status().ok()).flat_map(|status| status.replicas);
-        replicas.filter_map(|replica| replica.refounded_in).max()
+        replicas.filter_map(|replica| replica.refounded_in.and(replica.history)).collect::<BTreeSet<_>>()
     };
-    let (before, tool) = (latest(), Tool::start(stage.cluster, args)?);
-    wait_until("a new history", || Ok(latest() > before))?;
+    let (before, tool) = (histories(), Tool::start(stage.cluster, args)?);
+    wait_until("a new history", || Ok(!histories().is_subset(&before)))?;
     sleep(stage.lease.mul_f64(4.0 * fastrand::f64().powi(3)));
     victims.iter().try_for_each(|node| stage.kill(node))?;
     drop(tool);

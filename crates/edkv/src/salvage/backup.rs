@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
@@ -14,9 +14,12 @@ use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{NodeConnection, POLL_EVERY, unix_ms};
+use super::NodeConnection;
 use crate::remote::{Exit, Remote, Report, line};
 use crate::survey::{Replica, Survey};
+
+/// How often the nodes are asked for a shard's leader, while it has none.
+const POLL_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -103,7 +106,8 @@ impl Backup<'_> {
         let is_same_history = leader.state.history == Some(format!("{:016x}", as_of.history));
         ensure!(is_same_history && as_of.index >= leader.state.commit_index, "{} is behind its leader", source.node.id);
 
-        let (cluster, unix_ms) = (self.survey.cluster().to_owned(), unix_ms());
+        let (cluster, unix_ms) =
+            (self.survey.cluster().to_owned(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         let cluster_id = self.survey.cluster_id().parse()?;
         let mut file = Writer::create(path, Label { cluster, cluster_id, shards: self.survey.shards, as_of, unix_ms })?;
         let (began, mut bytes) = (Instant::now(), 0);

@@ -1,126 +1,311 @@
-//! `edkv recover`: going on from the best replica that is left, when a quorum will never come back.
+//! `edkv recover`: the flags, the sockets and the words. The steps are in [`edkv_node::recovery`].
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
 use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
-use edkv_client::Client;
-use edkv_cluster::Placement;
-use tokio::time::sleep;
+use anyhow::{Context, Result, ensure};
+use edkv_client::{Client, Connection};
+use edkv_cluster::{Node, Placement};
+use edkv_node::backup::{self, Label, Reader};
+use edkv_node::bootstrap;
+use edkv_node::recovery::{self, Chunks, Command, Environment, Options, Planned, Problem, Reply, Request, Source};
+use edkv_wire::resp;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
-use super::{Histories, NodeConnection, POLL_EVERY, Refounding, latest_term, look, names, require_nodes};
-use crate::remote::{Remote, Report};
-use crate::survey::{Outlook, Replica, Survey};
-use crate::text::{shard_range, table};
+use crate::node::placement;
+use crate::remote::{Exit, Failure, Remote, Report, line};
+use crate::survey::{MAX_ASKING, NODE_PATIENCE};
+use crate::text::{group_names, shard_range, table};
 
 const WHAT_MAY_BE_LOST: &str = "\
-- Every put after the last entry shown is lost, EVEN IF IT WAS SYNCED. Nothing that is left can tell how many there were.
-- The entries after DURABLE are kept, since they may have been synced. Some may be puts that were reported as lost.
+- Every put that is not in what a shard goes on from is lost, EVEN IF IT WAS SYNCED. Nothing that is left can tell how many.
+- A replica's entries after DURABLE are kept, since they may have been synced. Some may be puts that were reported as lost.
 - Each gets a new history. No receipt from before will be confirmed again, and a sync with no receipt reports a loss.
 - Any other replica of the old history, now or when it returns, saves its keys in its data directory and is rebuilt.";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Only these shards, such as 0-7,12 [default: all that have lost their quorum, and the registry if it has]
+    /// Only these shards, such as 0-7,12 [default: all that have lost their quorum]. The registry goes first if it has too
     #[arg(long, alias = "shard", value_delimiter = ',', value_parser = shard_range)]
     shards: Vec<RangeInclusive<u32>>,
-    #[command(flatten)]
-    refounding: Refounding,
+    /// Take the keys from this backup, a directory or one shard's file: for the shards named, or else for those with no copy
+    #[arg(long, value_name = "BACKUP", group = "choice")]
+    from: Option<PathBuf>,
+    /// Start with no keys: the shards named, or else those with no copy
+    #[arg(long, group = "choice")]
+    empty: bool,
+    /// Cancel a recovery that is pending, so that the old history may go on
+    #[arg(long, group = "choice")]
+    cancel: bool,
+    /// Go ahead without asking
+    #[arg(long)]
+    yes: bool,
+    /// How long to wait for the shards to be copied to their other nodes, and to serve
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = edkv_cluster::parse_duration)]
+    wait: Duration,
     #[command(flatten)]
     remote: Remote,
 }
 
+/// By shard.
+type Files = BTreeMap<u32, (PathBuf, Label)>;
+
+/// The real nodes, clock, operator and backup.
+struct Shell<'a> {
+    args: &'a Args,
+    client: Client,
+    files: Files,
+    began: Instant,
+    /// By address, from the last round of requests if that was small.
+    connections: BTreeMap<String, Connection>,
+}
+
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    args.remote.run(async |client| Ok(recover(&args, &client).await?))
-}
-
-async fn recover(args: &Args, client: &Client) -> Result<Report> {
-    let Args { refounding, remote, .. } = args;
-    let (placement, before) = look_after_lapses(args, client).await?;
-    let mut groups: Vec<u32> = match args.shards[..] {
-        [] => (0..=before.shards).filter(|&group| is_stuck(&before, group)).collect(),
-        _ => args.shards.iter().cloned().flatten().collect(),
-    };
-    groups.sort_unstable();
-    groups.dedup();
-    ensure!(!groups.is_empty(), "no shard has lost its quorum, so nothing changed");
-    let sources = groups.iter().map(|&group| source_for(&placement, &before, group)).collect::<Result<Vec<_>>>()?;
-    refounding.confirm(warning(&before, &sources), before.cluster()).await?;
-
-    // The operator may have taken long, and a better replica may have come back meanwhile.
-    let (placement, now) = look(client, remote).await?;
-    for Replica { state: shown, .. } in &sources {
-        let best = source_for(&placement, &now, shown.shard)?.state;
-        let is_same = (best.last_term, best.last_index) == (shown.last_term, shown.last_index);
-        ensure!(is_same, "the replicas are no longer as shown, so nothing changed; run this again");
-    }
-
-    let mut histories = Histories::new();
-    for Replica { node, state } in sources {
-        let [group, term, index] = [state.shard.into(), state.last_term, state.last_index].map(|it| it.to_string());
-        let order = ["ED.RECOVER", &group, &term, &index, &latest_term(&now, state.shard)];
-        let history = async { NodeConnection::open(client, node, remote.timeout).await?.ask(&order).await };
-        histories.insert(state.shard, history.await.context("the recovery is unfinished; run it again")?);
-    }
-    refounding.wait_until_serving(client, remote, histories, "Recovered").await
-}
-
-/// A leader may stay ten leases after it has lost its quorum. To pass its shard over would leave that stuck, without a word.
-async fn look_after_lapses(args: &Args, client: &Client) -> Result<(Placement, Survey)> {
-    let is_meant = |group: &u32| args.shards.is_empty() || args.shards.iter().any(|range| range.contains(group));
-    let (deadline, mut has_said) = (Instant::now() + args.refounding.wait, false);
-    loop {
-        let (placement, survey) = look(client, &args.remote).await?;
-        let is_lapsing = |&group: &u32| survey.leader(group).is_none() && survey.outlook(group) == Outlook::Lapsing;
-        let Some(group) = (0..=survey.shards).filter(is_meant).find(is_lapsing) else { return Ok((placement, survey)) };
-        let name = names([&group], survey.shards);
-        ensure!(
-            Instant::now() < deadline,
-            "{name} still has a leader, so nothing changed; `--shards` can leave it out"
-        );
-        if !std::mem::replace(&mut has_said, true) {
-            eprintln!("Waiting for the leader of {name} to find a quorum, or to step down.");
+    let files = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
+    args.remote.run(async |client| {
+        let placement = placement::latest(&client, args.remote.timeout).await.context("no node answers")?;
+        let registry = placement.registry_number();
+        if let Some((_, label)) = files.values().find(|(_, label)| label.shards != registry) {
+            let why = format!("the backup is of {} shards, and this cluster has {registry}", label.shards);
+            return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv init --from` can change the number."));
         }
-        sleep(POLL_EVERY).await;
+        let source = match (&args.from, args.empty) {
+            (Some(_), _) => Source::Backup,
+            (None, true) => Source::Empty,
+            (None, false) => Source::Replica,
+        };
+        let options = Options { shards: args.shards.iter().cloned().flatten().collect(), source };
+        let shell = Shell { args: &args, client, files, began: Instant::now(), connections: BTreeMap::new() };
+        let command = Command::new(shell, placement, options, args.remote.timeout, args.wait);
+        let outcome = match args.cancel {
+            true => command.cancel().await.map(|groups| report_cancelled(&groups, registry)),
+            false => command.recover().await.map(|histories| report_recovered(&histories, registry)),
+        };
+        outcome.map_err(|failure| explain(&failure, registry))
+    })
+}
+
+/// Reads every byte, so that a damaged backup is found before any shard is touched.
+fn check_backup(backup: &Path) -> Result<Files> {
+    let (mut files, paths) = (Files::new(), if backup.is_dir() { backup::list(backup)? } else { vec![backup.into()] });
+    ensure!(!paths.is_empty(), "there is no backup in {}", backup.display());
+    for path in paths {
+        let check = || {
+            let mut file = Reader::open(&path)?;
+            while file.next_chunk()?.is_some() {}
+            io::Result::Ok(file.label().clone())
+        };
+        let label = check().with_context(|| format!("cannot use {}", path.display()))?;
+        let shard = label.as_of.shard;
+        ensure!(files.insert(shard, (path, label)).is_none(), "there are two backups of shard {shard}: name one file");
+    }
+    Ok(files)
+}
+
+impl Shell<'_> {
+    /// Sends each node `command`, with its id and its request in `postcard`.
+    async fn call_each<R>(&mut self, command: &'static str, requests: Vec<(Node, impl Serialize)>) -> Vec<Option<R>>
+    where
+        R: DeserializeOwned + Clone,
+    {
+        let (turns, is_small) = (Arc::new(Semaphore::new(MAX_ASKING)), requests.len() <= MAX_ASKING);
+        let (mut open, mut calls) = (std::mem::take(&mut self.connections), JoinSet::new());
+        let mut replies = vec![None; requests.len()];
+        for (place, (Node { id, client: address, .. }, request)) in requests.into_iter().enumerate() {
+            let (client, turns, open) = (self.client.clone(), turns.clone(), open.remove(&address));
+            let patience = self.args.remote.timeout.min(NODE_PATIENCE);
+            let request = postcard::to_stdvec(&request).expect("plain data can be written to memory");
+            calls.spawn(async move {
+                let _turn = turns.acquire().await;
+                let (connection, reply) = tokio::time::timeout(
+                    patience,
+                    ask(&client, &address, open, [command.as_bytes(), id.as_bytes(), &request]),
+                )
+                .await
+                .ok()??;
+                Some((place, reply, is_small.then_some((address, connection))))
+            });
+        }
+        for (place, reply, connection) in calls.join_all().await.into_iter().flatten() {
+            replies[place] = postcard::from_bytes(&reply).ok();
+            self.connections.extend(connection);
+        }
+        replies
     }
 }
 
-fn is_stuck(survey: &Survey, group: u32) -> bool {
-    survey.leader(group).is_none()
-        && !matches!(survey.outlook(group), Outlook::Led | Outlook::Lapsing | Outlook::Electing)
-}
-
-/// The replica to go on from, if the group may be recovered.
-fn source_for<'a>(placement: &Placement, survey: &'a Survey, group: u32) -> Result<Replica<'a>> {
-    ensure!(group <= survey.shards, "there is no shard {group}");
-    if !is_stuck(survey, group) {
-        bail!("{} has not lost its quorum, so nothing changed", names([&group], survey.shards));
+impl Environment for Shell<'_> {
+    async fn call(&mut self, requests: Vec<(Node, Request)>) -> Vec<Option<Reply>> {
+        self.call_each("ED.RECOVER", requests).await
     }
-    require_nodes(placement, survey, group)?;
-    survey.best(group).context("no replica answers")
+
+    async fn call_newcomers(&mut self, requests: Vec<(Node, bootstrap::Request)>) -> Vec<Option<bootstrap::Stage>> {
+        self.call_each("ED.INIT", requests).await
+    }
+
+    async fn pause(&mut self, span: Duration) {
+        tokio::time::sleep(span).await;
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    fn entropy(&mut self) -> u64 {
+        fastrand::u64(..)
+    }
+
+    async fn confirm(&mut self, placement: &Placement, plan: &[Planned]) -> bool {
+        let is_shown = writeln!(io::stderr(), "{}", self.warning(placement, plan)).is_ok();
+        if !is_shown || self.args.yes {
+            return is_shown;
+        }
+        eprint!("\nThis cannot be undone. To go ahead, type the cluster's name ({}): ", placement.name);
+        let answer = tokio::task::spawn_blocking(|| io::stdin().lines().next()).await;
+        matches!(answer, Ok(Some(Ok(answer))) if answer.trim() == placement.name)
+    }
+
+    fn backup(&mut self, shard: u32) -> Result<Chunks, String> {
+        let (path, _) = self.files.get(&shard).ok_or_else(|| format!("it does not hold shard {shard}"))?;
+        let mut file = Reader::open(path).map_err(|error| error.to_string())?;
+        Ok(Box::new(std::iter::from_fn(move || file.next_chunk().map_err(|error| error.to_string()).transpose())))
+    }
 }
 
-fn warning(survey: &Survey, sources: &[Replica]) -> String {
-    let row = |&Replica { node, state }: &Replica| {
-        let has_answered = |id: &String| survey.replicas(state.shard).any(|replica| replica.node.id == *id);
-        let forgetful = survey.replicas(state.shard).filter(|replica| replica.state.has_forgotten);
-        let lost = forgetful.map(|replica| format!("{} (lost data)", replica.node.id));
-        let down = state.voters.iter().filter(|id| !has_answered(id)).map(|id| format!("{id} (down)"));
-        let last = format!("epoch {}, index {}", state.last_term, state.last_index);
-        vec![
-            names([&state.shard], survey.shards),
-            node.id.clone(),
-            state.keys.to_string(),
-            state.commit_index.to_string(),
-            if state.last_index == 0 { "none: ALL IS LOST".to_owned() } else { last },
-            lost.chain(down).collect::<Vec<_>>().join(", "),
-        ]
+async fn ask(
+    client: &Client,
+    address: &str,
+    open: Option<Connection>,
+    args: [&[u8]; 3],
+) -> Option<(Connection, Vec<u8>)> {
+    let mut connection = match open {
+        Some(connection) => connection,
+        None => client.connection_to(address).await.ok()?,
     };
-    let header = ["WHAT", "GOES ON FROM", "KEYS", "DURABLE", "LAST ENTRY", "MAY HAVE HELD MORE"];
-    format!(
-        "These have lost their quorum. If any of the disks in the last column can be brought back, do that instead.\n\n\
-         {}\n\n{WHAT_MAY_BE_LOST}",
-        table(&header, sources.iter().map(row))
-    )
+    match connection.call(&args).await.ok()? {
+        resp::Reply::Bulk(reply) => Some((connection, reply)),
+        resp::Reply::Error(error) if error.to_string().starts_with("NOPERM") => {
+            eprintln!("{address}: {error}");
+            None
+        }
+        _ => None,
+    }
+}
+
+impl Shell<'_> {
+    fn warning(&self, placement: &Placement, plan: &[Planned]) -> String {
+        let row = |planned: &Planned| {
+            let mut doubts: Vec<_> = planned.doubts.iter().map(|(node, why)| format!("{node} ({why})")).collect();
+            let mut row = vec![group_names([&planned.group], placement.registry_number())];
+            match (planned.source, &planned.best) {
+                (Source::Replica, Some((node, replica))) => row.extend([
+                    node.clone(),
+                    replica.keys.to_string(),
+                    replica.commit_index.to_string(),
+                    format!("epoch {}, index {}", replica.last_term, replica.last_index),
+                ]),
+                (source, best) => {
+                    row.extend([self.describe(source, planned.group), String::new(), String::new(), String::new()]);
+                    doubts.extend(best.iter().map(|(node, it)| format!("{node} (HAS {} KEYS)", it.keys)));
+                }
+            }
+            row.push(doubts.join(", "));
+            row
+        };
+        let header = ["WHAT", "GOES ON FROM", "KEYS", "DURABLE", "LAST ENTRY", "MAY HAVE HELD MORE"];
+        format!(
+            "These have lost their quorum. If any of the disks in the last column can be brought back, do that instead.\n\n\
+             {}\n\n{WHAT_MAY_BE_LOST}",
+            table(&header, plan.iter().map(row))
+        )
+    }
+
+    fn describe(&self, source: Source, group: u32) -> String {
+        match (source, self.files.get(&group)) {
+            (Source::Backup, Some((_, Label { cluster, unix_ms, .. }))) => {
+                let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(*unix_ms));
+                format!("the backup of {cluster} made at {made}")
+            }
+            (Source::Replica, _) => "the latest placement that a node has".into(),
+            _ => "nothing: ALL IS LOST".into(),
+        }
+    }
+}
+
+fn report_recovered(histories: &recovery::Recovered, registry: u32) -> Report {
+    let text = match histories.len() {
+        0 => "The recovery that was pending has finished.".to_owned(),
+        _ => format!("Recovered: {}. All of it serves again.", group_names(histories.keys(), registry)),
+    };
+    let histories: BTreeMap<_, _> = histories.iter().map(|(group, it)| (group, format!("{:016x}", it.0))).collect();
+    Report { exit: Exit::Done, text: line(text), advice: String::new(), json: json!({ "histories": histories }) }
+}
+
+fn report_cancelled(groups: &BTreeSet<u32>, registry: u32) -> Report {
+    let text = match groups.len() {
+        0 => "No recovery is pending on the nodes that answer.".to_owned(),
+        _ => format!("Cancelled the recovery of {}. It will not take effect.", group_names(groups, registry)),
+    };
+    let advice = "If a node that is down shows a pending recovery when it returns, run this again.".to_owned();
+    Report { exit: Exit::Done, text: line(text), advice, json: json!({ "cancelled": groups }) }
+}
+
+fn explain(recovery::Failure { problem, recovered, pending }: &recovery::Failure, registry: u32) -> Failure {
+    let mut next = Vec::new();
+    if !recovered.is_empty() {
+        next.push(format!("Recovered: {}.", group_names(recovered.keys(), registry)));
+    }
+    next.push(match (pending.is_empty(), recovered.is_empty()) {
+        (true, true) => "No shard was changed, and nothing will take effect later.".to_owned(),
+        (true, false) => "Nothing else was changed, and nothing will take effect later.".to_owned(),
+        (false, _) => format!(
+            "The recovery of {} is pending, and may still take effect. `edkv status` shows it. Run the same \
+             `edkv recover` again to finish it, or `edkv recover --cancel`.",
+            group_names(pending, registry)
+        ),
+    });
+    let exit = if pending.is_empty() { Exit::Failed } else { Exit::Unknown };
+    Failure::new(exit, &describe_problem(problem, registry), &next.join("\n"))
+}
+
+fn describe_problem(problem: &Problem, registry: u32) -> String {
+    let name = |group: &u32| group_names([group], registry);
+    match problem {
+        Problem::NoAnswer => "no node answers".into(),
+        Problem::NoSuchShard(shard) => format!("there is no shard {shard}"),
+        Problem::NothingToRecover => "no shard has lost its quorum".into(),
+        Problem::HasQuorum(group) => format!("{} has not lost its quorum, or still has a leader", name(group)),
+        Problem::RegistryUnsettled => "the registry does not serve, though it has a quorum; check the network".into(),
+        Problem::TooFewNodes { group, needed, found } => format!(
+            "{} needs {needed} of its nodes running and without a leader, and has {found}. Start a machine with an \
+             empty disk under the id of each node that is gone",
+            name(group)
+        ),
+        Problem::NoCopy(shards) => format!(
+            "no running node has a copy of {}. Bring a disk back if you can. If not, say what to hold with \
+             `--from BACKUP` or `--empty`, or name only other shards with `--shards`",
+            group_names(shards, registry)
+        ),
+        Problem::SourceUnused => "every shard that has lost its quorum still has a copy, which plain `edkv recover` \
+            goes on from. To replace such a shard's keys, name it with `--shards`"
+            .into(),
+        Problem::Backup(why) => format!("cannot use the backup: {why}"),
+        Problem::NotConfirmed => "that is not the cluster's name".into(),
+        Problem::Changed(group) => format!("the replicas of {} are no longer as shown; run this again", name(group)),
+        Problem::Step(group, node, None) => format!("{node} did not answer about {}", name(group)),
+        Problem::Step(group, node, Some(why)) => format!("{node} refused a step for {}: {why}", name(group)),
+        Problem::NotServing(group) => format!("{} is not on enough of its nodes yet", name(group)),
+        Problem::TooLateToCancel(group) => {
+            format!("the new history of {} has begun, so its recovery can only be finished", name(group))
+        }
+    }
 }

@@ -24,6 +24,7 @@ mod memory;
 mod monitoring;
 mod python;
 mod readme;
+mod recovery;
 mod redis_tools;
 mod restarts;
 mod routing;

@@ -1,0 +1,82 @@
+//! What the nodes that answered said of themselves, each at a slightly different moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ed_raft::Term;
+use edkv_cluster::Placement;
+use edkv_wire::status::ReplicaStatus;
+
+use super::outlook::recency;
+use super::{Description, Outlook};
+use crate::bootstrap::Stage;
+
+pub(super) struct View {
+    /// The latest that any of them had.
+    pub(super) placement: Placement,
+    /// By node number.
+    pub(super) nodes: BTreeMap<u32, Description>,
+    /// The nodes that wait with an empty disk, and would belong to the cluster if they were told to.
+    pub(super) empty: BTreeMap<u32, Stage>,
+}
+
+impl View {
+    /// The replicas of `group`, each with its node's number. One that has moved away may be among them.
+    pub(super) fn replicas(&self, group: u32) -> impl Iterator<Item = (u32, &ReplicaStatus)> {
+        self.nodes.iter().filter_map(move |(&number, node)| {
+            let place = node.replicas.binary_search_by_key(&group, |replica| replica.shard).ok()?;
+            Some((number, &node.replicas[place]))
+        })
+    }
+
+    pub(super) fn has_answered(&self, node: u32) -> bool {
+        self.nodes.contains_key(&node) || self.empty.contains_key(&node)
+    }
+
+    pub(super) fn name(&self, node: u32) -> &str {
+        self.placement.node(node).map_or("", |node| &node.id)
+    }
+
+    pub(super) fn outlook(&self, group: u32) -> Outlook {
+        Outlook::of(&self.replicas(group).map(|(node, replica)| (self.name(node), replica)).collect::<Vec<_>>())
+    }
+
+    pub(super) fn leader(&self, group: u32) -> Option<&ReplicaStatus> {
+        self.replicas(group).map(|(_, replica)| replica).filter(|it| it.serving).max_by_key(|it| it.epoch)
+    }
+
+    /// How far the best log of `group` goes.
+    pub(super) fn best_recency(&self, group: u32) -> (u64, u64) {
+        self.replicas(group).map(|(_, replica)| recency(replica)).max().unwrap_or_default()
+    }
+
+    /// The nodes that answered and have a replica of `group`, or should.
+    pub(super) fn nodes_of(&self, group: u32) -> BTreeSet<u32> {
+        let holders = self.placement.group(group).holders().filter(|&node| self.has_answered(node));
+        holders.chain(self.replicas(group).map(|(node, _)| node)).collect()
+    }
+
+    /// How many of the nodes that hold `group` must be fenced, so that the rest are no majority. During a move, either
+    /// end may be a voter.
+    pub(super) fn needed(&self, group: u32) -> usize {
+        let placed = self.placement.group(group);
+        placed.holders().count() - placed.replicas.len() / 2
+    }
+
+    /// How many of `nodes` hold `group`.
+    pub(super) fn holders_among(&self, group: u32, nodes: &BTreeSet<u32>) -> usize {
+        self.placement.group(group).holders().filter(|node| nodes.contains(node)).count()
+    }
+
+    /// The latest generation of any fence on `group`.
+    pub(super) fn promised(&self, group: u32) -> Term {
+        Term(self.replicas(group).map(|(_, replica)| replica.promised).max().unwrap_or(0))
+    }
+
+    /// A term after every term, epoch and generation of `group` that any of the nodes knows.
+    pub(super) fn next_generation(&self, group: u32) -> Term {
+        let terms = self.replicas(group).map(|(_, replica)| Term(replica.term));
+        let epochs = self.nodes.values().filter_map(|node| node.epochs.get(group as usize).copied());
+        let placed = (group == self.placement.registry_number()).then(|| Term(self.placement.generation()));
+        terms.chain(epochs).chain(placed).fold(self.promised(group), Term::max).next()
+    }
+}

@@ -1,0 +1,412 @@
+//! `edkv recover`. `edkv torture` tries it under load, with crashes in the middle, and `edkv-sim cluster` at every step.
+
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::Order;
+use edkv_lab::{Cluster, Flushes, Node, Options, wait_for, wait_until};
+use edkv_node::backup;
+use edkv_wire::resp::Reply;
+use edkv_wire::status::ReplicaStatus;
+use edkv_wire::{Receipt, key_for_shard};
+
+use crate::salvage::{check_disowned, edkv};
+use crate::support::{Records, Router, bulk, led_by_a0, receipt, single, small, start};
+
+fn wait_for_advice(cluster: &Cluster, advice: &str) -> Result<()> {
+    wait_for(advice, || {
+        let printed = edkv(cluster, &["status"], "", 6)?;
+        let lines: Vec<_> = printed.lines().filter(|line| line.starts_with("Nobody")).collect();
+        ensure!(lines.len() == 2 && lines[0].contains("shards 0-5:"), "{printed}");
+        ensure!(lines.iter().all(|line| line.contains(advice)) && !printed.contains("no majority"), "{printed}");
+        Ok(())
+    })
+}
+
+fn start_listening(nodes: &[&Node]) -> Result<()> {
+    nodes.iter().try_for_each(|node| node.start())?;
+    nodes.iter().try_for_each(|node| wait_for("the node to listen", || node.status().map(drop)))
+}
+
+fn wipe(nodes: &[&Node]) -> Result<()> {
+    nodes.iter().for_each(|node| node.kill());
+    nodes.iter().try_for_each(|node| node.wipe_disk())?;
+    start_listening(nodes)
+}
+
+fn registry(node: &Node) -> Result<ReplicaStatus> {
+    node.status()?.registry.context("it has no replica of the registry")
+}
+
+/// Whether a file that `node` has set aside holds `value`.
+fn has_set_aside(node: &Node, value: &str) -> Result<bool> {
+    for path in backup::list(&node.data_dir())? {
+        let mut file = backup::Reader::open(&path)?;
+        while let Some(chunk) = file.next_chunk()? {
+            if chunk.windows(value.len()).any(|bytes| bytes == value.as_bytes()) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+#[test]
+fn a_shard_that_lost_two_disks_goes_on_from_the_third_once_the_operator_agrees() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, name) = (Router::new(&cluster), cluster.file().name.as_str());
+    router.save(&Records::small(0..200))?;
+    let marks = router.mark_all()?;
+    edkv(&cluster, &["backup", "monday"], "", 0)?;
+    assert!(edkv(&cluster, &["recover", "--yes"], "", 1)?.contains("no shard has lost its quorum"));
+    for source in ["--timeout=5s", "--empty", "--from=monday"] {
+        assert!(edkv(&cluster, &["recover", "--yes", "--shard=2", source], "", 1)?.contains("has not lost its quorum"));
+    }
+
+    // With c0 gone, whatever is synced next is certainly on a0.
+    cluster.node("c0").kill();
+    (0..6).try_for_each(|shard| cluster.wait_for_leader(shard).map(drop))?;
+    router.save(&Records::small(0..300))?;
+    cluster.node("b0").kill();
+    wait_for_advice(&cluster, "Start b0 and c0")?;
+    assert!(edkv(&cluster, &["recover", "--yes"], "", 1)?.contains("needs 2 of its nodes running"));
+
+    wipe(&[cluster.node("b0"), cluster.node("c0")])?;
+    wait_for_advice(&cluster, "half or more of its disks have lost data")?;
+    let status = edkv(&cluster, &["status"], "", 6)?;
+    assert!(!status.contains("reconnect the missing nodes"), "{status}");
+    assert!(edkv(&cluster, &["recover", "--yes", "--empty"], "", 1)?.contains("still has a copy"));
+    let warning = edkv(&cluster, &["recover"], "yes", 1)?;
+    assert!(warning.contains("EVEN IF IT WAS SYNCED") && warning.contains("b0 (lost data)"), "{warning}");
+    wait_for_advice(&cluster, "`edkv recover`")?;
+
+    assert!(edkv(&cluster, &["recover"], name, 0)?.contains("Recovered: shards 0-5 and the registry"));
+    cluster.wait_ready()?;
+    cluster.kill_all();
+    cluster.nodes().iter().try_for_each(|node| node.start())?;
+    router.check(&Records::small(0..300))?;
+    check_disowned(&mut router, &marks)?;
+    router.save(&Records::small(300..400))?;
+    // Epochs are counted, and owe nothing to a clock. The placement outranks any of the old registry's.
+    let old_epoch = Receipt::parse(marks[0].1.as_bytes())?.epoch;
+    assert!((old_epoch + 1..1_000).contains(&Receipt::parse(router.mark_all()?[0].1.as_bytes())?.epoch));
+    wait_until("a new generation of the placement", || Ok(cluster.node("c0").placement()?.generation() > 0))
+}
+
+#[test]
+fn three_nodes_of_five_are_enough() -> Result<()> {
+    let cluster = start(Options { replicas: 5, ..small() })?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
+    let [a0, b0, c0, d0, e0] = ["a0", "b0", "c0", "d0", "e0"].map(|id| cluster.node(id));
+    [d0, e0].iter().for_each(|node| node.kill());
+    router.save(&records)?;
+    a0.kill();
+    wipe(&[b0, c0])?;
+    start_listening(&[a0])?;
+    edkv(&cluster, &["recover", "--yes"], "", 0)?;
+    router.check(&records)?;
+    router.save(&Records::small(50..100))?;
+    start_listening(&[d0, e0])?;
+    cluster.wait_ready()
+}
+
+#[test]
+fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set_aside() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (mut router, [a0, b0, c0]) = (Router::new(&cluster), ["a0", "b0", "c0"].map(|id| cluster.node(id)));
+    router.save(&Records::small(0..50))?;
+    c0.kill();
+    let only_on_two = receipt(&router.call(&["ED.SET", "fare", "1250 cents", "DURABLE"])?)?;
+    // The next flush records that it has committed.
+    router.call(&["ED.SET", "{fare}:tip", "100", "DURABLE"])?;
+    cluster.kill_all();
+    b0.wipe_disk()?;
+    start_listening(&[b0, c0])?;
+    wait_for_advice(&cluster, "Start a0")?;
+    assert!(edkv(&cluster, &["recover", "--yes"], "", 0)?.contains("a0 (down)"));
+    assert_eq!(router.call(&["GET", "fare"])?, Reply::Nil);
+    let marks = router.mark_all()?;
+
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    a0.start()?;
+    let verdict = wait_for("a0 to listen", || a0.connect()?.call(&["ED.FATE", "fare", &only_on_two]))?;
+    assert!(matches!(&verdict, Reply::Error(error) if error.is_refusal()), "{verdict:?}");
+    cluster.heal();
+    cluster.wait_ready()?;
+    router.sync_from(&marks)?;
+    assert_eq!(router.call(&["GET", "fare"])?, Reply::Nil);
+    assert!(has_set_aside(a0, "1250 cents")?);
+    Ok(())
+}
+
+#[test]
+fn a_shard_that_lost_every_copy_stays_down_until_the_operator_chooses_what_it_holds() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, ..small() })?;
+    let (mut router, victims) = (Router::new(&cluster), cluster.replicas(0).collect::<Vec<_>>());
+    let (key, large) = (key_for_shard(0, 6), Records::large(1));
+    router.save(&large)?;
+    router.call(&["ED.SET", &key, "early", "DURABLE"])?;
+    edkv(&cluster, &["backup", "monday"], "", 0)?;
+
+    for (source, expected) in [("--from=monday", bulk("early")), ("--empty", Reply::Nil)] {
+        let mark = receipt(&router.call(&["ED.SET", &key, "late", "DURABLE"])?)?;
+        wipe(&victims)?;
+        wait_for("the advice to choose", || {
+            let printed = edkv(&cluster, &["status"], "", 6)?;
+            ensure!(printed.contains("`edkv recover --from BACKUP`, or `--empty`"), "{printed}");
+            Ok(())
+        })?;
+        assert!(edkv(&cluster, &["recover", "--yes"], "", 1)?.contains("no running node has a copy of shard"));
+        assert!(cluster.leader(0).is_none());
+
+        edkv(&cluster, &["recover", "--yes", source], "", 0)?;
+        cluster.wait_ready()?;
+        assert_eq!(router.call(&["GET", &key])?, expected);
+        check_disowned(&mut router, &[(key.clone(), mark)])?;
+        if expected != Reply::Nil {
+            router.check(&large)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_replaces_the_keys_of_a_named_shard_only_once_they_are_set_aside() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, [a0, b0, c0]) = (Router::new(&cluster), ["a0", "b0", "c0"].map(|id| cluster.node(id)));
+    let key = key_for_shard(0, 6);
+    router.call(&["ED.SET", &key, "early", "DURABLE"])?;
+    edkv(&cluster, &["backup", "monday"], "", 0)?;
+    c0.kill();
+    wait_for("a durable put", || receipt(&router.call(&["ED.SET", &key, "the only copy", "DURABLE"])?))?;
+    cluster.kill_all();
+    a0.forget_witness()?;
+    start_listening(&[a0, b0])?;
+
+    let restore = ["recover", "--yes", "--shards=0", "--from=monday"];
+    let (path, aside) = (cluster.dir().join("monday/shard-00000.backup"), cluster.dir().join("whole"));
+    std::fs::copy(&path, &aside)?;
+    std::fs::File::options().write(true).open(&path)?.set_len(aside.metadata()?.len() - 1)?;
+    assert!(edkv(&cluster, &restore, "", 1)?.contains("cut short"));
+    std::fs::remove_file(&path)?;
+    assert!(edkv(&cluster, &restore, "", 1)?.contains("does not hold shard 0"));
+    std::fs::rename(aside, path)?;
+
+    assert!(edkv(&cluster, &restore, "", 0)?.contains("(HAS 1 KEYS)"));
+    assert_eq!(router.call(&["GET", &key])?, bulk("early"));
+    assert!(has_set_aside(a0, "the only copy")? && has_set_aside(b0, "the only copy")?);
+    Ok(())
+}
+
+/// `a0` has the longest log of the registry, but has rebooted, so with `b0` it makes no quorum. `c0` is down.
+fn stuck_on_a0_and_b0() -> Result<Cluster> {
+    let cluster = start(led_by_a0())?;
+    Router::new(&cluster).save(&Records::small(0..50))?;
+    cluster.node("b0").kill();
+    cluster.order(&Order::Pace(3))?;
+    cluster.kill_all();
+    cluster.node("a0").forget_witness()?;
+    start_listening(&[cluster.node("a0"), cluster.node("b0")])?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_recovery_that_is_interrupted_shows_as_pending_and_once_cancelled_never_takes_effect() -> Result<()> {
+    let cluster = stuck_on_a0_and_b0()?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    let old_history = registry(b0)?.history;
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    let printed = edkv(&cluster, &["recover", "--yes", "--wait=0s"], "", 5)?;
+    assert!(printed.contains("recovery of the registry is pending") && printed.contains("--cancel"), "{printed}");
+    assert!(edkv(&cluster, &["recover", "--cancel"], "", 5)?.contains("can only be finished"));
+
+    // The fence outlives b0's process. Without it, b0 and c0 would elect a leader of the registry as they do of the shards.
+    wait_until("the new history to be on disk", || Ok(registry(a0)?.leader.is_some()))?;
+    cluster.kill_all();
+    start_listening(&[b0, c0])?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    let status = edkv(&cluster, &["status"], "", 7)?;
+    assert!(status.contains("Nobody leads the registry") && status.contains("the registry is pending"), "{status}");
+
+    assert!(edkv(&cluster, &["recover", "--cancel"], "", 0)?.contains("Cancelled the recovery of the registry"));
+    cluster.order(&Order::Pace(4))?;
+    cluster.heal();
+    a0.start()?;
+    cluster.wait_ready()?;
+    assert_eq!(registry(a0)?.history, old_history);
+    edkv(&cluster, &["status"], "", 0)?;
+    router.check(&records)
+}
+
+#[test]
+fn a_recovery_goes_no_further_than_a_fence_that_is_not_on_disk() -> Result<()> {
+    let cluster = stuck_on_a0_and_b0()?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    let old_history = registry(a0)?.history;
+    b0.set_flushes(Flushes::Hung)?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=2s"], "", 5)?;
+    assert!(printed.contains("needs 2 of its nodes") && printed.contains("is pending"), "{printed}");
+    b0.set_flushes(Flushes::Normal)?;
+    c0.start()?;
+    cluster.wait_ready()?;
+    assert_eq!(registry(a0)?.history, old_history);
+    Router::new(&cluster).check(&Records::small(0..50))
+}
+
+#[test]
+fn a_silent_node_does_not_use_up_a_recoverys_patience() -> Result<()> {
+    let cluster = start(small())?;
+    cluster.node("a0").pause();
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout", "1s"], "", 1)?;
+    assert!(printed.contains("no shard has lost its quorum"), "{printed}");
+    Ok(())
+}
+
+/// A leader that nobody could replace stays for ten leases after its last follower has gone.
+#[test]
+fn a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    router.save(&records)?;
+    c0.kill();
+    std::thread::sleep(small().timing.lease * 2);
+    wipe(&[b0])?;
+    wait_until("a0's lease to run out", || Ok(a0.serving()?.is_empty()))?;
+
+    edkv(&cluster, &["recover", "--yes"], "", 0)?;
+    assert_eq!(a0.serving()?.len(), cluster.file().shards as usize);
+    router.check(&records)
+}
+
+/// Shard 0 is on its way from `a0`, which leads it, to `a1`, which `a0` cannot reach.
+fn with_a_stalled_move() -> Result<Cluster> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    wait_until("a0 to lead", || Ok(cluster.node("a0").serving()?.contains(&0)))?;
+    cluster.change_network(|network| network.cut("a0", "a1"));
+    cluster.order(&Order::Add(cluster.node("a1").entry()))?;
+    let has_heard = |node: &Node| node.placement().is_ok_and(|placement| placement.shards[0].is_moving());
+    let new = cluster.start_spare("a")?;
+    wait_until("the move to begin", || Ok(cluster.nodes().iter().chain([new]).all(has_heard)))?;
+    Ok(cluster)
+}
+
+fn confirms_a_put(node: &Node, shard: u32) -> bool {
+    let reply = node.connect().and_then(|mut it| it.call(&["ED.SET", &key_for_shard(shard, 6), "1", "DURABLE"]));
+    reply.is_ok_and(|reply| receipt(&reply).is_ok())
+}
+
+/// `b0` and `c0` would go on confirming puts, all of which the new history would later erase.
+#[test]
+fn the_two_ends_of_a_move_do_not_begin_a_new_history_while_the_old_one_has_a_majority() -> Result<()> {
+    let cluster = with_a_stalled_move()?;
+    edkv(&cluster, &["backup", "monday", "--timeout=60s"], "", 0)?;
+    ["b0", "c0"].iter().for_each(|id| cluster.node(id).kill());
+    cluster.heal();
+    wait_until("a0 to give up", || Ok(cluster.node("a0").status()?.replicas[0].leader.is_none()))?;
+
+    for source in ["--timeout=5s", "--from=monday"] {
+        let refusal = edkv(&cluster, &["recover", "--yes", "--shards=0", source], "", 1)?;
+        assert!(refusal.contains("needs 3 of its nodes running and without a leader, and has 2"), "{refusal}");
+    }
+    Ok(())
+}
+
+/// The command reaches all four nodes, but they do not reach each other.
+#[test]
+fn a_backup_is_refused_while_two_nodes_of_a_move_are_cut_off_and_the_other_two_are_a_majority() -> Result<()> {
+    let cluster = with_a_stalled_move()?;
+    edkv(&cluster, &["backup", "monday", "--timeout=60s"], "", 0)?;
+    let mut router = Router::new(&cluster);
+    cluster.change_network(|network| network.cut_off(&["a1", "b0"]));
+    let printed = edkv(&cluster, &["recover", "--yes", "--shards=0", "--from=monday"], "", 1)?;
+    assert!(printed.contains("has not lost its quorum"), "{printed}");
+    wait_until("the old history to confirm a put", || Ok(cluster.nodes().iter().any(|it| confirms_a_put(it, 0))))?;
+    cluster.heal();
+    cluster.wait_ready()?;
+    assert_eq!(router.call(&["GET", &key_for_shard(0, 6)])?, bulk("1"));
+    Ok(())
+}
+
+/// The command reaches three of the four nodes, of which only two reach each other. `c0` comes back after it.
+#[test]
+fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
+    let cluster = with_a_stalled_move()?;
+    let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
+    let (mut router, key) = (Router::new(&cluster), key_for_shard(0, 6));
+    // With b0 gone, a0 gets a longer log than it. A reboot then leaves a0 unproved, so the two are no quorum.
+    b0.kill();
+    wait_for("a durable put", || receipt(&router.call(&["ED.SET", &key, "1250", "DURABLE"])?))?;
+    cluster.kill_all();
+    a0.forget_witness()?;
+    cluster.change_network(|network| network.cut_off(&["a1"]));
+    start_listening(&[a0, a1, b0])?;
+    edkv(&cluster, &["recover", "--yes", "--shards=6"], "", 0)?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--wait=0s", "--shards=0"], "", 5)?;
+    assert!(printed.contains("shard 0 is not on enough of its nodes yet"), "{printed}");
+
+    wait_until("the new history to spread", || Ok(b0.status()?.replicas[0].refounded_in.is_some()))?;
+    // A replica that has just begun cannot vote for a lease.
+    std::thread::sleep(small().timing.lease * 3);
+    assert!(![a0, a1, b0].iter().any(|node| confirms_a_put(node, 0)));
+    cluster.heal();
+    c0.start()?;
+    cluster.wait_ready()?;
+    assert_eq!(router.call(&["GET", &key])?, bulk("1250"));
+    Ok(())
+}
+
+/// A lone replica waits for nobody. If the backup went to the new end of the move, both ends would serve.
+#[test]
+fn a_backup_is_refused_for_a_lone_replica_that_serves_while_it_moves() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 2, ..single() })?;
+    cluster.add_node("a")?;
+    cluster.wait_ready()?;
+    edkv(&cluster, &["backup", "monday"], "", 0)?;
+    cluster.change_network(|network| network.cut("a0", "a2"));
+    let (old, new) = (cluster.node("a0"), cluster.add_node("a")?);
+    let shard = wait_for("a move to stall", || {
+        let placement = old.placement()?;
+        old.serving()?.into_iter().find(|&shard| placement.group(shard).is_moving()).context("none has")
+    })?;
+
+    let restore = ["recover", "--yes", "--from=monday", &format!("--shards={shard}")];
+    assert!(edkv(&cluster, &restore, "", 1)?.contains("has not lost its quorum"));
+    assert_eq!((confirms_a_put(old, shard), confirms_a_put(new, shard)), (true, false));
+    cluster.heal();
+    cluster.wait_ready()
+}
+
+#[test]
+fn a_recovery_does_not_wait_for_a_node_that_a_shard_is_leaving_or_that_is_down() -> Result<()> {
+    let cluster = with_a_stalled_move()?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    cluster.node("a1").kill();
+    cluster.node("c0").kill();
+    router.save(&records)?;
+    wipe(&[cluster.node("b0"), cluster.node("c0")])?;
+    edkv(&cluster, &["recover", "--yes", "--wait=1h"], "", 0)?;
+    router.check(&records)
+}
+
+/// Only one node still knows that the shards have moved, and it has lost its log too.
+#[test]
+fn a_shard_that_has_moved_and_then_lost_every_disk_can_be_recovered() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
+    cluster.order(&Order::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
+    a0.wait_for_exit()?;
+    cluster.order(&Order::Home { shards: (0..6).collect(), zone: "b".to_owned() })?;
+    cluster.wait_ready()?;
+
+    cluster.kill_all();
+    let charter = std::fs::read(a1.data_dir().join("charter"))?;
+    [a1, b0, c0].iter().try_for_each(|node| node.wipe_disk())?;
+    std::fs::create_dir_all(a1.data_dir()).and_then(|()| std::fs::write(a1.data_dir().join("charter"), charter))?;
+    start_listening(&[b0, c0, a1])?;
+    let through_a1 = format!("--addr={}", a1.addresses().client);
+    let status = edkv(&cluster, &["status", &through_a1], "", 6)?;
+    assert!(status.contains("shards 0-5: no running node has a copy") && !status.contains("elect"), "{status}");
+    let printed = edkv(&cluster, &["recover", "--yes", "--empty", &through_a1], "", 0)?;
+    assert!(printed.contains("ALL IS LOST") && printed.contains("Recovered: shards 0-5 and the registry"), "{printed}");
+    cluster.wait_ready()
+}
