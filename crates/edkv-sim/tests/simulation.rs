@@ -22,7 +22,12 @@ fn pass(target: Target, first: u64, seeds: u64) -> Tally {
 
 fn must_reach(target: Target, count: Count) -> bool {
     use Count::*;
-    let is_of_cluster = matches!(count, Orders | Removals | FaultsAmidMoves);
+    let is_of_cluster =
+        matches!(count, Orders | Removals | FaultsAmidMoves | Inits | Joins | SettingsChanged | Unmounts)
+            || matches!(
+                count,
+                OtherClusterDisks | OtherClusterCalls | KilledCommands | PendingRecoveries | Cancellations
+            );
     let is_of_salvage = matches!(count, Backups | Restores | Recoveries | Supersessions);
     let is_of_node = matches!(
         count,
@@ -32,7 +37,11 @@ fn must_reach(target: Target, count: Count) -> bool {
         Target::Raft => !is_of_cluster && !is_of_salvage && !is_of_node,
         Target::Node => !is_of_cluster && !is_of_salvage,
         Target::Salvage => is_of_salvage || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
-        Target::Cluster => is_of_cluster || matches!(count, Moves | Puts | Syncs | Gets),
+        Target::Cluster => {
+            is_of_cluster
+                || is_of_salvage
+                || matches!(count, Moves | Puts | Syncs | Gets | OldDisks | Disasters | Relocations)
+        }
     }
 }
 

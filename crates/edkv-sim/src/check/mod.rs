@@ -37,6 +37,16 @@ pub enum Rule {
     Placement,
     /// Once a recovered or restored history has served, no other serves, and no receipt of another is confirmed.
     Superseded,
+    /// An empty node takes no cluster's id from too few of its members, and no node ends on another cluster's word.
+    Identity,
+    /// No recovery begins a history while the old one serves.
+    Quorum,
+    /// A new history is one that an operator agreed to, having been shown the best replica or chosen the keys.
+    Consent,
+    /// A command that reports failure, or is cancelled, takes no effect later.
+    Failure,
+    /// The status of a group that stays down says that it needs an operator.
+    Advice,
     /// Once the faults end, every member recovers and the group serves.
     Progress,
     /// A stop, a move or a handover loses no acknowledged put while a majority is making progress.

@@ -1,157 +1,303 @@
-//! The clients, and what must hold. Each put is of a new key, so a durable one must be found for ever after.
+//! What must hold of one cluster: which history of each group may serve, and which keys it must have.
+//!
+//! Each put is of a new key. A key that was synced must be found for ever after, unless a recovery began another history
+//! and the plan that the operator agreed to left that key out.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 
-use ed_raft::NodeId;
-use edkv_cluster::Placement;
+use ed_raft::{Index, Position, Term};
+use edkv_cluster::{ClusterId, Placement};
+use edkv_node::bootstrap::Outcome;
 use edkv_node::placing::Host;
-use edkv_node::shard::{Question, Verdict, Wait};
-use edkv_wire::Receipt;
-use edkv_wire::resp::Writer;
+use edkv_node::recovery::{Failure, Planned, Source};
+use edkv_node::shard::Wait;
+use edkv_wire::{Receipt, shard_of, slot};
 
-use super::process::Node;
-use super::{Cluster, Machine};
-use crate::dice::Dice;
-use crate::host::call;
+use super::commands::{Ending, Record};
+use super::faults::Loss;
+use super::machine::Machine;
+use super::{Cluster, MachineId};
 use crate::{Count, Rule};
 
-#[derive(Default)]
 pub(super) struct Audit {
+    pub(super) id: ClusterId,
+    /// Whether it has lost two disks at once, or a recovery may have been left pending. Nothing else may need an operator.
+    pub(super) may_need_operator: bool,
     /// Every version that any node has had.
     placements: BTreeMap<u64, Arc<Placement>>,
-    /// For each group that has served, its history.
-    histories: BTreeMap<u32, u64>,
-    /// Puts that wait for a sync, each with the node that took it, its shard and its key.
-    syncing: Vec<(NodeId, u32, u64, Wait)>,
-    /// Shards and keys.
-    durable: Vec<(u32, u64)>,
+    /// The keys of the backup that it was made from.
+    restored: Rc<Vec<u64>>,
+    /// The recoveries that the operator has agreed to.
+    recoveries: Vec<Rc<RefCell<Record>>>,
+    pub(super) groups: Vec<Group>,
+    /// Puts that wait for a sync, each with the machine that took it, its key and its receipt.
+    pub(super) syncing: Vec<(MachineId, u64, Receipt, Wait)>,
+}
+
+#[derive(Default)]
+pub(super) struct Group {
+    /// The histories that have served, in order.
+    served: Vec<u64>,
+    /// Those that any replica has held, and those that a cancellation has said will never serve.
+    begun: BTreeSet<u64>,
+    cancelled: BTreeSet<u64>,
+    /// The keys that the last of them must have.
+    pub(super) keys: Vec<u64>,
+    /// Every key that was ever synced, with its receipt.
+    synced: Vec<(Receipt, u64)>,
+}
+
+/// How far a replica's log went.
+pub(super) struct Held {
+    group: u32,
+    history: u64,
+    last: Position,
+}
+
+pub(super) fn shard_of_key(key: u64, shards: usize) -> u32 {
+    shard_of(slot(format!("k{key}").as_bytes()), shards as u32)
 }
 
 impl Audit {
-    pub(super) fn latest(&self) -> Arc<Placement> {
-        self.placements.values().next_back().expect("there is the founding one").clone()
+    pub(super) fn latest(&self) -> &Placement {
+        self.placements.values().next_back().expect("there is the first")
     }
 
-    /// How many groups have served.
-    pub(super) fn founded(&self) -> usize {
-        self.histories.len()
+    pub(super) fn has_removed(&self, node: &str) -> bool {
+        self.placements.values().any(|placement| placement.has_removed(node))
+    }
+
+    pub(super) fn has_served(&self) -> bool {
+        self.groups.iter().any(|group| !group.served.is_empty())
+    }
+
+    pub(super) fn all_keys(&self) -> impl Iterator<Item = u64> {
+        self.groups.iter().flat_map(|group| group.keys.iter().copied())
+    }
+
+    pub(super) fn note_sync(&mut self, receipt: Receipt, key: u64) {
+        let group = &mut self.groups[receipt.shard as usize];
+        group.synced.push((receipt, key));
+        if group.served.last() == Some(&receipt.history) {
+            group.keys.push(key);
+        }
+    }
+
+    fn recovery_of(&self, history: u64) -> Option<&Rc<RefCell<Record>>> {
+        self.recoveries.iter().find(|record| record.borrow().histories.contains(&history))
+    }
+
+    /// The keys that the operator was led to expect `history` to begin with, or why nobody asked for it at all.
+    fn first_keys(&self, group: u32, history: u64) -> Result<Vec<u64>, &'static str> {
+        let of_group = |keys: &[u64]| {
+            keys.iter().copied().filter(|&key| shard_of_key(key, self.groups.len() - 1) == group).collect()
+        };
+        if history == self.id.0 {
+            return Ok(of_group(&self.restored));
+        }
+        let record = self.recovery_of(history).ok_or("no operator agreed to it")?.borrow();
+        let mut plan = record.plan.iter().flat_map(|(_, plan)| plan);
+        let planned = plan.find(|planned| planned.group == group).ok_or("the operator was not told of this group")?;
+        match (planned.source, &planned.best) {
+            _ if group as usize == self.groups.len() - 1 => Ok(Vec::new()),
+            (Source::Empty, _) => Ok(Vec::new()),
+            (Source::Backup, _) => Ok(of_group(&record.backup.keys)),
+            (Source::Replica, None) => Err("no copy was left, and the operator did not choose what it holds"),
+            (Source::Replica, Some((_, shown))) => {
+                let (source, last) = shown_log(shown);
+                let synced = self.groups[group as usize].synced.iter();
+                let kept = synced
+                    .filter(|(it, _)| it.history == source && (it.epoch, it.index) <= (last.term.0, last.index.0));
+                Ok(self.first_keys(group, source)?.into_iter().chain(kept.map(|&(_, key)| key)).collect())
+            }
+        }
     }
 }
 
+fn shown_log(replica: &edkv_wire::status::ReplicaStatus) -> (u64, Position) {
+    let history = replica.history.as_ref().and_then(|it| u64::from_str_radix(it, 16).ok()).expect("it holds something");
+    (history, Position { term: Term(replica.last_term), index: Index(replica.last_index) })
+}
+
 impl Cluster {
+    /// The first seal of an init makes a cluster, which takes the place of any before it.
+    pub(super) fn note_seal(&mut self, placement: Placement) {
+        let id = placement.cluster_id;
+        let Some(restored) = self.claims.insert(id, None).flatten() else { return };
+        self.trace(format_args!("cluster {id} exists"));
+        self.tally.count(if restored.is_empty() { Count::Inits } else { Count::Restores });
+        self.give_up_the_cluster();
+        // A disk that was lost before the first seal may have had its replicas already.
+        let is_lost = |machine: &Machine| machine.unmounted.is_some() || machine.disks.data.files().is_empty();
+        let founders = self.machines.iter_mut().filter(|machine| placement.node_named(&machine.name).is_some());
+        let losses = founders.filter(|it| is_lost(it)).map(|machine| machine.loss = Some(Loss::Evident)).count();
+        self.audit = Some(Audit {
+            id,
+            may_need_operator: losses > 1,
+            groups: placement.groups().map(|_| Group::default()).collect(),
+            placements: BTreeMap::from([(placement.version, Arc::new(placement))]),
+            restored,
+            recoveries: Vec::new(),
+            syncing: Vec::new(),
+        });
+    }
+
+    pub(super) fn give_up_the_cluster(&mut self) {
+        (self.audit, self.order) = (None, None);
+        self.machines.iter_mut().for_each(|machine| machine.loss = None);
+    }
+
     /// Checks a placement that some node has. Any node that it adds gets a machine.
     pub(super) fn notice(&mut self, placement: &Arc<Placement>) {
+        let Some(audit) = self.audit.as_mut().filter(|audit| audit.id == placement.cluster_id) else { return };
         let version = placement.version;
-        if let Some(known) = self.audit.placements.get(&version) {
+        if let Some(known) = audit.placements.get(&version) {
             let twice = || format!("there are two placements of version {version}");
             return self.violations.require(known == placement, Rule::Placement, twice);
         }
-        self.audit.placements.insert(version, placement.clone());
+        audit.placements.insert(version, placement.clone());
         for (group, placed) in placement.groups() {
             let zones: BTreeSet<_> = placement.replicas(group).map(|node| &node.zone).collect();
             let crowded = || format!("version {version} puts group {group} in the zones {zones:?}");
             self.violations.require(zones.len() == self.file.replicas, Rule::Placement, crowded);
             if placed.revision == version {
                 self.trace(format_args!("version {version}, group {group}: {placed:?}"));
-                if version > 0 && !placed.is_moving() {
+                if !placed.is_moving() && placement.generation() == 0 {
                     self.tally.count(Count::Moves);
                 }
             }
         }
         for node in &placement.nodes {
-            let machine = || Machine { name: node.id.clone(), ..Machine::default() };
-            self.machines.entry(NodeId(node.number)).or_insert_with(machine);
-        }
-    }
-
-    pub(super) fn be_a_client(&mut self) {
-        let group = self.rng.u32(..=self.file.shards);
-        if let Some((id, receipt)) = self.run(group, "exists k").map(|(id, _, receipt)| (id, receipt)) {
-            let history = *self.audit.histories.entry(group).or_insert(receipt.history);
-            let twice = || format!("n{id} serves a second history of group {group}");
-            self.violations.require(history == receipt.history, Rule::History, twice);
-        }
-        let key = self.now.0;
-        if group < self.file.shards
-            && self.rng.percent(20)
-            && let Some((id, _, receipt)) = self.run(group, &format!("incrby k{key} 1"))
-        {
-            self.tally.count(Count::Puts);
-            self.audit.syncing.push((id, group, key, Wait::new(Question::Sync(Some(receipt)))));
-        }
-        self.await_syncs();
-        if !self.audit.durable.is_empty() {
-            let (shard, key) = self.rng.pick(&self.audit.durable);
-            self.read_back(shard, key);
-        }
-    }
-
-    fn await_syncs(&mut self) {
-        for (id, shard, key, mut wait) in std::mem::take(&mut self.audit.syncing) {
-            let ask = |node: &Node| node.with_shard(shard, |replica| replica.ask(node.now(), &mut wait));
-            let answer = self.awake().find(|node| node.id() == id).and_then(ask);
-            match answer {
-                Some(Ok(None)) => self.audit.syncing.push((id, shard, key, wait)),
-                Some(Ok(Some(Verdict::Durable(_)))) => {
-                    self.tally.count(Count::Syncs);
-                    self.audit.durable.push((shard, key));
-                }
-                _ => {}
+            if self.machine_named(&node.id).is_none() {
+                self.machines.push(Machine::new(&node.id));
             }
         }
     }
 
-    fn read_back(&mut self, shard: u32, key: u64) {
-        if let Some((id, value, _)) = self.run(shard, &format!("get k{key}")) {
-            self.tally.count(Count::Gets);
-            self.violations.require(value.is_some(), Rule::Sync, || format!("n{id} lacks k{key} of shard {shard}"));
-        }
-    }
-
-    pub(super) fn read_everything_back(&mut self) {
-        self.audit.durable.clone().into_iter().for_each(|(shard, key)| self.read_back(shard, key));
-    }
-
-    /// Runs a command on a node that will take it.
-    fn run(&mut self, group: u32, command: &str) -> Option<(NodeId, Option<i64>, Receipt)> {
-        let from_the_end = self.rng.bool();
-        let serves = |node: &&Node| node.with_shard(group, |it| it.serving(node.now()).is_ok()) == Some(true);
-        let mut serving = self.awake().filter(serves);
-        let (node, mut value) = (if from_the_end { serving.last() } else { serving.next() }?, None);
-        let receipt = node.with_shard(group, |shard| {
-            shard.execute(node.now(), &mut Writer::default(), |keys, out| value = call(keys, command, out))
-        });
-        Some((node.id(), value, receipt?.ok()?))
-    }
-
-    /// Why the cluster has not yet come to rest, if it has not.
-    pub(super) fn unrest(&self) -> Option<String> {
-        let latest = self.audit.latest();
-        if self.order.is_some() || latest.advance(|_, _| true).is_some() {
-            return Some(format!("there is more to do after version {}", latest.version));
-        }
-        let of_machine = |(&id, machine): (&NodeId, &Machine)| match &machine.process {
-            None if latest.node(id.0).is_none() => None,
-            None => Some(format!("n{id} is not running")),
-            Some(process) if process.node.placement() != latest => Some(format!("n{id} has an old placement")),
-            Some(process) if !process.is_ready() => Some(format!("n{id} is not ready")),
-            Some(process) => latest.groups().find_map(|(group, _)| out_of_place(&process.node, &latest, group)),
+    pub(super) fn held_by(&self, id: MachineId) -> Vec<Held> {
+        let Some((_, node)) = self.members().find(|&(member, _)| member == id) else { return Vec::new() };
+        let shards = node.shards.borrow();
+        let held = |(&group, shard): (&u32, &edkv_node::shard::Shard)| {
+            Some(Held { group, history: shard.replica().ledger().history()?.0, last: shard.replica().last() })
         };
-        self.machines.iter().find_map(of_machine)
+        shards.iter().filter_map(held).collect()
     }
-}
 
-/// What is wrong with a node's part in a group, or with what it knows of it.
-fn out_of_place(node: &Node, placement: &Placement, group: u32) -> Option<String> {
-    let (placed, home) = (placement.group(group), NodeId(placement.home_node(group).number));
-    let roster = node.with_shard(group, |shard| {
-        let members = shard.replica().ledger().roster().members().iter();
-        (BTreeSet::from_iter(members.map(|member| (member.id.0, member.voter))), shard.serving(node.now()).is_ok())
-    });
-    let voters = placed.replicas.iter().map(|&number| (number, true)).collect();
-    let expected = placed.is_held_by(node.id().0).then_some((voters, node.id() == home));
-    let leader = node.leaders().of(group).map(|reign| reign.leader);
-    let wrong = || format!("n{} has {roster:?} and leader {leader:?} for group {group}, not {expected:?}", node.id());
-    (roster != expected || leader != Some(home)).then(wrong)
+    /// The operator has agreed to a plan. It must not pass over a better replica of the history that served last.
+    pub(super) fn note_plan(&mut self, shared: &Rc<RefCell<Record>>) {
+        let record = shared.borrow();
+        let (placement, plan) = record.plan.as_ref().expect("it has just been shown");
+        for Planned { group, source, best, doubts } in plan {
+            let best = best.as_ref().map(|(node, it)| (node, shown_log(it), it.recovering));
+            self.trace(format_args!("PLAN group {group} from {source:?}, best {best:x?}, doubts {doubts:?}"));
+        }
+        let Some(audit) = self.audit.as_mut().filter(|audit| audit.id == placement.cluster_id) else { return };
+        audit.recoveries.push(shared.clone());
+        for Planned { group, best, .. } in plan {
+            let shown = best.as_ref().map(|(_, replica)| shown_log(replica));
+            let is_better =
+                |held: &&Held| shown.is_none_or(|(history, last)| history == held.history && last < held.last);
+            let better = record.seen.iter().filter(|held| held.group == *group).find(is_better);
+            let is_exempt = best.as_ref().is_some_and(|(_, replica)| replica.recovering);
+            self.violations.require(better.is_none() || is_exempt, Rule::Consent, || {
+                format!("the plan for group {group} shows {shown:x?}, and passes over {:?}", better.map(|it| it.last))
+            });
+        }
+        // A recovery makes blank every replica but one, so any loss before they have caught up is a second.
+        self.machines.iter_mut().for_each(|machine| machine.loss = machine.loss.max(Some(Loss::Evident)));
+    }
+
+    /// A run has ended, or without `ending`, has been killed.
+    pub(super) fn note_ending(&mut self, record: &Rc<RefCell<Record>>, ending: Option<Ending>) {
+        self.trace(format_args!("ENDED {ending:?}"));
+        let mut is_pending = record.borrow().plan.is_some();
+        match ending {
+            Some(Ending::Recover(outcome)) => {
+                let (recovered, pending) = outcome.map_or_else(
+                    |Failure { recovered, pending, .. }| (recovered, pending),
+                    |recovered| (recovered, BTreeSet::new()),
+                );
+                is_pending = !pending.is_empty();
+                record.borrow_mut().may_affect = Some(recovered.into_keys().chain(pending).collect());
+            }
+            Some(Ending::Cancel(Ok(groups))) => groups.into_iter().for_each(|group| self.note_cancellation(group)),
+            Some(Ending::Init(Some(Outcome::Unidentified(node)))) => panic!("{node} has lost its identity"),
+            _ => {}
+        }
+        self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= is_pending);
+        if is_pending {
+            self.tally.count(Count::PendingRecoveries);
+        }
+    }
+
+    /// No recovery that had ended, and was still short of voters, may serve from now on.
+    fn note_cancellation(&mut self, group: u32) {
+        let statuses = self.statuses(group);
+        let complete = statuses.iter().filter(|(_, it)| it.history.is_some() && !it.recovering);
+        let complete: BTreeSet<u64> = complete.map(|(_, replica)| shown_log(replica).0).collect();
+        let Some(audit) = self.audit.as_mut().filter(|audit| (group as usize) < audit.groups.len()) else { return };
+        let ended = audit.recoveries.iter().filter(|it| self.runs.iter().all(|run| !Rc::ptr_eq(it, &run.record)));
+        let histories = ended.flat_map(|record| record.borrow().histories.clone());
+        audit.groups[group as usize].cancelled.extend(histories.filter(|history| !complete.contains(history)));
+        self.tally.count(Count::Cancellations);
+    }
+
+    /// Looks at every replica, whether or not a client would ask it.
+    pub(super) fn watch_histories(&mut self) {
+        let mut replicas = Vec::new();
+        for (id, node) in self.awake() {
+            for (&group, shard) in node.shards.borrow().iter() {
+                let history = shard.replica().ledger().history();
+                replicas.extend(history.map(|it| (id, group, it.0, shard.serving(node.now()).is_ok())));
+            }
+        }
+        for &(id, group, history, is_serving) in &replicas {
+            let Some(audit) = &mut self.audit else { return };
+            if audit.groups[group as usize].begun.insert(history) {
+                // A cancellation may have let the old history go on, but not while this run was the only one.
+                let is_alone =
+                    |record| matches!(&self.runs[..], [run] if Rc::ptr_eq(record, &run.record) && !run.had_company);
+                let has_rival =
+                    replicas.iter().any(|&(_, of, other, serves)| of == group && other != history && serves);
+                self.violations.require(
+                    !(has_rival && audit.recovery_of(history).is_some_and(is_alone)),
+                    Rule::Quorum,
+                    || format!("history {history:x} of group {group} begins while another serves"),
+                );
+            }
+            if is_serving {
+                self.note_serving(id, group, history);
+            }
+        }
+    }
+
+    fn note_serving(&mut self, id: MachineId, group: u32, history: u64) {
+        let Some(audit) = &mut self.audit else { return };
+        let (name, Group { served, cancelled, .. }) = (&self.machines[id].name, &audit.groups[group as usize]);
+        let says = |why: &str| format!("{name} serves history {history:x} of group {group}, but {why}");
+        if served.contains(&history) {
+            let is_last = served.last() == Some(&history);
+            return self.violations.require(is_last, Rule::Superseded, || says("a later one has served"));
+        }
+        let may_affect = audit.recovery_of(history).and_then(|record| record.borrow().may_affect.clone());
+        let has_failed = may_affect.is_some_and(|groups| !groups.contains(&group));
+        self.violations.require(!has_failed, Rule::Failure, || says("its command reported that it changed nothing"));
+        self.violations.require(!cancelled.contains(&history), Rule::Failure, || says("it was cancelled"));
+        let keys =
+            audit.first_keys(group, history).inspect_err(|why| self.violations.report(Rule::Consent, || says(why)));
+
+        let Group { served, keys: expected, .. } = &mut audit.groups[group as usize];
+        served.push(history);
+        *expected = keys.unwrap_or_default();
+        if history != audit.id.0 {
+            self.tally.count(Count::Recoveries);
+        }
+        self.trace(format_args!(
+            "{} is the first to serve history {history:x} of group {group}",
+            self.machines[id].name
+        ));
+    }
 }

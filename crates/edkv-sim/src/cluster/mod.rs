@@ -1,67 +1,76 @@
-//! A whole cluster, whose operator keeps changing it while its machines crash.
+//! A cluster's whole life: it is made, changed, damaged, recovered and rebuilt, while its machines crash.
 //!
-//! The [`world`](crate::world) is hard on one group and hands it placements from nowhere. Here the placement comes from
-//! the real registry and planner, and travels by the real gossip. Time goes in ticks, and in each a machine does some of
-//! the things that a node's threads do. `operator` gives the orders and causes the faults, and `audit` has the clients
-//! and the checks.
+//! The [`world`](crate::world) is hard on one group and hands it placements from nowhere. Here the cluster comes from the
+//! real `edkv init`, the placement from the real registry, planner and gossip, and a new history from the real
+//! `edkv recover`. Time goes in ticks, and in each a machine does some of the things that a node's threads do.
+//!
+//! `operator` gives the orders and starts the `commands`, and `faults` breaks things. `clients` write and read, `audit`
+//! knows what they must find, and `healing` ends the run.
 
 mod audit;
+mod clients;
+mod commands;
+mod faults;
+mod healing;
+mod machine;
 mod network;
 mod operator;
 mod process;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Time};
-use edkv_cluster::{ClusterFile, NodeEntry, Order, Placement};
+use ed_raft::Time;
+use edkv_cluster::{ClusterFile, ClusterId, NodeEntry, Order, Placement};
 use edkv_node::placing::Host;
 use fastrand::Rng;
 
 use self::audit::Audit;
+use self::commands::{Backup, InFlight, Run};
+use self::faults::Fault;
+use self::machine::Machine;
 use self::network::Connection;
-use self::process::{Node, Process};
+use self::process::Node;
 use crate::check::Violations;
 use crate::dice::Dice;
-use crate::host::NodeDisk;
-use crate::{Count, Rule, Tally, Violation};
+use crate::{Count, Tally, Violation};
 
 const TICK: Duration = Duration::from_millis(10);
-/// For how many ticks there are orders and faults, and how many more the cluster then has to come to rest.
+/// For how many ticks there are orders and faults.
 const TROUBLED_TICKS: u32 = 3_000;
-const HEALING_TICKS: u32 = 6_000;
+
+/// A machine's place in [`Cluster::machines`]. A node's number will not do: each cluster has its own numbers.
+type MachineId = usize;
 
 struct Cluster {
     file: ClusterFile,
     now: Time,
     rng: Rng,
     is_traced: bool,
-    /// By the number that the placement has given each.
-    machines: BTreeMap<NodeId, Machine>,
-    connections: BTreeMap<(NodeId, NodeId), Connection>,
+    /// The faults of this seed, with their weights.
+    faults: Vec<(Fault, u32)>,
+    /// In a thousand ticks, how often the operator thinks of running a command that is not needed.
+    whims: u32,
+    machines: Vec<Machine>,
+    /// By receiver and sender.
+    connections: BTreeMap<(MachineId, MachineId), Connection>,
     /// The order that the operator is trying to give.
     order: Option<Order>,
-    /// The machine that has lost its disk, until it has caught up. There is one at most.
-    wiped: Option<NodeId>,
-    audit: Audit,
+    /// The commands that are running, and the requests on their way, which may outlive their commands.
+    runs: Vec<Run>,
+    in_flight: Vec<InFlight>,
+    /// For each id that an init has claimed a node for, the keys of its backup, until a node is sealed with that id.
+    claims: BTreeMap<ClusterId, Option<Rc<Vec<u64>>>>,
+    /// The operator's latest.
+    backup: Option<Backup>,
+    /// Of the cluster that the operator made last, unless the operator has given it up.
+    audit: Option<Audit>,
+    is_healed: bool,
     violations: Violations,
     tally: Tally,
-}
-
-#[derive(Default)]
-struct Machine {
-    name: String,
-    disk: NodeDisk,
-    /// The placement in its data directory.
-    charter: Option<Arc<Placement>>,
-    process: Option<Process>,
-    /// Until then it does nothing, whether it is down or paused.
-    idle_until: Time,
-    cut_off_until: Time,
-    /// Whether it has heard of its removal, and ended for good.
-    has_left: bool,
 }
 
 pub(crate) fn run(seed: u64, is_traced: bool) -> (Vec<Violation>, Tally) {
@@ -94,121 +103,79 @@ impl Cluster {
             window: Default::default(),
             timing: Default::default(),
         };
-        let mut cluster = Self {
-            audit: Audit::default(),
+        Self {
+            machines: file.nodes.iter().map(|node| Machine::new(&node.id)).collect(),
+            faults: Fault::draw_weights(&mut rng),
+            whims: rng.pick(&[0, 2, 10]),
             file,
             now: Time::ZERO,
             rng,
             is_traced,
-            machines: BTreeMap::new(),
             connections: BTreeMap::new(),
             order: None,
-            wiped: None,
+            runs: Vec::new(),
+            in_flight: Vec::new(),
+            claims: BTreeMap::new(),
+            backup: None,
+            audit: None,
+            is_healed: false,
             violations: Violations::default(),
             tally: Tally::default(),
-        };
-        let first = Arc::new(Placement::founding(&cluster.file));
-        cluster.notice(&first);
-        for (&id, machine) in &mut cluster.machines {
-            let voters = |group| first.group(group).replicas.iter().copied().map(NodeId).collect();
-            machine.disk.create(id, first.groups_on(id.0).map(|group| (group, voters(group))), &mut cluster.rng);
-            machine.charter = Some(first.clone());
         }
-        cluster
     }
 
     fn play(&mut self) {
         let faults_in_a_thousand = self.rng.pick(&[2, 8, 20]);
         for _ in 0..TROUBLED_TICKS {
             self.operate();
-            if self.rng.u32(..1_000) < faults_in_a_thousand {
+            // A command takes few ticks, and each is a step at which something should fail.
+            let chance = if self.runs.iter().any(Run::is_changing_things) { 4 } else { 1 } * faults_in_a_thousand;
+            if self.rng.u32(..1_000) < chance {
                 self.strike();
             }
             self.tick();
         }
-        self.trace(format_args!("the faults are over"));
-        self.order = Some(Order::Pace(2));
-        for _ in 0..HEALING_TICKS {
-            self.give_order();
-            self.tick();
-            if self.unrest().is_none() {
-                return self.read_everything_back();
-            }
-        }
-        let unrest = self.unrest();
-        self.violations.report(Rule::Progress, || unrest.unwrap_or_default());
+        self.heal();
     }
 
     fn tick(&mut self) {
         self.now = self.now + TICK;
-        self.running().for_each(|node| node.time.set(self.now));
-        let awake = self.machines.iter().filter(|(_, machine)| machine.idle_until <= self.now && !machine.has_left);
-        for id in awake.map(|(&id, _)| id).collect::<Vec<_>>() {
-            if self.node(id).is_some() { self.turn(id) } else { self.start(id) }
+        self.running().for_each(|(_, node)| node.time.set(self.now));
+        self.drive_commands();
+        for id in 0..self.machines.len() {
+            if self.machines[id].idle_until <= self.now && !self.machines[id].has_left {
+                self.turn(id);
+            }
         }
+        self.watch_histories();
         self.be_a_client();
     }
 
-    /// A node without a charter asks others.
-    fn start(&mut self, id: NodeId) {
-        let name = &self.machines[&id].name;
-        let known = self.reachable_from(id).map(Host::placement);
-        let heard = known.filter(|placement| placement.next_number() > id.0).max_by_key(|placement| placement.version);
-        let Some(placement) = self.machines[&id].charter.clone().or(heard) else { return };
-        self.trace(format_args!("n{id} ({name}) starts with version {}", placement.version));
-        let machine = self.machines.get_mut(&id).expect("it was just looked at");
-        machine.charter = Some(placement.clone());
-        machine.process = Some(Process::start(id, placement, &mut machine.disk, self.now, &mut self.rng));
+    fn node(&self, id: MachineId) -> Option<&Node> {
+        Some(&self.machines[id].process()?.node)
     }
 
-    fn turn(&mut self, id: NodeId) {
-        self.deliver_to(id);
-        let machine = self.machines.get_mut(&id).expect("it is awake");
-        let Some((process, charter)) = machine.process.as_mut().zip(machine.charter.as_mut()) else { return };
-        if self.rng.percent(70) {
-            process.flush();
-        }
-        if self.rng.percent(20) {
-            process.tend(charter, self.rng.percent(10));
-        }
-        if self.rng.percent(20) {
-            process.plan();
-        }
-        let (frames, placement) = (process.round(), process.node.placement());
-        self.notice(&placement);
-        frames.into_iter().for_each(|(to, frame)| self.send(id, to, |_, _| frame));
-        if self.rng.percent(20) {
-            self.gossip(id, &placement);
-        }
-        if placement.has_removed(&self.machines[&id].name) {
-            self.leave(id);
-        }
+    fn machine_named(&self, name: &str) -> Option<MachineId> {
+        self.machines.iter().position(|machine| machine.name == name)
     }
 
-    fn leave(&mut self, id: NodeId) {
-        self.trace(format_args!("n{id} has been removed, and ends"));
-        self.tally.count(Count::Removals);
-        self.kill(id).has_left = true;
+    fn running(&self) -> impl Iterator<Item = (MachineId, &Node)> {
+        (0..self.machines.len()).filter_map(|id| Some((id, self.node(id)?)))
     }
 
-    fn kill(&mut self, id: NodeId) -> &mut Machine {
-        self.hang_up(id);
-        let machine = self.machines.get_mut(&id).expect("only machines are killed");
-        machine.process.take().into_iter().for_each(|process| process.die(&mut machine.disk, &mut self.rng));
-        machine
+    /// The running nodes of the cluster that the operator means.
+    fn members(&self) -> impl Iterator<Item = (MachineId, &Node)> {
+        self.running().filter(|(_, node)| self.audit.as_ref().is_some_and(|audit| audit.id == node.cluster_id))
     }
 
-    fn node(&self, id: NodeId) -> Option<&Node> {
-        Some(&self.machines.get(&id)?.process.as_ref()?.node)
+    /// Those of them that are not paused.
+    fn awake(&self) -> impl Iterator<Item = (MachineId, &Node)> {
+        self.members().filter(|&(id, _)| self.machines[id].idle_until <= self.now)
     }
 
-    fn running(&self) -> impl Iterator<Item = &Node> {
-        self.machines.keys().filter_map(|&id| self.node(id))
-    }
-
-    /// The nodes that are running, and are not paused.
-    fn awake(&self) -> impl Iterator<Item = &Node> {
-        self.running().filter(|node| self.machines[&node.id()].idle_until <= self.now)
+    /// The latest placement that any of them has.
+    fn placement(&self) -> Option<Arc<Placement>> {
+        self.members().map(|(_, node)| node.placement()).max_by_key(|placement| placement.version)
     }
 
     fn trace(&self, words: std::fmt::Arguments) {

@@ -4,62 +4,97 @@ use std::collections::VecDeque;
 
 use ed_raft::{NodeId, Time};
 use edkv_cluster::Placement;
+use edkv_node::bootstrap::{Admission, admit, is_in_touch};
 use edkv_node::peers::Frame;
 use edkv_node::placing::{Briefing, Host, neighbours};
 
 use super::process::Node;
-use super::{Cluster, TICK};
+use super::{Cluster, MachineId, TICK};
+use crate::Count;
 use crate::dice::Dice;
 
 pub(super) struct Connection {
+    /// The number that the sender gave when it called.
+    caller: NodeId,
     /// Each with the time at which it may arrive.
     frames: VecDeque<(Time, Frame)>,
     briefing: Briefing,
 }
 
 impl Cluster {
-    pub(super) fn reachable_from(&self, id: NodeId) -> impl Iterator<Item = &Node> {
-        self.awake().filter(move |other| other.id() != id && self.are_joined(id, other.id()))
+    /// The nodes, of any cluster, that would answer a call from this machine.
+    pub(super) fn reachable_from(&self, id: MachineId) -> impl Iterator<Item = (MachineId, &Node)> {
+        let answers = move |other: MachineId| other != id && self.machines[other].idle_until <= self.now;
+        self.running().filter(move |&(other, _)| answers(other) && self.are_joined(id, other))
     }
 
-    fn are_joined(&self, one: NodeId, other: NodeId) -> bool {
-        [one, other].iter().all(|id| self.machines[id].cut_off_until <= self.now)
+    fn are_joined(&self, one: MachineId, other: MachineId) -> bool {
+        let side = |id: MachineId| Some(self.machines[id].side).filter(|&(_, until)| until > self.now);
+        side(one).map(|(side, _)| side) == side(other).map(|(side, _)| side)
     }
 
-    /// Sends a frame, if there is a connection or one can be made. A node that has been removed may hear of it here.
-    pub(super) fn send(&mut self, from: NodeId, to: NodeId, frame: impl FnOnce(&mut Briefing, &Node) -> Frame) {
-        let Some((sender, listener)) = self.node(from).zip(self.node(to)) else { return };
-        let theirs = listener.placement();
-        if !self.are_joined(from, to) || sender.placement().node(to.0).is_none() {
-            return;
+    /// Sends a frame, if there is a connection or one can be made.
+    pub(super) fn send(&mut self, from: MachineId, to: NodeId, frame: impl FnOnce(&mut Briefing, &Node) -> Frame) {
+        let Some(placement) = self.node(from).map(Host::placement) else { return };
+        let Some(to) = placement.node(to.0).and_then(|node| self.machine_named(&node.id)) else { return };
+        if !self.are_joined(from, to) {
+            self.connections.remove(&(to, from));
+        } else if self.connections.contains_key(&(to, from)) || self.connect(from, to).is_some() {
+            let connection = self.connections.get_mut(&(to, from)).expect("it was just found or made");
+            let sender = &self.machines[from].process().expect("it was just found running").node;
+            let arrival = self.now + self.rng.up_to(2 * TICK);
+            connection.frames.push_back((arrival, frame(&mut connection.briefing, sender)));
         }
-        if theirs.has_removed(&self.machines[&from].name) {
-            return self.leave(from);
-        }
-        let open = || Connection { frames: VecDeque::new(), briefing: Briefing::new(theirs.version) };
-        let connection = self.connections.entry((to, from)).or_insert_with(open);
-        let sender = &self.machines[&from].process.as_ref().expect("it was just found running").node;
-        let arrival = self.now + self.rng.up_to(2 * TICK);
-        connection.frames.push_back((arrival, frame(&mut connection.briefing, sender)));
     }
 
-    pub(super) fn gossip(&mut self, from: NodeId, placement: &Placement) {
-        for to in neighbours(placement, from) {
+    /// The handshake. A node that has been removed may hear of it here.
+    fn connect(&mut self, from: MachineId, to: MachineId) -> Option<()> {
+        let (caller, listener, name) = (self.node(from)?, self.node(to)?, &self.machines[from].name);
+        let judge = || admit(&listener.placement(), caller.cluster_id, name, caller.id().0);
+        if judge() == Admission::Unknown {
+            let mut answers = self.inquire(to);
+            let known = listener.placement();
+            answers.retain(|it| it.placement.cluster_id == known.cluster_id && known.node_named(&it.node).is_some());
+            let is_in_touch = is_in_touch(&known, &self.machines[to].name, &answers);
+            answers.into_iter().for_each(|answer| listener.learn(answer.placement));
+            let update = caller.placement().since(listener.placement().version).filter(|_| !is_in_touch);
+            update.and_then(|it| listener.placement().updated(it)).into_iter().for_each(|it| listener.learn(it));
+        }
+        match judge() {
+            Admission::Member => {
+                let briefing = Briefing::new(listener.placement().version);
+                let connection = Connection { caller: caller.id(), frames: VecDeque::new(), briefing };
+                self.connections.insert((to, from), connection);
+                return Some(());
+            }
+            Admission::Removed => self.leave(from, caller.cluster_id),
+            Admission::OtherCluster => self.tally.count(Count::OtherClusterCalls),
+            Admission::Unknown | Admission::Impostor => {}
+        }
+        None
+    }
+
+    pub(super) fn gossip(&mut self, from: MachineId, placement: &Placement) {
+        let Some(me) = self.node(from).map(Host::id) else { return };
+        for to in neighbours(placement, me) {
             self.send(from, to, |briefing, sender| Frame::News(briefing.next(sender)));
         }
     }
 
-    pub(super) fn deliver_to(&mut self, id: NodeId) {
-        let Some(process) = &self.machines[&id].process else { return };
-        for (&(_, from), connection) in self.connections.range_mut((id, NodeId(0))..=(id, NodeId(u32::MAX))) {
+    pub(super) fn deliver_to(&mut self, id: MachineId) {
+        let Some(process) = self.machines[id].process() else { return };
+        for (_, connection) in self.connections.range_mut((id, 0)..=(id, MachineId::MAX)) {
             while let Some((_, frame)) = connection.frames.pop_front_if(|(arrival, _)| *arrival <= self.now) {
-                process.receive(from, frame);
+                process.receive(connection.caller, frame);
             }
         }
+        // A node hangs up on a caller that is no longer a member.
+        let placement = process.node.placement();
+        self.connections.retain(|&(to, _), connection| to != id || placement.node(connection.caller.0).is_some());
     }
 
     /// Breaks every connection to or from a machine.
-    pub(super) fn hang_up(&mut self, id: NodeId) {
+    pub(super) fn hang_up(&mut self, id: MachineId) {
         self.connections.retain(|&(to, from), _| to != id && from != id);
     }
 }

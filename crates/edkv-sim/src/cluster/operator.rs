@@ -1,62 +1,147 @@
-//! The orders and the faults. The operator waits for no move to finish, so orders pile up and undo each other.
+//! The operator, who waits for no move to finish, so that orders pile up and undo each other. The operator also runs
+//! commands that are not called for, runs two at once, and agrees to whatever they propose.
 
-use ed_raft::NodeId;
-use edkv_cluster::Order;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use edkv_cluster::{Order, Placement};
 use edkv_node::placing::{Host, Outcome, take_order};
+use edkv_node::recovery::{Options, Outlook, Source, is_pending};
+use edkv_wire::status::ReplicaStatus;
 
+use super::commands::Backup;
 use super::{Cluster, entry};
 use crate::Count;
 use crate::dice::Dice;
-use crate::host::{Disk, NodeDisk};
+use crate::host::chunks_of;
 
 pub(super) const ZONES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
-/// The longest that a machine stays down, paused or cut off, in leases.
-const LONGEST_FAULT: u32 = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
-    Crash,
-    Reboot,
-    Pause,
-    CutOff,
-    /// Of every machine at once.
-    PowerCut,
-    EmptyDisk,
-}
-
-impl Fault {
-    fn count(self) -> Count {
-        match self {
-            Self::Crash => Count::Crashes,
-            Self::Reboot => Count::Reboots,
-            Self::Pause => Count::Pauses,
-            Self::CutOff => Count::Partitions,
-            Self::PowerCut => Count::PowerCuts,
-            Self::EmptyDisk => Count::EmptyDisks,
-        }
-    }
-}
+const SETTINGS: [(&str, &[&str]); 3] = [
+    ("timing.lease", &["150ms", "200ms", "300ms"]),
+    ("window.entries", &["100", "50000"]),
+    ("move_rate", &["1KiB", "25MiB"]),
+];
 
 impl Cluster {
     pub(super) fn operate(&mut self) {
-        // Now and then the operator gives up on an order, which may or may not have been taken.
-        if self.rng.percent(1) {
-            self.order = Some(self.draw_order());
-            self.trace(format_args!("ORDER {:?}", self.order));
+        let is_whim = self.runs.len() < 2 && self.rng.u32(..1_000) < self.whims;
+        match self.placement() {
+            None if self.audit.is_none() && (self.runs.is_empty() || is_whim) => self.make_a_cluster(),
+            None => {}
+            Some(placement) if is_whim => self.run_any_command(&placement),
+            Some(placement) => {
+                // Now and then the operator gives up on an order, which may or may not have been taken.
+                if self.rng.percent(1) {
+                    self.order = Some(self.draw_order(&placement));
+                    self.trace(format_args!("ORDER {:?}", self.order));
+                }
+                if self.rng.u32(..300) == 0 {
+                    self.take_a_backup(&placement);
+                }
+                if self.runs.is_empty() && self.rng.percent(1) {
+                    self.follow_advice(&placement);
+                }
+            }
         }
         self.give_order();
     }
 
-    fn draw_order(&mut self) -> Order {
+    fn make_a_cluster(&mut self) {
+        if self.rng.percent(15) {
+            self.start_cancelling_init();
+        } else {
+            let backup = self.backup.clone().filter(|_| self.rng.percent(90));
+            self.start_init(backup);
+        }
+    }
+
+    fn run_any_command(&mut self, latest: &Placement) {
+        // The command starts from whichever node it reaches first.
+        let id = self.any_machine();
+        let known = self.node(id).map(Host::placement).filter(|known| known.cluster_id == latest.cluster_id);
+        let placement = known.as_deref().unwrap_or(latest).clone();
+        let shards = BTreeSet::from_iter(self.rng.bool().then(|| self.rng.u32(..latest.registry_number())));
+        match self.rng.u32(..6) {
+            0 => self.make_a_cluster(),
+            1 => self.start_recover(placement, None),
+            2 | 3 => self.start_recover(placement, Some(Options { shards, source: Source::Replica })),
+            _ => {
+                let source = self.choose_a_source(latest);
+                self.start_recover(placement, Some(Options { shards, source }));
+            }
+        }
+    }
+
+    fn choose_a_source(&mut self, placement: &Placement) -> Source {
+        let fits = self.backup.as_ref().is_some_and(|backup| backup.chunks.len() == placement.shards.len());
+        if fits && self.rng.percent(80) { Source::Backup } else { Source::Empty }
+    }
+
+    /// Does what `edkv status` says to do, if the cluster has met anything that may need an operator.
+    pub(super) fn follow_advice(&mut self, placement: &Placement) {
+        let strangers = self.running().filter(|(_, node)| node.cluster_id != placement.cluster_id);
+        let listed = strangers.filter(|&(id, _)| placement.node_named(&self.machines[id].name).is_some());
+        listed.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.wipe(id));
+        if !self.audit.as_ref().is_some_and(|audit| audit.may_need_operator) {
+            return;
+        }
+        let outlooks: Vec<Outlook> = placement.groups().map(|(group, _)| self.outlook(group)).collect();
+        let has_pending =
+            placement.groups().any(|(group, _)| self.statuses(group).iter().any(|(_, it)| is_pending(it)));
+        if has_pending && (!outlooks.iter().any(Outlook::is_stuck) || (!self.is_healed && self.rng.percent(40))) {
+            self.start_recover(placement.clone(), None);
+        } else if outlooks.iter().any(Outlook::is_stuck) {
+            let has_no_copy = |shard| self.statuses(shard).iter().all(|(_, it)| it.history.is_none());
+            let must_choose = (0..placement.registry_number()).any(has_no_copy) && self.rng.percent(80);
+            let source = if must_choose { self.choose_a_source(placement) } else { Source::Replica };
+            self.start_recover(placement.clone(), Some(Options { shards: BTreeSet::new(), source }));
+        }
+    }
+
+    /// What the running replicas of `group` say of themselves, each with its node's id.
+    pub(super) fn statuses(&self, group: u32) -> Vec<(&str, ReplicaStatus)> {
+        let describe = |(id, node): (usize, &super::Node)| {
+            let placement = node.placement();
+            let name_of = |it: ed_raft::NodeId| placement.node(it.0).map(|node| node.id.clone());
+            Some((self.machines[id].name.as_str(), node.with_shard(group, |it| it.status(node.now(), name_of))?))
+        };
+        self.awake().filter_map(describe).collect()
+    }
+
+    pub(super) fn outlook(&self, group: u32) -> Outlook {
+        Outlook::of(&self.statuses(group).iter().map(|(name, status)| (*name, status)).collect::<Vec<_>>())
+    }
+
+    fn take_a_backup(&mut self, placement: &Placement) {
+        let copy = |shard| {
+            let node = self.leader(shard)?;
+            node.with_shard(shard, |replica| replica.export()).flatten().map(|export| chunks_of(export.keys))
+        };
+        let chunks = (0..placement.registry_number()).map(copy).collect::<Option<Vec<_>>>();
+        if let Some((chunks, audit)) = chunks.zip(self.audit.as_ref()) {
+            self.backup = Some(Backup { chunks: Rc::new(chunks), keys: Rc::new(audit.all_keys().collect()) });
+            self.tally.count(Count::Backups);
+        }
+    }
+
+    fn draw_order(&mut self, placement: &Placement) -> Order {
         let (id, zone) = (self.any_machine(), self.rng.pick(&ZONES[..=self.file.replicas]));
-        let (old, new) = (self.machines[&id].name.clone(), entry(zone, self.machines.len()));
-        match self.rng.u32(..8) {
+        let (old, new) = (self.machines[id].name.clone(), entry(zone, self.machines.len()));
+        match self.rng.u32(..9) {
+            // The machine of an earlier cluster may be put to use again, disk and all.
+            0 if placement.node_named(&old).is_none() => {
+                Order::Add(entry(&old[..1], old[1..].parse().expect("a serial")))
+            }
             0 => Order::Add(new),
             1 | 2 => Order::Drain(old),
             3 => Order::Undrain(old),
             4 => Order::Remove(old),
             5 => Order::Replace { new: entry(&old[..1], self.machines.len()), old },
-            6 => Order::Home { shards: vec![self.rng.u32(..self.file.shards)], zone: zone.to_owned() },
+            6 => Order::Home { shards: vec![self.rng.u32(..placement.registry_number())], zone: zone.to_owned() },
+            7 => {
+                let (name, values) = self.rng.pick(&SETTINGS);
+                Order::Set { name: name.to_owned(), value: self.rng.pick(values).to_owned() }
+            }
             _ => Order::Pace(self.rng.pick(&[0, 1, 1, 4, 4, 4])),
         }
     }
@@ -64,77 +149,20 @@ impl Cluster {
     /// Gives the order to every node, as the command line would in turn.
     pub(super) fn give_order(&mut self) {
         let Some(order) = &self.order else { return };
-        let outcomes: Vec<_> = self.awake().filter_map(|node| take_order(node, order).ok()).collect();
+        let is_setting = matches!(order, Order::Set { .. });
+        let outcomes: Vec<_> = self.awake().filter_map(|(_, node)| take_order(node, order).ok()).collect();
         for outcome in outcomes {
             match outcome {
                 Outcome::Pending => continue,
-                Outcome::InForce(_) => self.tally.count(Count::Orders),
+                Outcome::InForce(_) => {
+                    self.tally.count(if is_setting { Count::SettingsChanged } else { Count::Orders })
+                }
                 Outcome::Refused(why) => self.trace(format_args!("refused: {why}")),
             }
             self.order = None;
         }
         // Whoever confirmed it has the version that says so, and the audit must see that before a crash can hide it.
-        self.running().map(Host::placement).collect::<Vec<_>>().iter().for_each(|placement| self.notice(placement));
-    }
-
-    pub(super) fn strike(&mut self) {
-        let faults = [
-            (Fault::Crash, 6),
-            (Fault::Reboot, 3),
-            (Fault::Pause, 3),
-            (Fault::CutOff, 4),
-            (Fault::PowerCut, 1),
-            (Fault::EmptyDisk, if self.may_wipe() { 3 } else { 0 }),
-        ];
-        let fault = self.rng.weighted(&faults).expect("most have a weight");
-        let victims =
-            if fault == Fault::PowerCut { self.machines.keys().copied().collect() } else { vec![self.pick_victim()] };
-        self.tally.count(fault.count());
-        if self.audit.latest().groups().any(|(_, placed)| placed.is_moving()) {
-            self.tally.count(Count::FaultsAmidMoves);
-        }
-        victims.into_iter().for_each(|id| self.inflict(fault, id));
-    }
-
-    /// Mostly an end of a move, or a replica of the registry.
-    fn pick_victim(&mut self) -> NodeId {
-        let latest = self.audit.latest();
-        let ends = latest.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving));
-        let mut targets: Vec<NodeId> = ends.chain(&latest.registry.replicas).copied().map(NodeId).collect();
-        targets.extend([self.any_machine(), self.any_machine()]);
-        self.rng.pick(&targets)
-    }
-
-    fn inflict(&mut self, fault: Fault, id: NodeId) {
-        let until = self.now + self.rng.scaled(self.file.timing.lease * LONGEST_FAULT, 6);
-        self.trace(format_args!("FAULT {fault:?} of n{id} for {:?}", until - self.now));
-        match fault {
-            Fault::Pause => {}
-            Fault::CutOff => self.hang_up(id),
-            _ => _ = self.kill(id),
-        }
-        let machine = self.machines.get_mut(&id).expect("it was picked from among them");
-        match fault {
-            Fault::CutOff => return machine.cut_off_until = until,
-            Fault::Reboot | Fault::PowerCut => machine.disk.lose_power(&mut self.rng),
-            Fault::EmptyDisk => (machine.disk, machine.charter, self.wiped) = (NodeDisk::default(), None, Some(id)),
-            _ => {}
-        }
-        machine.idle_until = machine.idle_until.max(until);
-    }
-
-    /// Only once every group has been founded, and the last machine to lose its disk is whole again.
-    fn may_wipe(&mut self) -> bool {
-        let latest = self.audit.latest();
-        let is_whole = |id: &mut NodeId| {
-            let process = self.machines[id].process.as_ref();
-            latest.node(id.0).is_none() || process.is_some_and(|it| it.is_ready() && it.node.placement() == latest)
-        };
-        self.wiped.take_if(is_whole);
-        self.wiped.is_none() && self.audit.founded() == latest.groups().count()
-    }
-
-    fn any_machine(&mut self) -> NodeId {
-        NodeId(self.rng.u32(..self.machines.len() as u32))
+        let placements: Vec<_> = self.members().map(|(_, node)| node.placement()).collect();
+        placements.iter().for_each(|placement| self.notice(placement));
     }
 }

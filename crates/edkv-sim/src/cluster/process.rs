@@ -5,20 +5,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ed_raft::{Boot, NodeId, Time};
-use edkv_cluster::Placement;
-use edkv_log::{Batch, Chores, Log, Options};
+use edkv_cluster::{ClusterId, Placement};
+use edkv_log::{Batch, Chores, Log, MemDisk, Recovered};
+use edkv_node::bootstrap::save_placement;
 use edkv_node::peers::Frame;
 use edkv_node::placing::{self, Host, Leaders, Planning, Reign};
 use edkv_node::shard::{FlushToken, Now, Output, Shard};
 use fastrand::Rng;
 
-use crate::host::NodeDisk;
-
-const LOG: Options = Options { segment_bytes: 64 << 10, min_log_bytes: 128 << 10 };
-
 pub(super) struct Process {
     pub(super) node: Node,
     boot: Boot,
+    /// The version of the placement on its disk.
+    saved: u64,
     log: Log,
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
@@ -28,6 +27,7 @@ pub(super) struct Process {
 /// What the threads of a real node share.
 pub(super) struct Node {
     id: NodeId,
+    pub(super) cluster_id: ClusterId,
     pub(super) time: Cell<Time>,
     rng: RefCell<Rng>,
     placement: RefCell<Arc<Placement>>,
@@ -36,11 +36,18 @@ pub(super) struct Node {
 }
 
 impl Process {
-    pub(super) fn start(id: NodeId, placement: Arc<Placement>, disk: &mut NodeDisk, time: Time, rng: &mut Rng) -> Self {
-        let (log, recovered) = disk.open(id, LOG, rng);
+    pub(super) fn start(
+        number: u32,
+        placement: Placement,
+        opened: (Log, Recovered),
+        time: Time,
+        rng: &mut Rng,
+    ) -> Self {
+        let ((log, recovered), placement) = (opened, Arc::new(placement));
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let node = Node {
-            id,
+            id: NodeId(number),
+            cluster_id: placement.cluster_id,
             time: time.into(),
             rng: rng.fork().into(),
             leaders: Leaders::new(placement.groups().count()),
@@ -50,12 +57,20 @@ impl Process {
         for group in placing::groups_to_start(&node, &placement, &recovered) {
             placing::start_replica(&node, group, &placement, boot, Some(&recovered)).expect("a shard recovers");
         }
-        Self { node, boot, log, batch: Batch::new(), tokens: Vec::new(), planning: Planning::default() }
+        Self {
+            node,
+            boot,
+            saved: placement.version,
+            log,
+            batch: Batch::new(),
+            tokens: Vec::new(),
+            planning: Planning::default(),
+        }
     }
 
-    /// It ends somewhere in a write.
-    pub(super) fn die(mut self, disk: &mut NodeDisk, rng: &mut Rng) {
-        disk.crash_during(rng, || self.log.write([&self.batch]));
+    /// It ends in a write, which its disk has been told to cut short.
+    pub(super) fn die(mut self) {
+        _ = self.log.write([&self.batch]);
     }
 
     pub(super) fn receive(&self, from: NodeId, frame: Frame) {
@@ -92,13 +107,20 @@ impl Process {
         }
     }
 
-    /// The steward's round. `saved` is the placement on its disk.
-    pub(super) fn tend(&self, saved: &mut Arc<Placement>, is_quiet: bool) {
-        let placement = self.node.placement();
-        if is_quiet || placing::concerns(&self.node, &placement, saved.version) {
-            *saved = placement.clone();
+    /// The steward's round. Returns how many replicas gave way to another history.
+    pub(super) fn tend(&mut self, disk: &MemDisk, is_quiet: bool) -> usize {
+        let (placement, mut superseded) = (self.node.placement(), 0);
+        if placement.version > self.saved && (is_quiet || placing::concerns(&self.node, &placement, self.saved)) {
+            save_placement(disk, &placement).expect("it works");
+            self.saved = placement.version;
+        }
+        for shard in self.node.shards.borrow_mut().values_mut().filter(|shard| shard.is_superseded()) {
+            shard.remains();
+            shard.give_way(self.node.now());
+            superseded += 1;
         }
         placing::tend_replicas(&self.node, &placement, self.boot);
+        superseded
     }
 
     pub(super) fn plan(&mut self) {

@@ -14,7 +14,6 @@ use ed_raft::{Body, Change, Config, Entry, LinkState, Message, NodeId, Replica, 
 use edkv_node::shard::{Now, Target};
 use fastrand::Rng;
 pub(crate) use node::Node;
-pub(crate) use node_disk::NodeDisk;
 
 use crate::Tally;
 use crate::model::{Reply, Request};

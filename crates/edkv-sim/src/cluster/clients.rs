@@ -1,0 +1,83 @@
+//! The clients. They put a new key, sync it, and read back what the [audit](super::audit) says must be there.
+
+use edkv_node::placing::Host;
+use edkv_node::shard::{Question, Verdict, Wait};
+use edkv_wire::Receipt;
+use edkv_wire::resp::Writer;
+
+use super::audit::shard_of_key;
+use super::process::Node;
+use super::{Cluster, MachineId};
+use crate::dice::Dice;
+use crate::host::call;
+use crate::{Count, Rule};
+
+impl Cluster {
+    pub(super) fn be_a_client(&mut self) {
+        let Some(shards) = self.audit.as_ref().map(|audit| audit.groups.len() - 1) else { return };
+        let key = self.now.0;
+        if self.rng.percent(20)
+            && let Some((id, _, receipt)) = self.run(shard_of_key(key, shards), &format!("incrby k{key} 1"))
+            && let Some(audit) = &mut self.audit
+        {
+            self.tally.count(Count::Puts);
+            audit.syncing.push((id, key, receipt, Wait::new(Question::Sync(Some(receipt)))));
+        }
+        self.await_syncs();
+        let shard = self.rng.u32(..shards as u32);
+        let keys = self.audit.as_ref().map_or(&[][..], |audit| &audit.groups[shard as usize].keys);
+        if !keys.is_empty() {
+            let key = self.rng.pick(keys);
+            self.read_back(shard, key);
+        }
+    }
+
+    fn await_syncs(&mut self) {
+        let waiting = self.audit.as_mut().map(|audit| std::mem::take(&mut audit.syncing));
+        for (id, key, receipt, mut wait) in waiting.into_iter().flatten() {
+            let ask = |(_, node): (_, &Node)| node.with_shard(receipt.shard, |it| it.ask(node.now(), &mut wait));
+            let answer = self.awake().find(|&(member, _)| member == id).and_then(ask);
+            match (answer, &mut self.audit) {
+                (Some(Ok(None)), Some(audit)) => audit.syncing.push((id, key, receipt, wait)),
+                (Some(Ok(Some(Verdict::Durable(_)))), Some(audit)) => {
+                    self.tally.count(Count::Syncs);
+                    audit.note_sync(receipt, key);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn read_back(&mut self, shard: u32, key: u64) {
+        if let Some((id, value, _)) = self.run(shard, &format!("get k{key}")) {
+            self.tally.count(Count::Gets);
+            let lacks = || format!("{} lacks k{key} of shard {shard}", self.machines[id].name);
+            self.violations.require(value.is_some(), Rule::Sync, lacks);
+        }
+    }
+
+    pub(super) fn read_everything_back(&mut self) {
+        let groups = self.audit.iter().flat_map(|audit| (0..).zip(&audit.groups));
+        let keys: Vec<_> = groups.flat_map(|(shard, group)| group.keys.iter().map(move |&key| (shard, key))).collect();
+        keys.into_iter().for_each(|(shard, key)| self.read_back(shard, key));
+    }
+
+    fn serving(&self, group: u32) -> impl Iterator<Item = (MachineId, &Node)> {
+        self.awake().filter(move |(_, node)| node.with_shard(group, |it| it.serving(node.now()).is_ok()) == Some(true))
+    }
+
+    pub(super) fn leader(&self, group: u32) -> Option<&Node> {
+        self.serving(group).next().map(|(_, node)| node)
+    }
+
+    /// Runs a command on a node that will take it.
+    fn run(&mut self, group: u32, command: &str) -> Option<(MachineId, Option<i64>, Receipt)> {
+        let from_the_end = self.rng.bool();
+        let mut serving = self.serving(group);
+        let ((id, node), mut value) = (if from_the_end { serving.last() } else { serving.next() }?, None);
+        let receipt = node.with_shard(group, |shard| {
+            shard.execute(node.now(), &mut Writer::default(), |keys, out| value = call(keys, command, out))
+        });
+        Some((id, value, receipt?.ok()?))
+    }
+}

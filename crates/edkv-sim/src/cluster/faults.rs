@@ -1,0 +1,273 @@
+//! Everything that goes wrong.
+//!
+//! Any number of disks may be lost in ways that show. Only a loss that a node cannot see is rationed, as the promises
+//! ration it: it is the only loss until it has been made good.
+
+use edkv_log::MemDisk;
+use fastrand::Rng;
+
+use super::machine::State;
+use super::{Cluster, MachineId};
+use crate::Count;
+use crate::dice::Dice;
+
+/// The longest that a machine stays down, paused or cut off, in leases.
+const LONGEST_FAULT: u32 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fault {
+    Crash,
+    Reboot,
+    Pause,
+    /// Cuts the victim off, perhaps with others, from the rest and perhaps from the operator.
+    Partition,
+    /// Of every machine at once.
+    PowerCut,
+    /// The data directory moves to another host, or back.
+    Relocation,
+    /// One machine, or every one, starts without its volume.
+    Unmount,
+    /// Only while no other disk is lost.
+    EmptyDisk,
+    /// A copy from earlier, of this cluster or of another.
+    OldDisk,
+    /// Empties the disks of a group's nodes, or of most.
+    Disaster,
+    /// The operator gives the cluster up, and makes another on the first machines. The others are only switched off.
+    Rebuild,
+    /// Of the operator's command.
+    KillCommand,
+}
+
+/// How a machine has lost data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    /// The machine can tell that it has.
+    Evident,
+    /// The machine may take the loss for a reboot.
+    Hidden,
+}
+
+impl Fault {
+    /// Half of the seeds have no fault that can need an operator.
+    pub(super) fn draw_weights(rng: &mut Rng) -> Vec<(Self, u32)> {
+        let mut weights = vec![(Self::Crash, 6), (Self::Reboot, 3), (Self::Pause, 3), (Self::Partition, 4)];
+        weights.extend([(Self::PowerCut, 1), (Self::EmptyDisk, 3), (Self::KillCommand, 3)]);
+        weights.extend([Self::Relocation, Self::OldDisk].map(|fault| (fault, rng.pick(&[0, 2]))));
+        if rng.bool() {
+            weights.extend([Self::Unmount, Self::Disaster, Self::Rebuild].map(|fault| (fault, rng.pick(&[0, 1, 2]))));
+        }
+        weights
+    }
+}
+
+impl Cluster {
+    pub(super) fn strike(&mut self) {
+        let (fault, id) = (self.rng.weighted(&self.faults).expect("some have a weight"), self.pick_victim());
+        if self.placement().is_some_and(|latest| latest.groups().any(|(_, placed)| placed.is_moving())) {
+            self.tally.count(Count::FaultsAmidMoves);
+        }
+        self.note_whole_machines();
+        self.keep_a_copy();
+        let everyone = 0..self.machines.len();
+        let is_hiding = self.machines.iter().any(|machine| machine.loss == Some(Loss::Hidden));
+        match fault {
+            Fault::Crash | Fault::Reboot | Fault::Pause | Fault::Relocation => self.inflict(fault, id),
+            Fault::PowerCut => everyone.for_each(|id| self.inflict(fault, id)),
+            Fault::Partition => self.partition(id),
+            Fault::KillCommand => self.kill_a_command(),
+            _ if is_hiding => {}
+            Fault::Unmount if self.rng.bool() => everyone.for_each(|id| self.inflict(fault, id)),
+            Fault::Unmount => self.inflict(fault, id),
+            Fault::EmptyDisk if self.is_any_disk_missing() => {}
+            Fault::EmptyDisk => self.inflict(fault, id),
+            Fault::OldDisk => self.put_back_an_old_disk(id),
+            Fault::Disaster => self.disaster(),
+            Fault::Rebuild => self.rebuild(),
+        }
+    }
+
+    /// Mostly an end of a move, or a replica of the registry.
+    fn pick_victim(&mut self) -> MachineId {
+        let mut targets = vec![self.any_machine(), self.any_machine()];
+        if let Some(latest) = self.placement() {
+            let ends = latest.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving));
+            let nodes = ends.chain(&latest.registry.replicas).filter_map(|&number| latest.node(number));
+            targets.extend(nodes.filter_map(|node| self.machine_named(&node.id)));
+        }
+        self.rng.pick(&targets)
+    }
+
+    pub(super) fn any_machine(&mut self) -> MachineId {
+        self.rng.u32(..self.machines.len() as u32) as usize
+    }
+
+    fn end_of_fault(&mut self) -> ed_raft::Time {
+        self.now + self.rng.scaled(self.file.timing.lease * LONGEST_FAULT, 6)
+    }
+
+    fn inflict(&mut self, fault: Fault, id: MachineId) {
+        let until = self.end_of_fault();
+        self.trace(format_args!("FAULT {fault:?} of {} for {:?}", self.machines[id].name, until - self.now));
+        if fault != Fault::Pause {
+            self.kill(id);
+        }
+        let machine = &mut self.machines[id];
+        let count = match fault {
+            Fault::Pause => Count::Pauses,
+            Fault::Reboot | Fault::PowerCut => {
+                machine.disks.data.power_loss(self.rng.u64(..));
+                machine.disks.tmpfs.take();
+                if fault == Fault::Reboot { Count::Reboots } else { Count::PowerCuts }
+            }
+            Fault::Relocation => {
+                machine.disks.tmpfs.swap(&machine.disks.other_host);
+                Count::Relocations
+            }
+            Fault::Unmount if machine.unmounted.is_none() => {
+                machine.unmounted = Some((std::mem::take(&mut machine.disks.data), until));
+                return self.tally.count(Count::Unmounts);
+            }
+            Fault::EmptyDisk => {
+                self.wipe(id);
+                Count::EmptyDisks
+            }
+            _ => Count::Crashes,
+        };
+        self.tally.count(count);
+        self.machines[id].idle_until = self.machines[id].idle_until.max(until);
+    }
+
+    fn partition(&mut self, victim: MachineId) {
+        let (side, until, company) = (self.rng.u32(..), self.end_of_fault(), self.rng.pick(&[0, 0, 30, 50]));
+        self.tally.count(Count::Partitions);
+        let (is_operator_inside, is_operator_cut) = (self.rng.bool(), self.rng.percent(70));
+        for id in 0..self.machines.len() {
+            let is_inside = id == victim || self.rng.percent(company);
+            if is_inside {
+                self.trace(format_args!("FAULT Partition of {} for {:?}", self.machines[id].name, until - self.now));
+                self.hang_up(id);
+                self.machines[id].side = (side, until);
+            }
+            if is_operator_cut && is_inside != is_operator_inside {
+                self.machines[id].hidden_until = until;
+            }
+        }
+    }
+
+    fn disaster(&mut self) {
+        let Some(latest) = self.placement() else { return };
+        let (group, share) = (self.rng.u32(..=latest.registry_number()), self.rng.pick(&[50, 70, 100]));
+        self.tally.count(Count::Disasters);
+        for id in latest.holders(group).filter_map(|node| self.machine_named(&node.id)).collect::<Vec<_>>() {
+            let fault = if self.rng.percent(share) { Fault::EmptyDisk } else { Fault::Crash };
+            self.inflict(fault, id);
+        }
+    }
+
+    fn rebuild(&mut self) {
+        if self.audit.is_none() || self.rng.bool() {
+            return;
+        }
+        self.trace(format_args!("FAULT Rebuild"));
+        self.give_up_the_cluster();
+        for id in 0..self.machines.len() {
+            let until = self.end_of_fault();
+            let machine = self.kill(id);
+            machine.old_disks.extend(machine.disks.placement().map(|it| (it.cluster_id, machine.disks.data.copy())));
+            if id < self.file.nodes.len() {
+                self.wipe(id);
+            } else {
+                self.machines[id].idle_until = until;
+            }
+        }
+        self.file.shards = self.rng.u32(1..=6);
+    }
+
+    /// Gives a machine an empty disk, and has it start again even if its node was removed.
+    pub(super) fn wipe(&mut self, id: MachineId) {
+        self.swap_disk(id, MemDisk::new(), Loss::Evident);
+    }
+
+    fn swap_disk(&mut self, id: MachineId, data: MemDisk, loss: Loss) {
+        let machine = self.kill(id);
+        (machine.disks.data, machine.unmounted, machine.has_left) = (data, None, false);
+        // A witness of the other disk would show a loss again, however much later it was met.
+        machine.disks.other_host.take();
+        self.note_loss(id, loss);
+    }
+
+    /// If a node has joined a cluster on the empty directory, its real one is out of date.
+    pub(super) fn mount(&mut self, id: MachineId) {
+        let Some((data, _)) = self.machines[id].unmounted.take() else { return };
+        self.trace(format_args!("{} gets its volume back", self.machines[id].name));
+        if self.machines[id].disks.data.files().is_empty() {
+            self.kill(id).disks.data = data;
+        } else if self.node(id).is_some() {
+            self.swap_beside_the_witness(id, data);
+        }
+    }
+
+    /// The node starts at once, so that no reboot can take away the witness that shows the loss.
+    fn swap_beside_the_witness(&mut self, id: MachineId, data: MemDisk) {
+        self.swap_disk(id, data, Loss::Evident);
+        self.start(id);
+    }
+
+    fn keep_a_copy(&mut self) {
+        let id = self.any_machine();
+        if let Some(cluster) = self.node(id).map(|node| node.cluster_id) {
+            let machine = &mut self.machines[id];
+            machine.old_disks.push((cluster, machine.disks.data.copy()));
+        }
+    }
+
+    fn put_back_an_old_disk(&mut self, id: MachineId) {
+        let (copies, is_only_loss) = (self.machines[id].old_disks.len() as u32, !self.is_any_disk_missing());
+        let Some(running) = self.node(id).map(|node| node.cluster_id).filter(|_| copies > 0) else { return };
+        if !is_only_loss && self.faults.iter().all(|&(fault, _)| fault != Fault::Disaster) {
+            return;
+        }
+        let (cluster, data) = self.machines[id].old_disks.remove(self.rng.u32(..copies) as usize);
+        let is_ours = self.audit.as_ref().is_some_and(|audit| audit.id == cluster);
+        let is_hidden = is_ours && is_only_loss && self.rng.bool();
+        if is_ours && running != cluster && !is_hidden {
+            return;
+        }
+        self.trace(format_args!("FAULT OldDisk of {}, from {cluster}, hidden {is_hidden}", self.machines[id].name));
+        self.tally.count(if is_ours { Count::OldDisks } else { Count::OtherClusterDisks });
+        if is_hidden {
+            self.swap_disk(id, data, Loss::Hidden);
+            self.machines[id].disks.tmpfs.take();
+        } else {
+            self.swap_beside_the_witness(id, data);
+        }
+    }
+
+    fn is_any_disk_missing(&self) -> bool {
+        self.machines.iter().any(|machine| machine.loss.is_some() || machine.unmounted.is_some())
+    }
+
+    /// One lost disk never calls for an operator. A second may, if the first has not been made good.
+    pub(super) fn note_loss(&mut self, id: MachineId, loss: Loss) {
+        let is_second = self.machines.iter().enumerate().any(|(other, it)| other != id && it.loss.is_some());
+        self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= is_second);
+        self.machines[id].loss = self.machines[id].loss.max(Some(loss));
+    }
+
+    fn note_whole_machines(&mut self) {
+        let Some(latest) = self.placement().filter(|_| self.runs.iter().all(|run| !run.is_changing_things())) else {
+            return;
+        };
+        let is_current = self.audit.as_ref().is_some_and(|audit| audit.latest().version == latest.version);
+        for machine in self.machines.iter_mut().filter(|_| is_current) {
+            let is_whole = match &machine.state {
+                State::Running(process) if latest.node_named(&machine.name).is_some() => {
+                    process.is_ready() && edkv_node::placing::Host::placement(&process.node) == latest
+                }
+                _ => latest.has_removed(&machine.name),
+            };
+            machine.loss.take_if(|_| is_whole);
+        }
+    }
+}

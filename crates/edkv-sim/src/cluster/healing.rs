@@ -1,0 +1,123 @@
+//! The end of a run. The faults stop, and the cluster must come to rest: by itself, unless it has met something that may
+//! need an operator, and otherwise by the operator doing what `edkv status` says.
+
+use ed_raft::NodeId;
+use edkv_cluster::{Order, Placement};
+use edkv_node::placing::Host;
+use std::collections::BTreeSet;
+
+use super::machine::Machine;
+use super::process::Node;
+use super::{Cluster, MachineId};
+use crate::Rule;
+
+/// How many ticks the cluster has to come to rest.
+const HEALING_TICKS: u32 = 6_000;
+/// The operator looks this often. By the first look, every fault has run its course.
+const LOOK_EVERY: u32 = 400;
+
+impl Cluster {
+    pub(super) fn heal(&mut self) {
+        self.trace(format_args!("the faults are over"));
+        (self.is_healed, self.order) = (true, Some(Order::Pace(2)));
+        for tick in 1..=HEALING_TICKS {
+            if tick % LOOK_EVERY == 0 && self.runs.is_empty() {
+                self.mend();
+            }
+            self.give_order();
+            self.tick();
+            if self.unrest().is_none() {
+                return self.read_everything_back();
+            }
+        }
+        let (unrest, groups) = (self.unrest(), self.audit.as_ref().map_or(0, |audit| audit.groups.len() as u32));
+        self.violations.report(Rule::Progress, || unrest.unwrap_or_default());
+        for group in 0..groups {
+            let (outlook, is_served) = (self.outlook(group), self.leader(group).is_some());
+            self.statuses(group).iter().for_each(|status| self.trace(format_args!("{status:?}")));
+            self.violations.require(is_served || outlook.is_stuck(), Rule::Advice, || {
+                format!("group {group} has long been down, but its outlook is {outlook:?}")
+            });
+        }
+    }
+
+    fn mend(&mut self) {
+        let may_start_over = self.audit.as_ref().is_none_or(|audit| audit.may_need_operator || !audit.has_served());
+        let Some(placement) = self.placement() else {
+            if may_start_over {
+                self.runs.clear();
+                (0..self.machines.len()).for_each(|id| self.wipe(id));
+                self.give_up_the_cluster();
+                self.start_init(self.backup.clone());
+            }
+            return;
+        };
+        // Each node that is listed gets a machine that can join. The machines of other clusters are switched off.
+        for id in 0..self.machines.len() {
+            let (machine, cluster) = (&self.machines[id], self.cluster_of(id));
+            let is_foreign = cluster.is_some_and(|cluster| cluster != placement.cluster_id);
+            match placement.node_named(&machine.name) {
+                Some(_) if machine.has_left || is_foreign => self.wipe(id),
+                None if is_foreign => self.kill(id).has_left = true,
+                _ => {}
+            }
+        }
+        if placement.pace == 0 {
+            self.order = Some(Order::Pace(2));
+        }
+        self.follow_advice(&placement);
+    }
+
+    fn cluster_of(&self, id: MachineId) -> Option<edkv_cluster::ClusterId> {
+        let Machine { name, disks, .. } = &self.machines[id];
+        edkv_node::bootstrap::Newcomer::new(name, None, 0).stage(disks).ok()?.cluster_id()
+    }
+
+    /// Why the cluster has not yet come to rest, if it has not.
+    fn unrest(&self) -> Option<String> {
+        let Some(latest) = self.placement() else { return Some("no node belongs to a cluster".into()) };
+        if self.order.is_some() || !self.runs.is_empty() || !self.in_flight.is_empty() {
+            return Some("an order or a command has not finished".into());
+        }
+        if latest.groups().any(|(_, placed)| placed.is_moving()) || latest.advance(|_, _| true).is_some() {
+            return Some(format!("there is more to do after version {}", latest.version));
+        }
+        let of_machine = |machine: &Machine| {
+            let (name, process) =
+                (&machine.name, machine.process().filter(|it| it.node.cluster_id == latest.cluster_id));
+            match (process, latest.node_named(name)) {
+                (Some(_), None) if latest.has_removed(name) => Some(format!("{name} runs, though it was removed")),
+                // A recovery of the registry may have lost the order that added it.
+                (Some(_), None) if latest.generation() > 0 => None,
+                (None, None) => None,
+                (None, Some(_)) => Some(format!("{name} is not running")),
+                (Some(process), _) if process.node.placement() != latest => {
+                    Some(format!("{name} has an old placement"))
+                }
+                (Some(process), _) if !process.is_ready() => Some(format!("{name} is not ready")),
+                (Some(process), _) => {
+                    latest.groups().find_map(|(group, _)| out_of_place(&process.node, &latest, group))
+                }
+            }
+        };
+        self.machines.iter().find_map(of_machine)
+    }
+}
+
+/// What is wrong with a node's part in a group, or with what it knows of it.
+fn out_of_place(node: &Node, placement: &Placement, group: u32) -> Option<String> {
+    let (placed, home) = (placement.group(group), NodeId(placement.home_node(group).number));
+    let roster = node.with_shard(group, |shard| {
+        let members = shard.replica().ledger().roster().members().iter();
+        (BTreeSet::from_iter(members.map(|member| (member.id.0, member.voter))), shard.serving(node.now()).is_ok())
+    });
+    let voters = placed.replicas.iter().map(|&number| (number, true)).collect();
+    let expected = placed.is_held_by(node.id().0).then_some((voters, node.id() == home));
+    let leader = node.leaders().of(group).map(|reign| reign.leader);
+    let lease = node.with_shard(group, |shard| shard.replica().config().lease);
+    if group != placement.registry_number() && lease.is_some_and(|lease| lease != placement.settings.timing.lease) {
+        return Some(format!("n{} runs group {group} with a lease of {lease:?}", node.id()));
+    }
+    let wrong = || format!("n{} has {roster:?} and leader {leader:?} for group {group}, not {expected:?}", node.id());
+    (roster != expected || leader != Some(home)).then(wrong)
+}

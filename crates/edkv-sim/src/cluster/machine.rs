@@ -1,0 +1,244 @@
+//! A machine: its disks, and the node on it, which waits for a cluster and then runs in one.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use ed_raft::Time;
+use edkv_cluster::{ClusterId, Placement};
+use edkv_log::{Disk, Log, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_node::bootstrap::{self, Answer, Newcomer, Request, Stage, Volume};
+use edkv_node::placing::Host;
+
+use super::faults::Loss;
+use super::process::Process;
+use super::{Cluster, MachineId};
+use crate::dice::Dice;
+use crate::{Count, Rule};
+
+const LOG: Options = Options { segment_bytes: 64 << 10, min_log_bytes: 128 << 10 };
+
+#[derive(Default)]
+pub(super) struct Machine {
+    pub(super) name: String,
+    pub(super) disks: Disks,
+    pub(super) state: State,
+    /// Until then it does nothing, whether it is down or paused.
+    pub(super) idle_until: Time,
+    /// Which side of a partition it is on, and until when. Side 0 is everybody else.
+    pub(super) side: (u32, Time),
+    /// Until then the operator's commands do not reach it.
+    pub(super) hidden_until: Time,
+    /// Whether it has heard of its removal, and ended for good.
+    pub(super) has_left: bool,
+    /// The data that it has lost, until it has caught up.
+    pub(super) loss: Option<Loss>,
+    /// Its real data directory while an empty one stands in, and when it will be mounted again.
+    pub(super) unmounted: Option<(MemDisk, Time)>,
+    /// Copies of its data directory from earlier, in this cluster or another.
+    pub(super) old_disks: Vec<(ClusterId, MemDisk)>,
+}
+
+#[derive(Default)]
+pub(super) enum State {
+    #[default]
+    Down,
+    Waiting(Newcomer),
+    Running(Box<Process>),
+}
+
+/// A host's runtime directory, which has a witness for each cluster that its node has been in.
+pub(super) type Tmpfs = RefCell<BTreeMap<String, MemDisk>>;
+
+#[derive(Default)]
+pub(super) struct Disks {
+    pub(super) data: MemDisk,
+    pub(super) tmpfs: Tmpfs,
+    /// That of the host where the data directory last ran before this one.
+    pub(super) other_host: Tmpfs,
+    entropy: std::cell::Cell<u64>,
+}
+
+impl Volume for Disks {
+    fn disk(&self, _create: bool) -> io::Result<Arc<dyn Disk>> {
+        Ok(Arc::new(self.data.clone()))
+    }
+
+    fn open_log(&self, owner: &Owner) -> edkv_log::Result<(Log, Recovered)> {
+        let witness = Witness::on(self.tmpfs.borrow_mut().entry(owner.to_string()).or_default());
+        edkv_log::open(Arc::new(self.data.clone()), witness, owner, LOG, self.entropy.get())
+    }
+}
+
+impl Disks {
+    /// The placement of the cluster that the data directory is sealed in.
+    pub(super) fn placement(&self) -> Option<Placement> {
+        bootstrap::load_placement(&self.data).expect("reads do not fail")
+    }
+}
+
+impl Machine {
+    pub(super) fn new(name: &str) -> Self {
+        Self { name: name.to_owned(), ..Self::default() }
+    }
+
+    pub(super) fn process(&self) -> Option<&Process> {
+        if let State::Running(process) = &self.state { Some(process) } else { None }
+    }
+}
+
+impl Cluster {
+    pub(super) fn turn(&mut self, id: MachineId) {
+        if self.machines[id].unmounted.as_ref().is_some_and(|(_, until)| *until <= self.now) {
+            self.mount(id);
+        }
+        match self.machines[id].state {
+            State::Down => self.start(id),
+            State::Waiting(_) if self.rng.percent(10) => self.ask_to_join(id),
+            State::Waiting(_) => {}
+            State::Running(_) => self.work(id),
+        }
+    }
+
+    pub(super) fn start(&mut self, id: MachineId) {
+        let machine = &mut self.machines[id];
+        let Some(placement) = machine.disks.placement() else {
+            machine.state = State::Waiting(Newcomer::new(&machine.name, Some(&self.file.name), self.rng.u64(..)));
+            return;
+        };
+        let Some(number) = placement.node_named(&machine.name).map(|node| node.number) else {
+            return self.leave(id, placement.cluster_id);
+        };
+        let owner = bootstrap::owner(&placement, number);
+        // Some starts crash halfway.
+        while self.rng.percent(20) {
+            machine.disks.entropy.set(self.rng.u64(..));
+            machine.disks.data.fail_after(self.rng.u64(..32));
+            drop(machine.disks.open_log(&owner));
+            machine.disks.data.crash();
+        }
+        machine.disks.entropy.set(self.rng.u64(..));
+        let opened = machine.disks.open_log(&owner).expect("a data directory can always be opened");
+        let (cluster, version, is_loss) = (placement.cluster_id, placement.version, opened.1.loss.is_some());
+        machine.state = State::Running(Box::new(Process::start(number, placement, opened, self.now, &mut self.rng)));
+        let name = &self.machines[id].name;
+        self.trace(format_args!("{name} starts as n{number} of {cluster}, version {version}, loss {is_loss}"));
+    }
+
+    /// Ends the process, somewhere in a write.
+    pub(super) fn kill(&mut self, id: MachineId) -> &mut Machine {
+        self.hang_up(id);
+        self.in_flight.retain(|request| request.to != id);
+        let machine = &mut self.machines[id];
+        if let State::Running(process) = std::mem::take(&mut machine.state) {
+            let most = self.rng.pick(&[0, 2, 8, 32]);
+            machine.disks.data.fail_after(self.rng.u64(..=most));
+            process.die();
+        }
+        machine.disks.data.crash();
+        machine.disks.tmpfs.borrow().values().for_each(MemDisk::crash);
+        machine
+    }
+
+    /// The node of `cluster` on this machine has been told that it was removed.
+    pub(super) fn leave(&mut self, id: MachineId, cluster: ClusterId) {
+        let name = &self.machines[id].name;
+        self.trace(format_args!("{name} has been removed, and ends"));
+        let is_false = self.audit.as_ref().is_some_and(|audit| audit.id == cluster && !audit.has_removed(name));
+        self.violations.require(!is_false, Rule::Identity, || format!("{name} ends, but was never removed"));
+        self.tally.count(Count::Removals);
+        self.kill(id).has_left = true;
+    }
+
+    /// What the nodes in reach say to an inquiry. They answer only a node that their placements name.
+    pub(super) fn inquire(&self, id: MachineId) -> Vec<Answer> {
+        let name = &self.machines[id].name;
+        let answer = |(other, node): (MachineId, &super::Node)| {
+            let placement = node.placement();
+            let is_named = placement.node_named(name).is_some() || placement.has_removed(name);
+            is_named
+                .then(|| Answer { node: self.machines[other].name.clone(), placement: Placement::clone(&placement) })
+        };
+        self.reachable_from(id).filter_map(answer).collect()
+    }
+
+    fn ask_to_join(&mut self, id: MachineId) {
+        let answers = self.inquire(id);
+        let step = |newcomer: &mut Newcomer, disks: &Disks| {
+            let before = newcomer.stage(disks)?;
+            newcomer.hear(disks, &answers).and(Ok(before))
+        };
+        let was_empty = matches!(self.step_newcomer(id, step), Some(Stage::Empty { .. }));
+        if let Some(joined) = self.machines[id].disks.placement().filter(|_| was_empty) {
+            let (name, heard) = (&self.machines[id].name, answers.iter().map(|it| it.placement.cluster_id));
+            let heard = heard.filter(|&cluster| cluster == joined.cluster_id).count();
+            self.violations.require(2 * heard > joined.copies() - 1, Rule::Identity, || {
+                format!("{name} takes the id {} on the word of {heard} nodes", joined.cluster_id)
+            });
+            self.tally.count(Count::Joins);
+        }
+    }
+
+    /// Answers an `ED.INIT`.
+    pub(super) fn handle_init(&mut self, id: MachineId, request: Request) -> Option<Stage> {
+        if let Some(node) = self.node(id) {
+            return Some(Stage::Sealed(node.cluster_id));
+        }
+        let is_seal = matches!(request, Request::Seal(_));
+        let stage = self.step_newcomer(id, |newcomer, disks| newcomer.handle(disks, request));
+        if let Some(placement) = self.machines[id].disks.placement().filter(|_| is_seal) {
+            self.note_seal(placement);
+        }
+        stage
+    }
+
+    /// Takes a step of a node that is waiting. Its process may die anywhere in that.
+    fn step_newcomer(
+        &mut self,
+        id: MachineId,
+        step: impl FnOnce(&mut Newcomer, &Disks) -> Result<Stage, bootstrap::Error>,
+    ) -> Option<Stage> {
+        let will_crash = !self.is_healed && self.rng.percent(2);
+        let Machine { state: State::Waiting(newcomer), disks, .. } = &mut self.machines[id] else { return None };
+        disks.entropy.set(self.rng.u64(..));
+        if will_crash {
+            disks.data.fail_after(self.rng.u64(..24));
+        }
+        let outcome = step(newcomer, disks);
+        let is_sealed = disks.placement().is_some();
+        match &outcome {
+            Err(bootstrap::Error::Removed(_)) => self.kill(id).has_left = true,
+            _ if will_crash || is_sealed => _ = self.kill(id),
+            Ok(_) | Err(bootstrap::Error::BadRequest(_)) => {}
+            Err(error) => panic!("{} cannot go on: {error}", self.machines[id].name),
+        }
+        if is_sealed && self.machines[id].unmounted.is_some() {
+            self.note_loss(id, Loss::Evident);
+        }
+        outcome.ok()
+    }
+
+    fn work(&mut self, id: MachineId) {
+        self.deliver_to(id);
+        let Machine { state: State::Running(process), disks, .. } = &mut self.machines[id] else { return };
+        if self.rng.percent(70) {
+            process.flush();
+        }
+        if self.rng.percent(20) {
+            (0..process.tend(&disks.data, self.rng.percent(10))).for_each(|_| self.tally.count(Count::Supersessions));
+        }
+        if self.rng.percent(20) {
+            process.plan();
+        }
+        let (frames, placement) = (process.round(), process.node.placement());
+        self.notice(&placement);
+        frames.into_iter().for_each(|(to, frame)| self.send(id, to, |_, _| frame));
+        if self.rng.percent(20) {
+            self.gossip(id, &placement);
+        }
+        if placement.has_removed(&self.machines[id].name) {
+            self.leave(id, placement.cluster_id);
+        }
+    }
+}
