@@ -14,7 +14,7 @@ node peaked at 1,265 MiB under half-sent requests, at 2,518 under `EXPIRE` of la
 - **Shares charged by owner, checked by the total.** We built only this one, so the other two have no figures beyond the old code's.
 
 Connections and replicas are charged for what they hold. Two totals catch the rest. The allocator counts the heap, in each thread, and adds to the shared figure every 128 KiB. If the heap is too
-large then windows shrink, backups are dropped, and a shard whose snapshot is being read holds its writes. The kernel's count of resident pages says when to give memory back, and what cannot
+large then windows shrink, backups are dropped, and a large shard whose snapshot is being read holds its writes. The kernel's count of resident pages says when to give memory back, and what cannot
 be given back comes out of the keys' share. [docs/sizing.md](../docs/sizing.md#memory) has the rules.
 
 Some choices within that:
@@ -42,17 +42,28 @@ to three runs.
 | Overwrites of 1 MiB in 64 shards, flushes of 100 ms | 1,218 | 264 | 859 | |
 | Overwrites of 256 KiB in 1,024 shards, the same | | 288 | | 106 |
 | `EXPIRE` of values of 4 MB, the same | 2,518 | 242 | | |
-| One follower's flushes take 300 ms | | 299 | 1,000 | |
-| One follower is paused, and then caught up | | 321 | 1,033 | 123 |
+| One follower's flushes take 300 ms | | 292 | 1,011 | 117 |
+| The same, with twelve threads and not two | | 356 | | |
+| One follower is paused, and then caught up | | 316 | 1,002 | 127 |
 | One shard only, and a follower that is sent its snapshot | | 313-334 | | 108-122 |
 | Nine keys in ten deleted, and refilled with larger values | | 230 | | |
 | A restart | 855 | 200-207 | 673 | |
 
-The old code held more keys, 256 MiB and not 160. So a full node under attack passes a small budget by up to a quarter, and we say so. Memory that was freed stays resident until the monitor next
+The old code held more keys, 256 MiB and not 160. So a full node under attack passes a small budget by a quarter or more, and we say so. Memory that was freed stays resident until the monitor next
 looks, and an evicted connection frees nothing until its thread runs it.
 
-Against greedy connections the bystander lost no connection, and had two writes refused in some thousands. Under heavy overwrites with slow disks it met `TRYAGAIN`: in 1 to 20% of its writes at 256 MiB or more,
-against 3% before, and in up to 70% with one shard or at 64 MiB. One slow follower is enough for that on a full node, because the leader's writes wait for the snapshot that it is sending.
+Against greedy connections the bystander lost no connection, and had two writes refused in some thousands. Under heavy overwrites with slow disks it met `TRYAGAIN`: in up to 30% of its writes at 256 MiB or more,
+against 3% before, and in up to 70% with one shard or at 64 MiB.
+
+**Whom a snapshot holds up** is a trade of memory against writes. We tried three rules, with 64 shards, twelve threads, a full node of 256 MiB and one follower's disk hung:
+
+| A shard whose snapshot is being read holds its writes | Peak | The bystander's writes that were refused |
+|---|---|---|
+| as soon as the heap passes its shares (`75491df`) | 297 | 38 of 45 |
+| once the heap passes them by a third of the overhead (not committed alone) | 281-298 | 33 of 90 |
+| the same, and only if the shard is over 1/16 of `max_memory` | 337-346 | 0 of 1,221 |
+
+We took the last: one sick follower should not stop a healthy majority. With a few large shards it still slows the leader to the pace of the transfer.
 
 **The put path.** `EDKV_LINGER=0s edkv bench --start --rtt 0ms --lease 2s --threads 1 --gets 0 --syncs 0 --duration 6s --warm-up 1s`, in release builds. In four turns each, all three nodes took
 12.2-13.0 µs of processor for a put before, and 12.7-14.2 after. Those runs saw different loads, so we also ran the two side by side under `perf record`: the client thread took 2% more samples, and the
@@ -68,4 +79,5 @@ replication workers 2-3% more. The machine has no counter of instructions. Laten
 ## Not done
 
 A follower keeps its old keys while a snapshot arrives. To drop them it would have to be able to load them again, if the transfer failed and a later leader caught it up from the log. Moves are planned without
-regard to memory. The simulator gives its replicas no budget, so holding and dropping for want of memory are tested only by scripts and real processes.
+regard to memory. The simulator gives its replicas no budget, so holding and dropping for want of memory are tested only by scripts and real processes. Once, by a patch that was not kept, we gave every replica a tight
+budget for a third of the time: 3,000 seeds of the node simulator broke no rule.

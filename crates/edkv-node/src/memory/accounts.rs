@@ -105,7 +105,7 @@ impl Memory {
     /// Evicts whoever no longer fits, though no connection has grown.
     pub(super) fn review_accounts(&self) {
         self.make_room(None);
-        if self.budget().is_exceeded {
+        if self.budget().snapshot.is_some() {
             let open = self.accounts.open.lock();
             open.charges.values().filter(|it| it.holds_snapshot.load(Relaxed)).for_each(|it| it.evict());
         }
@@ -210,7 +210,7 @@ impl Account {
         self.charge.is_evicted.store(false, Relaxed);
         self.report(bytes, holds_snapshot);
         let fits = self.charge.bytes.load(Relaxed) == 0 || self.memory.make_room(Some(&self.charge));
-        fits && !(holds_snapshot && self.memory.budget().is_exceeded)
+        fits && !(holds_snapshot && self.memory.budget().snapshot.is_some())
     }
 
     /// Notes that the connection is being closed for want of memory.

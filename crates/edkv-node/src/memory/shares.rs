@@ -57,8 +57,8 @@ impl Shares {
     #[inline]
     pub(super) fn budget(self, total: Usage, replicas: u64, heap_bytes: u64) -> Budget {
         // Keys beyond their share, as after `max_memory` is lowered, do not go away if writes wait.
-        let is_exceeded = heap_bytes > self.heap() + total.keys.saturating_sub(self.keys);
-        let log = if is_exceeded { self.log / 4 } else { self.log };
+        let excess = heap_bytes.saturating_sub(self.heap() + total.keys.saturating_sub(self.keys));
+        let log = if excess > 0 { self.log / 4 } else { self.log };
         // The equal parts make half of a share, so that the shards that keep to theirs leave turns for the others.
         let part = |used: u64, share: u64| (used >= share).then(|| share / 2 / replicas.max(1));
         Budget {
@@ -67,8 +67,10 @@ impl Shares {
             // Twice the windows, so that a follower whose disk keeps up with one leader's drops nothing.
             unflushed: part(total.unflushed, 2 * log),
             retained: part(total.retained, log),
-            is_exceeded,
-            may_receive_snapshot: !is_exceeded || total.incoming == 0,
+            // Smaller windows keep a busy heap near its bound. Only if they fail is a snapshot to blame, and then not
+            // that of a small shard, which can keep no more than its own size alive.
+            snapshot: (excess > self.overhead / 3).then_some(self.log),
+            may_receive_snapshot: excess == 0 || total.incoming == 0,
         }
     }
 }
@@ -95,7 +97,9 @@ mod tests {
     #[test]
     fn memory_that_no_owner_counts_exceeds_the_budget_but_keys_alone_do_not() {
         let shares = Shares::of(256 * MIB, 0);
-        assert!(shares.budget(Usage::default(), 1, 220 * MIB).is_exceeded);
+        assert!(shares.budget(Usage::default(), 1, 230 * MIB).snapshot.is_some());
+        let busy = shares.budget(Usage { window: 4 * MIB, ..Usage::default() }, 1, 210 * MIB);
+        assert!(busy.window.is_some() && busy.snapshot.is_none());
         let overfull = shares.budget(Usage { keys: 500 * MIB, ..Usage::default() }, 1, 510 * MIB);
         assert_eq!(overfull, Budget { free_for_keys: 0, ..Budget::default() });
     }

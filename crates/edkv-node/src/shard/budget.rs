@@ -27,7 +27,7 @@ pub struct Usage {
     pub incoming: u64,
 }
 
-/// The limits on one replica, for now. Each `Option` is `None` while the node has plenty, and otherwise the replica's
+/// The limits on one replica, for now. Each `Option` is `None` while the node has plenty. Most are then the replica's
 /// equal part, so that a shard that takes little is never held up by one that takes much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
@@ -40,16 +40,17 @@ pub struct Budget {
     pub unflushed: Option<u64>,
     /// [`Usage::retained`] is reduced to this.
     pub retained: Option<u64>,
-    /// The process holds more than all its parts should. Old versions that snapshots keep alive are the usual reason.
-    pub is_exceeded: bool,
+    /// While a snapshot of more keys than this is being read, writes are held. It is set when the process holds more
+    /// than all its shares should, for which the usual reason is the old versions that snapshots keep alive.
+    pub snapshot: Option<u64>,
     /// Whether a snapshot may begin to arrive in place of keys that the replica has.
     pub may_receive_snapshot: bool,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        let (window, unflushed, retained) = Default::default();
-        Self { free_for_keys: u64::MAX, window, unflushed, retained, is_exceeded: false, may_receive_snapshot: true }
+        let (window, unflushed, retained, snapshot) = Default::default();
+        Self { free_for_keys: u64::MAX, window, unflushed, retained, snapshot, may_receive_snapshot: true }
     }
 }
 
@@ -92,19 +93,23 @@ impl Shard {
     /// The most that a write may allocate. While a snapshot is read, a write frees nothing. So if the budget is
     /// exceeded, writes go at the pace at which the snapshot lets go of old versions.
     pub(super) fn memory_room(&self) -> usize {
-        if self.budget.is_exceeded && self.store.has_snapshot() {
+        if self.budget.snapshot.is_some_and(|limit| self.store.memory() as u64 > limit) && self.store.has_snapshot() {
             return 0;
         }
         self.budget.window.map_or(usize::MAX, |limit| limit.saturating_sub(self.usage().window) as usize)
     }
 
-    /// Turns an append into a heartbeat, if the disk is so far behind that there is no memory for the entries, or if
-    /// the log is paused.
+    /// Turns an append into a heartbeat, if the disk or the store is so far behind that there is no memory for the
+    /// entries, or if the log is paused.
     pub(super) fn drop_excess_entries(&self, message: &mut Message) {
         let Body::Append(Append { entries, .. }) = &mut message.body else { return };
-        let unflushed = || self.replica.unflushed_bytes() + entries.iter().map(Entry::size).sum::<u64>();
+        let would_pass = |held: u64, limit: u64| held + entries.iter().map(Entry::size).sum::<u64>() > limit;
         let has_data = || entries.iter().any(|entry| matches!(entry.payload, Payload::Data(_)));
-        if self.budget.unflushed.is_some_and(|limit| unflushed() > limit) || (self.disk_limits.is_paused && has_data())
+        // Entries that are not yet applied count as retained, but cannot be given up.
+        let retained = self.budget.retained.filter(|_| !self.is_level());
+        if self.budget.unflushed.is_some_and(|limit| would_pass(self.replica.unflushed_bytes(), limit))
+            || retained.is_some_and(|limit| would_pass(self.replica.retained_bytes(), limit))
+            || (self.disk_limits.is_paused && has_data())
         {
             entries.clear();
         }

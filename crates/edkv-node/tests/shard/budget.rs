@@ -36,7 +36,9 @@ fn past_the_budget_writes_wait_for_a_snapshot_to_be_read() {
     let mut group = Group::new();
     let mut snapshot = group.shards[0].store().snapshot();
     assert_eq!(group.set(0, b"k", b"1"), Ok(()));
-    group.shards[0].set_budget(Budget { is_exceeded: true, ..Budget::default() });
+    group.shards[0].set_budget(Budget { snapshot: Some(10_000), ..Budget::default() });
+    assert_eq!(group.set(0, b"k", b"1"), Ok(()), "a small shard keeps little alive");
+    group.shards[0].set_budget(Budget { snapshot: Some(10), ..Budget::default() });
     assert_eq!(group.set(0, b"k", b"2"), Err(Refusal::WindowFull));
     while snapshot.next_chunk(&mut Vec::new()) {}
     assert_eq!(group.set(0, b"k", b"2"), Ok(()));
