@@ -269,6 +269,11 @@ impl Replica {
         self.local.prober.probation.get_or_insert(Probation::MayCampaign);
     }
 
+    /// Whether it lost the lead through what seems a fault of its own, and has passed no probe since.
+    pub fn has_stalled(&self) -> bool {
+        matches!(self.local.prober.probation, Some(Probation::StandsBack(_)))
+    }
+
     /// Prepares to be stopped: it takes part in no election but a handover, and asks not to be the successor.
     pub fn retire(&mut self) {
         self.local.retiring = true;

@@ -254,7 +254,10 @@ impl Role {
         match self {
             Self::Candidate(candidate) if !candidate.has_won(local) => {}
             Self::Candidate(candidate) if candidate.pre => self.campaign(local, now, false),
-            Self::Candidate(_) => *self = Self::Leader(Leader::start(local, now)),
+            Self::Candidate(_) => {
+                local.prober.probation = local.prober.probation.and(Some(Probation::MayCampaign));
+                *self = Self::Leader(Leader::start(local, now));
+            }
             _ => {}
         }
     }

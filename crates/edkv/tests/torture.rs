@@ -57,6 +57,8 @@ scenarios![
     kill_all,
     billing,
     slow,
+    slow_handovers,
+    sick_leader,
     partitions,
     zone_cut,
     no_majority,

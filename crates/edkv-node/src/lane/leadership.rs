@@ -11,11 +11,12 @@ use crate::shard::Shard;
 pub(super) struct Leadership {
     leading: Option<Term>,
     reign: Option<Reign>,
+    has_stalled: bool,
 }
 
 impl Leadership {
     pub(super) fn of(shard: &Shard) -> Self {
-        Self { leading: shard.replica().leading(), reign: Reign::of(shard) }
+        Self { leading: shard.replica().leading(), reign: Reign::of(shard), has_stalled: shard.replica().has_stalled() }
     }
 
     pub(super) fn leads_here(&self) -> bool {
@@ -30,6 +31,9 @@ impl Leadership {
         }
         if let Some(reign) = before.reign.filter(|_| before.leads_here() && !self.leads_here()) {
             tracing::info!(shard = reign.shard, epoch = reign.epoch.0, "no longer leading");
+        }
+        if before.leads_here() && !self.leads_here() && self.has_stalled {
+            tracing::warn!(shard, "gave up the lead, as writes had stalled: check this node's disk and its links");
         }
         if let Some(reign) = self.reign.filter(|_| self.reign != before.reign) {
             node.leaders.learn(reign);

@@ -10,6 +10,7 @@ mod clocks;
 mod disks;
 mod expect;
 mod greed;
+mod leaders;
 mod network;
 mod processes;
 mod salvage;
@@ -37,7 +38,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 25] = [
+pub static ALL: [Scenario; 27] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("will", "Nodes are killed, and their executors tell the others", processes::will),
@@ -48,6 +49,13 @@ pub static ALL: [Scenario; 25] = [
         .arranged(processes::for_billing),
     Scenario::new("slow", "One follower is slow, then a majority, and then the leader dies", network::slow)
         .arranged(network::for_slow),
+    Scenario::new("slow-handovers", "Stops and handovers, with large values and slow disks", leaders::slow_handovers)
+        .arranged(leaders::for_slow_handovers),
+    Scenario::new(
+        "sick-leader",
+        "A leader's disk hangs or crawls, or its links fail large packets",
+        leaders::sick_leader,
+    ),
     Scenario::new("partitions", "One-way and partial partitions", network::partitions),
     Scenario::new("zone-cut", "A zone is cut off along with its clients", network::zone_cut),
     Scenario::new("no-majority", "No majority is left at all", network::no_majority),

@@ -20,6 +20,7 @@ pub(super) struct Stage<'a> {
     /// As in [`Setup`].
     pub(super) spell: Duration,
     pub(super) lease: Duration,
+    pub(super) busy_machine: bool,
     workload: Workload,
     pub(super) load: Load,
     faults: Vec<Fault>,
@@ -32,6 +33,7 @@ impl<'a> Stage<'a> {
             cluster,
             spell: setup.spell,
             lease: setup.cluster.timing.lease,
+            busy_machine: setup.busy_machine,
             workload: setup.workload,
             load: start_load(cluster, setup.workload)?,
             faults: Vec::new(),

@@ -1,0 +1,160 @@
+//! Scripts in which leaders are slow or half broken, but no process dies.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::Order;
+use edkv_lab::{Cluster, Flushes, LinkLimit, Node, wait_until};
+use edkv_wire::key_for_shard;
+
+use super::{Setup, Stage, expect};
+use crate::record::{Call, Caller, Nanos, Op, Outcome, Stranded};
+use crate::report::{Line, Report};
+
+const LARGE_VALUE_BYTES: usize = 256 << 10;
+/// With a healthy majority, writes resume within so many leases: 3 s by default.
+const LONGEST_OUTAGE: u32 = 15;
+
+pub(super) fn for_slow_handovers(setup: &mut Setup) {
+    if setup.busy_machine {
+        setup.cluster.timing.lease = Duration::from_secs(1);
+    }
+}
+
+/// A follower is sent an eighth of a full window ahead of its disk, so the window takes over two leases to commit.
+pub(super) fn slow_handovers(stage: &mut Stage) -> Result<()> {
+    let (cluster, slow) = (stage.cluster, Flushes::Slow(stage.lease / 4));
+    stage.expect(expect::nothing_is_lost);
+    let set_flushes = |flushes| cluster.nodes().iter().try_for_each(|node| node.set_flushes(flushes));
+    set_flushes(slow)?;
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| put_large_values(cluster, &is_over));
+        let played = do_planned_work(stage);
+        is_over.store(true, Relaxed);
+        played
+    })?;
+    set_flushes(Flushes::Normal)?;
+    stage.revive()
+}
+
+fn do_planned_work(stage: &mut Stage) -> Result<()> {
+    let (cluster, home) = (stage.cluster, stage.cluster.home_node(0));
+    let next = stage.all_but(&[home])[0];
+    let await_lead = |node: &Node| wait_until("shard 0 to go home", || Ok(node.serving()?.contains(&0)));
+    let mut step = |what: String, work: &dyn Fn() -> Result<()>| {
+        wait_until("shard 0's window to fill", || is_window_half_full(cluster))?;
+        stage.note(what, Stranded::Nobody, work).map(drop)
+    };
+
+    step(format!("{} is sent SIGTERM", home.id()), &|| home.stop())?;
+    step(format!("{} returns, and is handed its shards", home.id()), &|| home.start().and_then(|()| await_lead(home)))?;
+    let order = Order::Home { shards: vec![0], zone: next.zone().to_owned() };
+    step(format!("{} becomes the home of shard 0", next.zone()), &|| {
+        cluster.order(&order).and_then(|()| await_lead(next))
+    })?;
+    step("every node is sent SIGTERM".to_owned(), &|| cluster.stop_all())?;
+    // Only what the last leader got to the others can survive this.
+    let others = stage.all_but(&[next]);
+    others.iter().try_for_each(|node| node.start())?;
+    cluster.wait_for_leader(0).map(drop)
+}
+
+/// Keeps the window of shard 0 full. The clients' own puts wait among these, and show any loss.
+fn put_large_values(cluster: &Cluster, is_over: &AtomicBool) {
+    let (key, value) = (format!("{{{}}}large", key_for_shard(0, cluster.file().shards)), "x".repeat(LARGE_VALUE_BYTES));
+    let put_until_refused = || -> Result<()> {
+        let mut connection = cluster.leader(0).context("no node leads")?.connect()?;
+        while !is_over.load(Relaxed) && connection.call(&["SET", &key, &value])?.as_str() == Some("OK") {}
+        Ok(())
+    };
+    while !is_over.load(Relaxed) {
+        if put_until_refused().is_err() {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+fn is_window_half_full(cluster: &Cluster) -> Result<bool> {
+    let replicas = cluster.leader(0).context("no node leads")?.status()?.replicas;
+    Ok(replicas.iter().any(|replica| replica.shard == 0 && replica.window_bytes >= cluster.file().window.bytes / 2))
+}
+
+pub(super) fn sick_leader(stage: &mut Stage) -> Result<()> {
+    let (cluster, nodes, crawl) = (stage.cluster, stage.nodes(), Flushes::Slow(stage.lease * 15));
+    let limit_links = |node: &Node, limit| {
+        cluster.change_network(|network| nodes.iter().for_each(|other| network.limit(node.id(), other.id(), limit)));
+        Ok(())
+    };
+    let small = LinkLimit { largest_write: Some(1400), ..LinkLimit::default() };
+    let narrow = LinkLimit { bytes_per_second: Some(16 << 10), ..LinkLimit::default() };
+    stage.expect(expect::faults_bite);
+    ride_out(stage, &nodes[0], "disk hangs", |node| node.set_flushes(Flushes::Hung))?;
+    ride_out(stage, &nodes[1], "disk crawls", |node| node.set_flushes(crawl))?;
+    ride_out(stage, &nodes[2], "links pass only small packets", |node| limit_links(node, small))?;
+    ride_out(stage, &nodes[0], "links are very narrow", |node| limit_links(node, narrow))
+}
+
+/// Leaves a `fault` in force until the others have taken over all that `node` led, and have kept it for a while.
+fn ride_out(stage: &mut Stage, node: &Node, what: &str, fault: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
+    let (led, limit) = (node.serving()?, stage.lease * LONGEST_OUTAGE);
+    let others = stage.all_but(&[node]);
+    let cluster = stage.cluster;
+    fault(node)?;
+    let span = stage.note(format!("{}'s {what}", node.id()), Stranded::Nobody, || {
+        // A light load may fit through a bad link. One large put in each shard does not.
+        let (mut connection, value) = (node.connect()?, "x".repeat(LARGE_VALUE_BYTES));
+        for &shard in &led {
+            let key = format!("{{{}}}large", key_for_shard(shard, cluster.file().shards));
+            connection.send(&["SET", &key, &value])?;
+        }
+        wait_until("the other nodes to take over", || {
+            let served = others.iter().map(|other| other.serving()).collect::<Result<Vec<_>>>()?.concat();
+            Ok(led.iter().all(|shard| served.contains(shard)))
+        })?;
+        let until = Instant::now() + limit;
+        while Instant::now() < until {
+            let again: Vec<u32> = node.serving()?.into_iter().filter(|shard| led.contains(shard)).collect();
+            ensure!(again.is_empty(), "{} leads shards {again:?} again, though its {what}", node.id());
+            thread::sleep(limit / 100);
+        }
+        Ok(())
+    })?;
+    let limit = (!stage.busy_machine).then_some(limit);
+    let busy = (0..cluster.file().shards).filter(|&shard| stage.load.is_busy(shard)).collect();
+    stage.expect(writes_resume(format!("Writes resume while a leader's {what}"), busy, span, limit));
+    node.set_flushes(Flushes::Normal)?;
+    stage.heal()
+}
+
+/// Expects that in each of `shards` puts are taken and syncs get verdicts in the second half of `span`, and that neither
+/// pauses for longer than `limit`, if there is one.
+fn writes_resume(
+    claim: String,
+    shards: Vec<u32>,
+    span: Range<Nanos>,
+    limit: Option<Duration>,
+) -> impl FnOnce(&Report) -> Line {
+    let is_put = |op: &Op| matches!(op.call, Call::Put(_)) && op.succeeded();
+    let is_verdict =
+        |op: &Op| matches!(op.call, Call::Sync(_)) && (op.succeeded() || matches!(op.outcome, Outcome::Lost(_)));
+    move |report| {
+        let (mut longest, mut has_resumed) = (0, true);
+        for ops in shards.iter().map(|&shard| &report.record.shards[shard as usize]) {
+            for is_answer in [is_put, is_verdict] {
+                let answers = ops.iter().filter(|op| is_answer(op) && !matches!(op.caller, Caller::Pinned(_)));
+                let mut times: Vec<Nanos> = answers.map(|op| op.replied).filter(|time| span.contains(time)).collect();
+                has_resumed &= times.iter().any(|&time| time >= span.start.midpoint(span.end));
+                times.extend([span.start, span.end]);
+                times.sort_unstable();
+                longest = times.windows(2).map(|pair| pair[1] - pair[0]).fold(longest, Nanos::max);
+            }
+        }
+        let longest = Duration::from_nanos(longest);
+        let is_kept = has_resumed && limit.is_none_or(|limit| longest <= limit);
+        Line::new(&claim, is_kept, format!("the longest pause is {longest:.1?}"))
+    }
+}
