@@ -61,7 +61,7 @@ impl Shard {
     /// Names the node that should lead.
     pub fn set_home(&mut self, home: NodeId) {
         // A restart cures no disk or link, and the process has forgotten if it lost the lead to one.
-        if self.steering.home.replace(home).is_none() && home == self.replica.id() {
+        if self.steering.home.replace(home).is_none() && home == self.replica.id() && self.replica.term() > Term(0) {
             self.replica.begin_probation();
         }
         self.replica.configure(Config { favoured: home == self.replica.id(), ..self.replica.config().clone() });

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ed_raft::{NodeId, Receipt, Term, Time};
+use ed_raft::{Ending, NodeId, Receipt, Term, Time};
 
 use super::defects::Defect;
 use super::inputs::Input;
@@ -111,10 +111,11 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Some machines or all are slow, but none has failed. So no put may be lost.
+    /// Some machines or all are slow, but none has failed. So no put may be lost, and no epoch cut.
     fn try_planned_work(&mut self, trial: Trial, shard: usize, hardware: Hardware) {
         self.io.tally.count(Count::PlannedTrials);
         let answers_before: Vec<usize> = self.shards.iter().map(|record| record.answers.len()).collect();
+        let epochs_before: Vec<Term> = self.shards.iter().map(|record| record.invariants.durable().epoch()).collect();
         let (defect, share) = (self.draw_slowness(hardware), self.io.rng.pick(&[0, 50, 100, 100]));
         for id in self.scenario.machines() {
             if self.io.rng.percent(share) {
@@ -132,6 +133,11 @@ impl<H: Host> World<H> {
         for (shard, skip) in answers_before.into_iter().enumerate() {
             let lost = self.lost_puts(shard, skip).collect();
             self.require_none_lost(trial, shard, defect, lost);
+            let mut epochs = self.shards[shard].invariants.durable().epochs().iter();
+            let cut = epochs.find(|epoch| epoch.term >= epochs_before[shard] && epoch.ending == Some(Ending::Cut));
+            self.violations.require(cut.is_none(), Rule::Planned, || {
+                format!("{trial:?} with {defect:?} cut an epoch of shard {shard}: {cut:?}")
+            });
         }
     }
 
