@@ -33,7 +33,9 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 
 - [What ed-raft leaves out](what-ed-raft-leaves-out.md): joint consensus, probing, and three more things that other Raft libraries have.
 - [Releases, and the promises that they void](releases-and-promises.md): a handover that loses nothing and waits for nobody.
-- [Stopping a whole cluster](stopping-a-whole-cluster.md): leaders end their terms while there is still a majority to hear it.
+- [Stopping a whole cluster](stopping-a-whole-cluster.md): leaders end their terms while there is still a majority to hear it. Its time limits are superseded by the next.
+- [Draining before a handover](draining-before-a-handover.md): no planned work gives up at a fixed time, and only five replicas pay a round trip for it.
+- [Replacing a leader that makes no progress](replacing-a-stalled-leader.md): only if a follower has rehearsed a commit without it.
 - [Admissions live in the roster](admissions-in-the-roster.md): a replica is not believed when it says that its disk is good.
 - [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): with half of its disks empty, a shard waits for an operator.
 - [How long a lease](how-long-a-lease.md): 200 ms, since a shorter one turns stalls into elections.
@@ -72,7 +74,7 @@ Roughly in the order in which it happened.
 
 Each page begins where the one before fell short.
 
-- [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): pulses, which do not wait behind entries.
+- [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): pulses, which do not wait behind entries. [They no longer keep a stalled leader](replacing-a-stalled-leader.md).
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put.
 - [Catching up in an overload](catching-up-in-an-overload.md): windows narrow while a follower is behind.
 - [Making room on a crowded network](making-room-on-a-crowded-network.md): the beat slows when commits do, and returning nodes take turns.

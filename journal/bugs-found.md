@@ -551,3 +551,11 @@ Only new log made a checkpoint due, so the checkpoints of deleted keys stayed. N
 See [Living within the disk](living-within-the-disk.md), which also lists five bugs in the cure that its tests found.
 
 Found by filling and emptying real nodes. Held by `e2e/disk_space.rs`, the log's `space` tests, and torture's `filling-disk`.
+
+## Protocol: a handover or a stop lost puts that took long to commit
+
+See [Draining before a handover](draining-before-a-handover.md). Found by stopping a node under values of 256 KiB. Held by `e2e/handovers.rs`, torture's `slow-handovers`, and the simulator's rule `planned`.
+
+## Protocol: a leader with a hung disk or a half-broken link led for ever
+
+See [Replacing a leader that makes no progress](replacing-a-stalled-leader.md). Found by hanging a node's flushes. Held by the scripts in `stalls/`, `e2e/sick_leaders.rs`, torture's `sick-leader`, and the rule `outage`.
