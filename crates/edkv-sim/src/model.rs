@@ -122,6 +122,13 @@ impl Keys {
         self.those(|key| key.value.is_none())
     }
 
+    /// Removes each key that has a bit in `keys`.
+    pub(crate) fn remove(&mut self, keys: u8) {
+        for (_, key) in (0..).zip(&mut self.0).filter(|(place, _)| keys >> place & 1 == 1) {
+            (key.value, key.expires_ms, key.is_watched) = (None, None, false);
+        }
+    }
+
     fn those(&self, is_one: impl Fn(&Key) -> bool) -> u8 {
         (0..).zip(&self.0).map(|(place, key)| u8::from(is_one(key)) << place).sum()
     }
@@ -133,11 +140,9 @@ impl Keys {
         }
         let mut outcome = Outcome { results: Vec::new(), wrote: false, rests_on: Index(0), lingering: 0 };
         for &step in steps {
+            self.remove(expired & 1 << step.key());
+            expired &= !(1 << step.key());
             let key = &mut self.0[usize::from(step.key())];
-            if expired >> step.key() & 1 == 1 {
-                (key.value, key.expires_ms, key.is_watched) = (None, None, false);
-                expired ^= 1 << step.key();
-            }
             let (result, wrote) = key.run(step, now_ms);
             if wrote {
                 (key.written, key.is_watched) = (index, false);

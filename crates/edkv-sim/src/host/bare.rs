@@ -209,7 +209,8 @@ impl Bare {
     fn apply_committed(&mut self) {
         for (index, data) in self.replica.unapplied() {
             let (steps, now_ms, gone): (Vec<Step>, u64, u8) = postcard::from_bytes(data).expect("entries decode");
-            self.committed.run_expiring(&steps, index, now_ms, gone);
+            self.committed.remove(gone);
+            self.committed.run(&steps, index, now_ms);
         }
         self.replica.applied();
     }
