@@ -559,3 +559,16 @@ See [Draining before a handover](draining-before-a-handover.md). Found by stoppi
 ## Protocol: a leader with a hung disk or a half-broken link led for ever
 
 See [Replacing a leader that makes no progress](replacing-a-stalled-leader.md). Found by hanging a node's flushes. Held by the scripts in `stalls/`, `e2e/sick_leaders.rs`, torture's `sick-leader`, and the rule `outage`.
+## Protocol: four ways to miss the bound on an outage, or to lose puts just after a handover
+
+All four were left after the first fixes for stalled leaders, and each broke about one seed in 30,000 of [the simulator's trials](simulating-half-broken-machines.md).
+
+- **Each step of a crawl started the wait again.** A leader timed one entry at a time, so a flush of seven leases and then one of eight made an outage of sixteen.
+  It now samples the log's end every half lease. Held by `a_commit_now_and_then_does_not_start_the_wait_again`.
+- **A second sick replica won when the stalled leader died.** It stood back only on hearing the leader resign. It now stands back from the moment that it hears of a stall,
+  until its probe passes. A first fix had it decide when its own timer ran out, and it won after a split vote instead.
+  Held by `a_follower_with_the_same_fault_leaves_the_election_though_the_leader_dies`.
+- **Old pulses kept a leader's followers from electing.** The leader had stepped down, but eight pulses trickled out of its crawling link over 14 leases, and each renewed a promise.
+  A follower now ignores a pulse that took a lease longer to arrive than the last message did. Held by `a_backlog_of_old_pulses_puts_off_no_election`.
+- **A successor was deposed by its own voters.** Its first append waited behind another shard's entries, so they timed out, and three puts that it then took were lost.
+  A new leader now pulses at once. Held by `a_new_leader_is_heard_at_once_though_its_first_append_waits`.

@@ -8,7 +8,7 @@ use crate::log::Log;
 use crate::probe::{Probation, Prober};
 use crate::{
     Body, Boot, Config, Entry, HardState, Header, History, Incarnation, Index, Ledger, Message, NodeId, Payload, Phase,
-    Position, Release, Roster, Standing, Status, Stored, Term, Time, WriteId,
+    Position, Release, Roster, Stamp, Standing, Status, Stored, Term, Time, WriteId,
 };
 
 /// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
@@ -35,6 +35,8 @@ pub(crate) struct Local {
     pub(crate) received: u64,
     /// The latest term whose leader is known to have stepped down with no successor.
     pub(crate) abdicated: Option<Term>,
+    /// The term of the last append or pulse that it took, when the leader sent that, and when it arrived.
+    pub(crate) last_heard: (Term, Time, Time),
     /// See [`Replica::wills_used`](crate::Replica::wills_used).
     pub(crate) wills_used: u64,
     /// It promised the leader of this term not to vote or campaign until this time.
@@ -77,6 +79,7 @@ impl Local {
             prober: Prober::default(),
             received: 0,
             abdicated: None,
+            last_heard: Default::default(),
             wills_used: 0,
             promise: (Term(0), Time::ZERO),
             starting_until: now + hard.lease,
@@ -151,6 +154,13 @@ impl Local {
             self.campaign_at = now;
         }
         lease
+    }
+
+    /// Whether a pulse took a whole lease longer to arrive than the last message did, so that its answer would win the
+    /// leader nothing. A backlog of such pulses, trickling through a narrow link, must not keep putting off an election.
+    pub(crate) fn is_stale(&self, now: Time, pulse: Stamp) -> bool {
+        let (term, sent, arrived) = self.last_heard;
+        term == self.term() && now - arrived > (pulse.sent - sent) + pulse.lease
     }
 
     /// Has `lease` stored: at once if it is longer than the last, and otherwise once it covers every earlier promise.

@@ -26,7 +26,7 @@ pub(crate) struct Prober {
     failures: u32,
     next_at: Time,
     pub(crate) probation: Option<Probation>,
-    /// Its probe had failed when its leader resigned, so it leaves the election to the others until then.
+    /// It has passed no probe for a leader that is stalled, so it leaves any election to the others until then.
     yields_until: Time,
 }
 
@@ -52,12 +52,10 @@ impl Local {
         }
     }
 
-    /// Its leader has stepped down. If its own latest probe has just failed, it may have the same fault.
+    /// Its leader is stalled, and may resign or die at any moment. Until a probe passes, this replica may have the same fault.
     pub(crate) fn yield_if_unfit(&mut self, now: Time) {
-        let (Prober { began, failures, next_at, .. }, limit) = (&self.prober, self.config.probe_limit());
-        let has_failed = *failures > u32::from(now - *began <= limit);
-        if has_failed && now < *next_at + limit && self.passed_probe(now).is_none() {
-            self.prober.yields_until = now + limit * 2;
+        if self.passed_probe(now).is_none() {
+            self.prober.yields_until = now + self.config.probe_limit() * 2;
         }
     }
 

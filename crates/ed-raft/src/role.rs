@@ -65,8 +65,12 @@ impl Role {
         match (body, &mut *self) {
             // A term has one leader, so these cannot be true.
             (Body::Append(_) | Body::Pulse(_), Self::Leader(_)) => {}
-            (Body::Append(append), _) => self.follow(local, now, header).on_append(local, now, header.from, append),
-            (Body::Pulse(stamp), _) if is_own_history => {
+            (Body::Append(append), _) => {
+                local.last_heard = (header.term, append.stamp.sent, now);
+                self.follow(local, now, header).on_append(local, now, header.from, append)
+            }
+            (Body::Pulse(stamp), _) if is_own_history && !local.is_stale(now, stamp) => {
+                local.last_heard = (header.term, stamp.sent, now);
                 self.follow(local, now, header);
                 let stamp = Stamp { lease: local.promise(now, stamp.lease), ..stamp };
                 let answer = Answer { stamp, phase: local.phase(now), outcome: Outcome::Present };
@@ -86,6 +90,7 @@ impl Role {
             }
             (Body::Stalled, Self::Follower(_)) => {
                 local.probe(now);
+                local.yield_if_unfit(now);
                 let report = StallReport { received: local.received, probe_took: local.passed_probe(now) };
                 local.send(header.from, Body::StallReport(report));
             }
@@ -222,7 +227,6 @@ impl Role {
             None if release == Release::posthumous(local.term()) => local.campaign_at = now,
             None => {
                 local.abdicated = Some(local.term());
-                local.yield_if_unfit(now);
                 local.campaign_after(now);
             }
         }

@@ -33,7 +33,8 @@ impl Leader {
             if is_heartbeat || (wanted && !sent_entries) {
                 send(progress.sent, Vec::new());
             }
-            if is_heartbeat && progress.followed.round < self.heartbeat_round {
+            // Voters give a new leader little time, and its first append may wait behind other groups' entries.
+            if self.round == 0 || (is_heartbeat && progress.followed.round < self.heartbeat_round) {
                 out.push(local.message(id, Body::Pulse(stamp)));
             }
         }

@@ -10,6 +10,7 @@
 //!
 //! If the followers can commit its tail, the leader lets them, and nothing is lost.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Leader;
@@ -24,7 +25,7 @@ const LEASES_OF_ASKING: u32 = 5;
 /// A fault that all share may end a moment earlier for a follower, so its probe must have passed this long ago.
 const LEASES_SINCE_THE_PROBE: u32 = 2;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Stall {
     commit: Wait,
     flush: Wait,
@@ -34,9 +35,10 @@ pub(super) struct Stall {
     pub(super) is_resigning: bool,
 }
 
-/// An entry that the commit index, or the leader's own disk, has yet to reach, and since when.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Wait(Option<(Index, Time)>);
+/// Entries that the commit index, or the leader's own disk, has yet to reach, and since when. They are samples of the
+/// log's end, oldest first. With only one, each step of a crawl would start the wait again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Wait(VecDeque<(Index, Time)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Inquiry {
@@ -65,10 +67,14 @@ impl Reported {
 }
 
 impl Wait {
-    /// Returns since when it has been waiting, or `now`.
-    fn update(&mut self, now: Time, reached: Index, last: Index) -> Time {
-        self.0 = self.0.filter(|&(goal, _)| reached < goal).or((reached < last).then_some((last, now)));
-        self.0.map_or(now, |(_, since)| since)
+    /// Returns how long the oldest has waited. Samples are half a lease apart, and span as long as a stall may take.
+    fn update(&mut self, now: Time, lease: Duration, reached: Index, last: Index) -> Duration {
+        while self.0.pop_front_if(|(goal, _)| *goal <= reached).is_some() {}
+        let is_due = self.0.back().is_none_or(|&(goal, since)| goal < last && now - since >= lease / 2);
+        if is_due && reached < last && self.0.len() as u32 <= 2 * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING) {
+            self.0.push_back((last, now));
+        }
+        self.0.front().map_or(Duration::ZERO, |&(_, since)| now - since)
     }
 }
 
@@ -76,8 +82,8 @@ impl Leader {
     /// Returns whether it should resign now.
     pub(crate) fn review_stall(&mut self, local: &mut Local, now: Time) -> bool {
         let (lease, last) = (local.config.lease, local.log.last().index);
-        let commit_wait = now - self.stall.commit.update(now, local.log.commit(), last);
-        let flush_wait = now - self.stall.flush.update(now, local.disk.flushed(), last);
+        let commit_wait = self.stall.commit.update(now, lease, local.log.commit(), last);
+        let flush_wait = self.stall.flush.update(now, lease, local.disk.flushed(), last);
         if commit_wait.max(flush_wait) < lease * LEASES_BEFORE_ASKING {
             if self.stall.inquiry.take().is_some() {
                 self.followers.values_mut().for_each(|progress| progress.reported = None);
