@@ -37,7 +37,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - [Draining before a handover](draining-before-a-handover.md): no planned work gives up at a fixed time, and only five replicas pay a round trip for it.
 - [Replacing a leader that makes no progress](replacing-a-stalled-leader.md): only if a follower has rehearsed a commit without it.
 - [Admissions live in the roster](admissions-in-the-roster.md): a replica is not believed when it says that its disk is good.
-- [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): with half of its disks empty, a shard waits for an operator.
+- [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): with half of its disks empty, a shard waits for an operator. Its founded entry is [superseded](one-identity-for-a-cluster.md).
 - [How long a lease](how-long-a-lease.md): 200 ms, since a shorter one turns stalls into elections.
 - [A will and its executor](a-will-and-its-executor.md): a child process proves a node's death, so that nobody waits for its lease.
 
@@ -86,6 +86,7 @@ Each page begins where the one before fell short.
 
 - [Where the placement lives](where-the-placement-lives.md): in one more replicated group, which no put needs.
 - [Settings, addresses and the lease have one home](one-home-for-settings.md): the placement, and the file only finds the cluster.
+- [One identity for a cluster](one-identity-for-a-cluster.md): only `edkv init` makes one, and an empty disk is always a loss. It supersedes what earlier pages say of founding and the roll call.
 - [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
 - [Refounding a shard](refounding-a-shard.md): a restore and a forced recovery both begin a new history, on one replica. Its ranking by a clock, and the restore in place, are superseded by the next page.
 - [Fencing a recovery](fencing-a-recovery.md): a majority promises first, no clock ranks histories, and a failed command says what is pending.

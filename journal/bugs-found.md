@@ -572,3 +572,13 @@ All four were left after the first fixes for stalled leaders, and each broke abo
   A follower now ignores a pulse that took a lease longer to arrive than the last message did. Held by `a_backlog_of_old_pulses_puts_off_no_election`.
 - **A successor was deposed by its own voters.** Its first append waited behind another shard's entries, so they timed out, and three puts that it then took were lost.
   A new leader now pulses at once. Held by `a_new_leader_is_heard_at_once_though_its_first_append_waits`.
+## Node: five slips with disks and machines cost synced keys
+
+A disk of an earlier cluster superseded the live data, a shard whose disks were all wiped came back empty, a restore that had failed took effect later, a survivor of a dead
+cluster removed the nodes of the next, and a start with the volumes not mounted spoiled intact disks. See [One identity for a cluster](one-identity-for-a-cluster.md).
+
+Found by trying an operator's slips on real nodes. Held by the tests in `e2e/identity.rs`, and by `on_a_cluster_that_exists_it_changes_nothing_then_or_later`.
+
+## Node: a certificate for an id that was never added was welcomed as a peer
+
+See [Callers that are not members](one-identity-for-a-cluster.md#callers-that-are-not-members). Found by review. Held by `a_good_certificate_for_a_node_that_was_never_added_gets_nothing`.

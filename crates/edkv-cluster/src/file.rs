@@ -58,7 +58,7 @@ pub struct ClusterFile {
     /// How fast failures are noticed.
     #[serde(default)]
     pub timing: Timing,
-    /// The founding nodes, in any order.
+    /// The nodes, in any order.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeEntry>,
 }

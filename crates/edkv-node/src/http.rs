@@ -56,7 +56,7 @@ pub(crate) fn routes(
 
 pub(crate) fn routes_of(node: Arc<Node>) -> Router {
     let measured = node.clone();
-    routes(move || node.is_ready(), move || measured.metrics.render(measured.status()))
+    routes(move || node.is_ready() && node.do_all_shards_serve(), move || measured.metrics.render(measured.status()))
 }
 
 pub(crate) async fn serve(routes: Router, listener: Arc<TcpListener>) {

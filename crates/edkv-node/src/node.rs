@@ -258,6 +258,13 @@ impl Node {
             && self.placement().groups_on(self.me.number).all(|group| is_ready(group) == Some(true))
     }
 
+    /// Whether every shard of the cluster is known to serve, but for a failover.
+    pub(crate) fn do_all_shards_serve(&self) -> bool {
+        let (now, nodes, heartbeat) =
+            (clock::now().time, self.placement().nodes.len(), self.settings().timing.heartbeat);
+        (0..self.shards).all(|shard| !self.availability.has_failed(shard, now, nodes, heartbeat))
+    }
+
     /// No replica would tell of this: a follower is caught up as soon as it has the entries in memory.
     fn disk_problem(&self) -> Option<&'static str> {
         (self.log.backlog() > Some(self.settings().timing.lease * LEASES_FOR_A_FLUSH))

@@ -26,7 +26,7 @@ use crate::survey::Survey;
 const PAUSE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
 /// How often it says what it waits for.
 const REPORT_EVERY: Duration = Duration::from_secs(5);
-/// Once every shard serves, how much longer it waits for every node to be ready as well.
+/// Once every shard serves, how much longer it waits for every node to be ready, and every leader at home.
 const READY_GRACE: Duration = Duration::from_secs(5);
 /// How many nodes a message names.
 const MAX_NAMED: usize = 8;
@@ -47,7 +47,7 @@ pub(crate) struct Args {
     cancel: bool,
     /// How long to wait for the nodes, and then for every shard to serve
     #[arg(long, alias = "timeout", value_name = "DURATION", default_value = "10m")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = edkv_cluster::parse_duration)]
     wait: Duration,
     /// Print one JSON object on stdout, for failures too
     #[arg(long)]
@@ -186,7 +186,8 @@ async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, patien
                 let survey = Survey::take(&client, patience).await;
                 let serves = (0..=survey.shards).all(|group| survey.leader(group).is_some());
                 let has_waited = serves && serves_since.get_or_insert_with(Instant::now).elapsed() >= READY_GRACE;
-                if has_waited || (serves && survey.nodes.iter().all(|node| node.is_ready())) {
+                let is_home = |group| survey.leader(group).is_some_and(|leader| leader.state.is_home);
+                if has_waited || ((0..=survey.shards).all(is_home) && survey.nodes.iter().all(|node| node.is_ready())) {
                     return;
                 }
             }

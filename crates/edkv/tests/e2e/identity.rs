@@ -73,6 +73,17 @@ fn a_shard_whose_every_disk_is_wiped_stays_down_even_through_an_init() -> Result
 }
 
 #[test]
+fn no_node_says_that_it_is_ready_while_a_shard_is_down_elsewhere() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, shards: 2, ..single() })?;
+    let (holder, victim) = (cluster.home_node(0), cluster.home_node(1));
+    victim.kill();
+    wait_until("the other node to say so", || Ok(holder.http_get("/ready")?.0 == 503))?;
+    assert!(holder.status()?.ready && holder.serving()? == [0]);
+    victim.start()?;
+    cluster.wait_ready()
+}
+
+#[test]
 fn a_survivor_of_a_dead_cluster_neither_claims_nor_removes_the_nodes_of_the_next() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     let (mut router, records, survivor) = (Router::new(&cluster), Records::small(0..100), cluster.node("a1"));
