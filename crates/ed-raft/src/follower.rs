@@ -58,6 +58,10 @@ impl Follower {
         // Otherwise the answer goes when the entries are flushed, which is all that the leader is waiting to hear.
         self.owes_answer |= is_heartbeat || self.held <= local.disk.flushed();
         local.try_prove();
+        // Not earlier, or a returning zone would send all its probes at once, and before its connections are made.
+        if local.prober.probation.is_some() && self.is_caught_up() && !local.is_starting(now) {
+            local.probe(now);
+        }
     }
 
     /// Returns whether the snapshot replaced the log.

@@ -191,10 +191,6 @@ impl Role {
         }
         let Self::Follower(follower) = self else { unreachable!("a leader follows nobody in its own term") };
         follower.hear(leader);
-        // A returning zone would otherwise send all its probes at once, and before its connections are made.
-        if local.prober.probation.is_some() && follower.is_caught_up() && !local.is_starting(now) {
-            local.probe(now);
-        }
         follower
     }
 
