@@ -11,6 +11,7 @@ pub(crate) use humantime_serde::serialize;
 const LONGEST: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// Reads a length of time that an operator has given. One of over a century is taken for a century.
+#[expect(clippy::disallowed_methods, reason = "this is the replacement")]
 pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
     humantime::parse_duration(text).map(|duration| duration.min(LONGEST))
 }
