@@ -114,6 +114,7 @@ Each page begins where the one before fell short.
 
 ## Checking the promises
 
+- [Greedy clients in torture](greedy-clients-in-torture.md): no election and bounded memory, but a crowd of slow commands **still holds up a node**.
 - [Simulating the protocol and the node](simulating-the-protocol-and-the-node.md): the design, what it missed at first, and the long runs.
 - [Simulating large values and half-broken machines](simulating-half-broken-machines.md): trials under load, and what they find in the old code.
 - [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
