@@ -35,7 +35,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - [Releases, and the promises that they void](releases-and-promises.md): a handover that loses nothing and waits for nobody.
 - [Stopping a whole cluster](stopping-a-whole-cluster.md): leaders end their terms while there is still a majority to hear it. Its time limits are superseded by the next.
 - [Draining before a handover](draining-before-a-handover.md): no planned work gives up at a fixed time, and only five replicas pay a round trip for it.
-- [Replacing a leader that makes no progress](replacing-a-stalled-leader.md): only if a follower has rehearsed a commit without it.
+- [Replacing a leader that makes no progress](replacing-a-stalled-leader.md) (its floor for a lone entry is [superseded](simulating-half-broken-machines.md#a-lone-entry-on-a-crawling-link)): only if a follower has rehearsed a commit without it.
 - [Admissions live in the roster](admissions-in-the-roster.md): a replica is not believed when it says that its disk is good.
 - [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): with half of its disks empty, a shard waits for an operator. Its founded entry is [superseded](one-identity-for-a-cluster.md).
 - [How long a lease](how-long-a-lease.md): 200 ms, since a shorter one turns stalls into elections.

@@ -64,3 +64,28 @@ a busy machine. By kind, among the first 4,000 seeds of `node`:
 | A wrong wall clock | 28 | 371 | 94 | A key that was not due read as missing |
 
 At that commit a sweep passed over the new rules unless it was told to seek one, so that the tests stayed usable until the fixes came.
+
+## What it found after the fixes
+
+The first fixes passed about 10,000 seeds. Longer sweeps then found six more bugs, which `bugs-found.md` lists: a queue of snapshots with no bound, a drifting clock, and
+four rare ways to a long outage or a loss. With every seed forced to be a trial, such cases come seven times as often, and that is how the last of them were hunted.
+
+### A lone entry on a crawling link
+
+The rule for stalls first let a lone entry crawl at 64 KiB a second, so as not to lose it. In two of 30,000 `node` seeds the shard then took no write for over 8 s,
+beside two followers whose probes passed in 10 ms. A test on real nodes even demanded that: the leader had to stay while 3 MiB crossed its own slow links, for 48 s.
+
+| Option | For | Against |
+|---|---|---|
+| Keep the leader (22d2926) | The one put survives | No write for minutes, though a majority is healthy. `outage` would need an exception |
+| Resign, as for a deep queue | The bound of 3 s has no exception, and the rule has one term fewer | That put is lost, if it was not synced |
+
+We chose to resign. A leader whose own link is far worse than its followers' has failed, and a failure may erase the tail. When all links are slow no probe shows a better
+replica, so the leader stays: 8,359 trials with every machine slow held no election. A planned stop still crawls to the end of its tail.
+
+## Where a check was wrong
+
+- **Clock errors of a few milliseconds.** A key expired 2 ms early by a clock that was 6 ms ahead. No exchange of messages can show so small an error, unless keys expire late with
+  true clocks, which another check forbids. Seeds with errors of 5 s and more allow nothing early. Seeds with smaller errors allow two leases.
+- **Members were compared too soon.** Once shards applied their logs in slices, a member could have committed everything and not yet hold it. The comparison now waits, and a member that
+  never applies its log breaks `progress`.

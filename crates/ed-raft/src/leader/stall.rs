@@ -4,7 +4,7 @@
 //! and cure nothing. So a leader resigns only on evidence of both kinds.
 //!
 //! - **It is stalled.** An entry has waited eight leases, either for the leader's own disk, or to commit while hardly
-//!   any bytes reached a quorum. One huge entry on a slow link is therefore no stall.
+//!   any bytes reached a quorum. One huge entry is therefore no stall, on a link about as good as the followers'.
 //! - **Another would do better.** A follower has passed a [probe](crate::probe) without the leader's help, and the stall
 //!   has outlasted that. When every disk or link is slow, none passes.
 //!
@@ -144,17 +144,16 @@ impl Leader {
         }
     }
 
-    /// How many bytes must reach a quorum in five leases: as many as wait behind the entry that is crossing, but no more
-    /// than half of what a follower's probe shows that it could send. By default that lies between 64 KiB and 1 MiB.
+    /// How many bytes must reach a quorum in five leases: half of what a follower's probe shows that it could send. By
+    /// default that lies between 256 KiB and 1 MiB.
     fn enough_bytes(&self, local: &Local) -> u64 {
-        let (last, config) = (local.log.last().index, &local.config);
+        let config = &local.config;
         // A leader that is being stopped soon takes no more writes, so it can afford to crawl to the end of its tail.
         if local.retiring {
             return config.trickle_bytes();
         }
         let quickest = self.followers.values().filter_map(|progress| Some(progress.reported?.passing?.1)).min();
         let probes = config.probe_limit().as_nanos() / quickest.unwrap_or_default().as_nanos().max(1);
-        let waiting = local.log.bytes(last.min(local.log.commit() + 1), last);
-        waiting.clamp(config.probe_bytes().div_ceil(4), config.probe_bytes().max(1) * probes.clamp(1, 4) as u64)
+        config.probe_bytes().max(1) * probes.clamp(1, 4) as u64
     }
 }

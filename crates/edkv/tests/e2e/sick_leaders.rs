@@ -102,9 +102,20 @@ fn a_leader_keeps_the_lead_when_every_disk_crawls() -> Result<()> {
 }
 
 #[test]
-fn a_leader_keeps_the_lead_while_one_huge_entry_crosses_its_slow_links() -> Result<()> {
+fn a_leader_keeps_the_lead_while_one_huge_entry_crosses_links_that_are_all_slow() -> Result<()> {
     keeps_the_lead(3 << 20, |cluster| {
-        limit_links(cluster, &["a0"], LinkLimit { bytes_per_second: Some(64 << 10), ..LinkLimit::default() });
+        let limit = LinkLimit { bytes_per_second: Some(64 << 10), ..LinkLimit::default() };
+        limit_links(cluster, &["a0", "b0", "c0"], limit);
         Ok(())
     })
+}
+
+#[test]
+fn a_leader_is_replaced_while_one_huge_entry_crawls_over_its_own_links() -> Result<()> {
+    let cluster = cluster_of(3)?;
+    let before = epoch(&cluster)?;
+    limit_links(&cluster, &["a0"], LinkLimit { bytes_per_second: Some(64 << 10), ..LinkLimit::default() });
+    // This would take over two minutes to cross.
+    put(&cluster, 8 << 20)?;
+    wait_until("another replica leads", || Ok(epoch(&cluster).is_ok_and(|epoch| epoch > before)))
 }
