@@ -191,7 +191,7 @@ impl Bare {
         let own = self.speculative.filter(|(term, _)| *term == committed.epoch);
         let mut keys = own.map_or(self.committed, |(_, keys)| keys);
         // A read logs nothing, so the next write says which keys it found gone. Its own clock may be earlier.
-        let gone = keys.overdue(io.now_ms) | keys.absent();
+        let gone = keys.absent();
         let outcome = keys.run(steps, self.replica.last().index + 1, io.now_ms);
         let receipt = if outcome.wrote {
             // Watches are the leader's own affair.
