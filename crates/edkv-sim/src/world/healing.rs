@@ -16,6 +16,8 @@ use crate::model::{KEYS, Reply, Request, Step};
 
 /// How many leases recovery may take.
 const PATIENCE: u32 = 100;
+/// How long a stop waits for a group that makes no progress.
+const LONGEST_STOP: Duration = Duration::from_secs(10);
 /// How many leases a fault that has already struck can last.
 pub(super) const LONGEST_FAULT: u32 = 10;
 
@@ -31,6 +33,7 @@ impl<H: Host> World<H> {
 
     pub(super) fn heal(&mut self) {
         self.end_faults();
+        self.wait_for_stops();
         for shard in 0..self.scenario.shards {
             self.demand(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));
             if self.has_stopped(shard) {
@@ -45,6 +48,17 @@ impl<H: Host> World<H> {
             self.run_for(self.scenario.config.lease * LONGEST_FAULT);
             self.lose_a_minority(shard);
             self.demand(shard, "go on without a minority", |world| world.serves(shard));
+        }
+    }
+
+    /// A stop that is under way is a fault that has not ended. Without a majority, it takes its whole limit.
+    fn wait_for_stops(&mut self) {
+        let limit = self.agenda.now + LONGEST_STOP + self.scenario.config.lease * PATIENCE;
+        while let Some(id) = self.scenario.machines().find(|&id| self.is_stopping(id)) {
+            if self.agenda.now >= limit {
+                return self.violations.report(Rule::Progress, || format!("n{id} does not stop"));
+            }
+            self.run_for(self.scenario.config.lease / 2);
         }
     }
 
