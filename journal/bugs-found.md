@@ -582,3 +582,10 @@ Found by trying an operator's slips on real nodes. Held by the tests in `e2e/ide
 ## Node: a certificate for an id that was never added was welcomed as a peer
 
 See [Callers that are not members](one-identity-for-a-cluster.md#callers-that-are-not-members). Found by review. Held by `a_good_certificate_for_a_node_that_was_never_added_gets_nothing`.
+
+## Protocol: a voter with a quick disk deposed the successor that it had voted for
+
+A voter gave its candidate a quarter to a half of a lease. With slower disks on the other voters, that ran out first, the voter won a pre-vote, and a planned handover
+ended in a cut. Now a replica that has voted begins no campaign for a lease. Candidates still try again as soon as before, so a split vote costs no more.
+
+Found by the simulator. Held by `a_voter_gives_its_candidate_a_lease_to_hear_from_slower_disks`.

@@ -58,6 +58,8 @@ pub(crate) struct Interregnum {
     pub(crate) campaigns: u32,
     /// Whether it has stood back for another's pre-vote. It does so once only: that other may be unable to hear.
     pub(crate) stood_back: bool,
+    /// It has voted, and begins no campaign until then: the candidate may be waiting for another voter's slower disk.
+    pub(crate) waits_until: Time,
     /// Whether it would have won, but for the disks that have lost their data.
     pub(crate) data_lost: bool,
 }

@@ -118,7 +118,9 @@ impl Role {
                     local.begin_probation(Probation::StandsBack(now));
                 }
             }
-            _ if now >= local.campaign_at && local.waits_for_disk() => self.wait_for_disk(local, now),
+            _ if now >= local.campaign_at && (local.waits_for_disk() || now < local.interregnum.waits_until) => {
+                self.wait_for_disk(local, now)
+            }
             // A retiring replica begins no other campaign, so it gives its voters' disks all the time that it can.
             Self::Candidate(own) if now >= local.campaign_at && !own.pre && local.retiring && local.can_back_off() => {
                 self.wait_for_disk(local, now)
@@ -197,6 +199,9 @@ impl Role {
     fn on_canvass(&mut self, local: &mut Local, now: Time, from: Header, canvass: Canvass) {
         if !candidate::consider(local, from, canvass) {
             return;
+        }
+        if !canvass.pre {
+            local.interregnum.waits_until = now + local.config.lease;
         }
         // Stand back and let it finish. But of two whose pre-votes cross, the one with the better claim goes on.
         let has_better_claim = (canvass.last, local.id) < (local.log.last(), from.from);
