@@ -49,6 +49,8 @@ A retiring follower cannot judge this itself. Its log also grows under a leader 
   So a long tail is drained even with three voters, and a successor that retires calls the drain off.
 - A release without a successor took the way of the entries, where other shards' backlog could hold it up for longer than a lease. It now passes them. That was changed on reasoning alone.
 - The first version waited its whole 10 s for a farewell that it did not need, whenever another follower lagged. The simulator found that.
+- Once the simulator also forbade cuts, two seeds in 10,000 had one that lost nothing. On slow disks a term was won and abandoned, and its release hid the earlier one from the next
+  winner. A replica now also remembers, in memory, a release that names the end of its own log.
 
 ## What is left
 

@@ -33,6 +33,8 @@ pub(crate) struct Local {
     pub(crate) prober: Prober,
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub(crate) received: u64,
+    /// A release that named the end of its log. That of a later term, which never settled, must not hide it.
+    released_end: Option<Release>,
     /// The latest term whose leader is known to have stepped down with no successor.
     pub(crate) abdicated: Option<Term>,
     /// The term of the last append or pulse that it took, when the leader sent that, and when it arrived.
@@ -80,6 +82,7 @@ impl Local {
             retiring: false,
             prober: Prober::default(),
             received: 0,
+            released_end: None,
             abdicated: None,
             last_heard: Default::default(),
             wills_used: 0,
@@ -127,7 +130,7 @@ impl Local {
         self.disk.install(ledger.clone(), Index(0));
         self.log = Log::after(ledger);
         self.enter_term(first.term);
-        self.hard.release = None;
+        (self.hard.release, self.released_end) = (None, None);
         self.hard.standing = Standing { incarnation: Incarnation(self.random()), status: Status::Unproved };
         (self.ending_loss, self.interregnum) = Default::default();
         self.outbox.clear();
@@ -218,7 +221,16 @@ impl Local {
     }
 
     pub(crate) fn learn(&mut self, release: Option<Release>) {
+        let own_end = Some(Release(self.log.last()));
+        if [self.hard.release, release].contains(&own_end) {
+            self.released_end = own_end;
+        }
         self.hard.release = self.hard.release.max(release);
+    }
+
+    /// Whether its log ends just where its last term's leader said that the term did.
+    pub(crate) fn holds_a_whole_term(&self) -> bool {
+        [self.hard.release, self.released_end].contains(&Some(Release(self.log.last())))
     }
 
     /// Sets the next campaign a little after `free`, so that replicas that are freed together seldom clash.

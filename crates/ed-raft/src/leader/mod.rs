@@ -19,7 +19,7 @@ pub use self::progress::LinkState;
 use self::progress::Progress;
 use self::stall::Stall;
 use crate::local::{Interregnum, Local};
-use crate::{Data, Ending, Entry, Index, NodeId, Payload, Receipt, Release, Stamp, Standing, Term, Time, Window};
+use crate::{Data, Ending, Entry, Index, NodeId, Payload, Receipt, Stamp, Standing, Term, Time, Window};
 
 /// Why a replica will not answer a client just now. Nothing has been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -124,7 +124,7 @@ impl Leader {
         leader.track_members(local);
 
         // Only its own leader can say where an epoch ended, and only a log that ends just there has all of it.
-        let previous = if local.hard.release == Some(Release(local.log.last())) { Ending::Whole } else { Ending::Cut };
+        let previous = if local.holds_a_whole_term() { Ending::Whole } else { Ending::Cut };
         local.append(Payload::Settle { previous });
 
         local.interregnum = Interregnum::default();
