@@ -56,4 +56,5 @@ back, deleted every key, and put again. No node exited.
 | 512, the same | 4 | 1 MiB | 153 | 10 s |
 
 Ten seconds is ten of these leases, the time after which a leader sends an abandoned snapshot again. We take that to be the cause, and did not trace it.
+The cost to a put was not established. Three alternating runs of Kestrel's load before and after were made on a machine with a load average of about 60, and both builds missed every target by far.
 Not measured: a real ext4 or XFS that is full, and the cost of the extra checkpoints near the limit.

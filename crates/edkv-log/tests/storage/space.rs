@@ -58,14 +58,16 @@ impl Host {
         self.review(is_idle);
         self.log.chores().into_iter().for_each(|chores| chores.run().unwrap());
         self.log.write([]).unwrap();
-        for group in self.space.checkpoints_due.clone() {
-            let (mut batch, id) = (Batch::new(), self.rng.u64(..));
-            batch.begin_checkpoint(group, id);
-            let mut writer = self.log.checkpoints().create(group, id).unwrap();
-            writer.write(&vec![0; (self.values[group as usize] * VALUE) as usize]).unwrap();
-            batch.finish_checkpoint(group, id, writer.finish().unwrap());
-            self.log.write([&batch]).unwrap();
-        }
+        self.space.checkpoints_due.clone().into_iter().for_each(|group| self.checkpoint(group));
+    }
+
+    fn checkpoint(&mut self, group: Group) {
+        let (mut batch, id) = (Batch::new(), self.rng.u64(..));
+        batch.begin_checkpoint(group, id);
+        let mut writer = self.log.checkpoints().create(group, id).unwrap();
+        writer.write(&vec![0; (self.values[group as usize] * VALUE) as usize]).unwrap();
+        batch.finish_checkpoint(group, id, writer.finish().unwrap());
+        self.log.write([&batch]).unwrap();
     }
 
     fn settle(&mut self, is_idle: bool) {
@@ -202,6 +204,8 @@ fn a_segment_that_one_frame_has_filled_is_freed_too() {
         host.log.write([&batch]).unwrap();
         host.settle(false);
     }
+    // No checkpoint is left to do, so no frame will come by itself to close the segment.
+    host.checkpoint(0);
     host.settle(true);
     assert!(host.space.used_bytes < SEGMENT / 4, "{:?}", host.space);
 }
