@@ -76,11 +76,14 @@ Each page begins where the one before fell short.
 
 - [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): pulses, which do not wait behind entries. [They no longer keep a stalled leader](replacing-a-stalled-leader.md).
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put.
+- [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): pulses, which do not wait behind entries.
+- [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put. It no longer [waits for a shard's lock](bounding-the-work-of-a-command.md).
 - [Catching up in an overload](catching-up-in-an-overload.md): windows narrow while a follower is behind.
 - [Making room on a crowded network](making-room-on-a-crowded-network.md): the beat slows when commits do, and returning nodes take turns.
 - [Taking turns after an outage](taking-turns-after-an-outage.md): a slow leader must not be the one to hurry.
 - [A thousand nodes at peak](a-thousand-nodes-at-peak.md): a zone's loss that failed its target, a sync traced, and how it scales.
 - [Waiting out a full link](waiting-out-a-full-link.md): leaders that stay and clients that back off. The zone's loss **failed again**.
+- [Bounding the work of a command](bounding-the-work-of-a-command.md): one allowance, locks that replication never waits for, and pacing.
 
 ## Changing a cluster
 
@@ -96,6 +99,7 @@ Each page begins where the one before fell short.
 - [What a client may send again, and in what order](what-a-client-may-send-again.md): a shard's calls stop at the first refusal.
 - [Keeping one shard from delaying another](keeping-one-shard-from-delaying-another.md): calls that wait get connections of their own.
 - [How many calls go in a packet](calls-in-a-packet.md): more, but only while the link is slow.
+- [Expiry by the majority's clock](expiry-by-the-majoritys-clock.md): the median of the voters' wall clocks, and a range when it is in doubt.
 - [Scanning while leaders move](scanning-while-leaders-move.md): an error is better than too few keys.
 - [One role for a node](one-role-for-a-node.md): why a true `CLUSTER SLOTS` hid two thirds of the keys.
 - [What `CLUSTER INFO` says](what-cluster-info-says.md): silence means failure, and a third state keeps ioredis connecting.

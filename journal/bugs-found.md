@@ -589,3 +589,16 @@ A voter gave its candidate a quarter to a half of a lease. With slower disks on 
 ended in a cut. Now a replica that has voted begins no campaign for a lease. Candidates still try again as soon as before, so a split vote costs no more.
 
 Found by the simulator. Held by `a_voter_gives_its_candidate_a_lease_to_hear_from_slower_disks`.
+## Expiry: one wrong wall clock erased synced keys
+
+Each leader expired keys by its own clock. With one node 2 h ahead, a rolling restart removed 275 of 1,000 durable keys of `EX 3600`, and nothing
+warned. A leader 2 h behind gave deadlines that its successor found already past. Now [the voters' median counts](expiry-by-the-majoritys-clock.md).
+
+Found by running a node with a skewed clock. Held by the `clocks` tests of the shard and of whole clusters, torture's `wrong-clocks`, and the simulator's rule `expiry`.
+
+## Node: one slow command cut every shard of its node
+
+A scan with a costly pattern, or `HGETALL` of three million fields, held its shard's lock for seconds. The express thread and the lanes waited for that lock, so
+every other shard lost its lease too. Now [work is bounded, and they do not wait](bounding-the-work-of-a-command.md).
+
+Found by sending such commands under load. Held by `store::work`, `shard::applying`, the tests in `shard_lock.rs`, and `e2e::heavy_commands`.

@@ -49,7 +49,7 @@ impl Work {
 
     /// Pays for watching `key`: adding the watch, checking it at `EXEC`, or removing it.
     pub fn pay_for_watch(&mut self, key: &[u8]) -> Result<(), TooMuchWork> {
-        self.pay(CHANGE + 8 * lookup(key))
+        self.pay(CHANGE + lookup(key) + 32 * key.len())
     }
 
     /// Whether a scan should end its step, and keep the rest of [`Self::LIMIT`] for a key that needs much.

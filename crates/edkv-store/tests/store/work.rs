@@ -30,6 +30,7 @@ fn commands_of_the_documented_sizes_run() {
     let key = |i| format!("{{driver}}:{i:020}");
     for line in [
         "HGETALL hash".into(),
+        "HRANDFIELD hash 5000".into(),
         line("MSET", 5000, |i| format!("{} {i:0100}", key(i))),
         line("MGET", 25_000, key),
         line("DEL", 5000, key),
@@ -40,6 +41,8 @@ fn commands_of_the_documented_sizes_run() {
     }
     assert!(leader.exec(&(0..5000).map(|i| format!("SET {} {i:0100}", key(i))).collect::<Vec<_>>()).starts_with('['));
     assert!(leader.exec(&["HINCRBY hash count 1"; 1000]).starts_with('['));
+    let mut work = Work::LIMIT;
+    assert!((0..5000).all(|i| work.pay_for_watch(key(i).as_bytes()).is_ok()));
 }
 
 #[test]
