@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::thread::ThreadId;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use edkv_secure::Stream;
 use edkv_wire::resp::Allowance;
@@ -18,7 +18,7 @@ use crate::audit::Who;
 use crate::buffer::ReadBuffer;
 use crate::memory::Account;
 use crate::node::Node;
-use crate::pacing::{Pacer, Rest, Run};
+use crate::pacing::Pace;
 use crate::session::Session;
 use crate::{clock, crew};
 
@@ -43,8 +43,8 @@ pub(crate) async fn attend(
 
     let who = Who::at(stream.socket().peer_addr()?);
     let session = Session::new(&node, who, account.clone());
-    let (pacer, rest) = (&node.pacer, Rest::default());
-    let mut connection = Connection { stream, input, session, account, pacer, rest, thread: None, at_end: false };
+    let pace = Pace::new(&node.pacer);
+    let mut connection = Connection { stream, input, session, account, pace, thread: None, at_end: false };
     while poll_fn(|cx| connection.poll_within_budget(cx)).await? == Next::Yield {
         tokio::task::yield_now().await;
     }
@@ -56,8 +56,7 @@ struct Connection<'a> {
     input: ReadBuffer,
     session: Session<'a>,
     account: Arc<Account>,
-    pacer: &'a Pacer,
-    rest: Rest,
+    pace: Pace<'a>,
     /// The thread that gave it its last stint.
     thread: Option<ThreadId>,
     /// Whether the client has sent all that it will. It may still be waiting for replies.
@@ -104,7 +103,7 @@ impl Connection<'_> {
         if std::mem::replace(&mut self.thread, thread) != thread {
             // With no descriptor to spare, the old thread goes on watching the socket. That is only slower.
             let _ = self.stream.move_here();
-            self.rest.move_here();
+            self.pace.move_here();
             self.session.wake_through(cx.waker().clone());
             self.account.wake_through(cx.waker().clone());
         }
@@ -144,16 +143,14 @@ impl Connection<'_> {
     /// Answers the waits that are over and, unless the connection is [resting](crate::pacing), runs its requests. Returns
     /// whether it is resting now.
     fn run(&mut self, cx: &mut Context) -> bool {
-        let input = if self.rest.is_pending(cx) { &[] } else { self.input.unread() };
-        let began = Instant::now();
-        let run = Run::begin(began);
-        let (consumed, commands) = self.session.run(input);
-        let took = began.elapsed();
-        self.input.consume(consumed);
-        crew::count_running(took);
-        let Some(rest) = self.pacer.rest_after(run, took, commands) else { return self.rest.is_some() };
-        self.rest = rest;
-        self.rest.is_pending(cx)
+        let was_resting = self.pace.must_rest(cx);
+        crew::count_running(self.pace.measure(|| {
+            let (consumed, commands) = self.session.run(if was_resting { &[] } else { self.input.unread() });
+            self.input.consume(consumed);
+            commands
+        }));
+        // A rest that has ended meanwhile has woken nobody, so the requests that it kept waiting must run now.
+        self.pace.must_rest(cx) || (was_resting && self.run(cx))
     }
 
     fn poll_write(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {

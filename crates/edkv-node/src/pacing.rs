@@ -4,7 +4,6 @@
 //! a slow command its connection *rests*, and all the rests of a node are queued end to end. Slow commands then run one
 //! at a time, for at most half of the time, however many connections send them.
 
-use std::cell::Cell;
 use std::pin::Pin;
 use std::task::Context;
 use std::time::{Duration, Instant};
@@ -18,44 +17,22 @@ use crate::clock;
 const LONG_RUN: Duration = Duration::from_millis(2);
 /// ...and this much for each command. A long pipeline of puts is not slow.
 const SLOW_COMMAND: Duration = Duration::from_micros(100);
-
-thread_local! {
-    /// A recent reading of this thread's processor time, and when it was taken. Each costs a system call.
-    static READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
-}
+/// After a run that was long by the clock, the processor time of so many more is measured. To measure every run would
+/// take a system call, at which a busy machine gives the core to another thread.
+const MEASURED_RUNS: u8 = 4;
 
 /// When a node's last rest ends.
 #[derive(Default)]
 pub(crate) struct Pacer(Mutex<Option<Instant>>);
 
-/// One connection's rest, if it has one.
-#[derive(Default)]
-pub(crate) struct Rest(Option<Pin<Box<Sleep>>>);
-
-/// Measures the processor time of a run of commands. Time spent waiting for a core is no fault of the connection's.
-pub(crate) struct Run {
-    began: Instant,
-    /// The most processor time that the thread can have used by then.
-    used_before: Duration,
-}
-
-impl Run {
-    pub(crate) fn begin(began: Instant) -> Self {
-        let recent = READING.get().filter(|&(at, _)| began - at < LONG_RUN / 4);
-        let (at, used) = recent.unwrap_or_else(|| (began, clock::worked()));
-        READING.set(Some((at, used)));
-        Self { began, used_before: used + (began - at) }
-    }
+/// One connection's pace.
+pub(crate) struct Pace<'a> {
+    pacer: &'a Pacer,
+    runs_to_measure: u8,
+    rest: Option<Pin<Box<Sleep>>>,
 }
 
 impl Pacer {
-    /// The rest that a connection has earned by running so many `commands`, which `took` so long by the clock.
-    pub(crate) fn rest_after(&self, run: Run, took: Duration, commands: u32) -> Option<Rest> {
-        let used = (took >= LONG_RUN).then(|| clock::worked().saturating_sub(run.used_before))?;
-        let until = (used >= LONG_RUN.max(SLOW_COMMAND * commands)).then(|| self.reserve(run.began, used))?;
-        Some(Rest(Some(Box::pin(sleep_until(until.into())))))
-    }
-
     fn reserve(&self, began: Instant, used: Duration) -> Instant {
         let mut last = self.0.lock();
         let until = last.map_or(began, |last| last.max(began)) + 2 * used;
@@ -63,20 +40,37 @@ impl Pacer {
     }
 }
 
-impl Rest {
-    /// Whether the connection must run no command yet. If so, `cx` is woken when it may.
-    pub(crate) fn is_pending(&mut self, cx: &mut Context) -> bool {
-        self.0.take_if(|sleep| sleep.as_mut().poll(cx).is_ready());
-        self.is_some()
+impl<'a> Pace<'a> {
+    pub(crate) fn new(pacer: &'a Pacer) -> Self {
+        Self { pacer, runs_to_measure: 0, rest: None }
     }
 
-    pub(crate) fn is_some(&self) -> bool {
-        self.0.is_some()
+    /// Calls `run`, which returns how many commands it ran, and begins a rest if they were slow. Time spent waiting for
+    /// a core does not count. Returns how long `run` took.
+    pub(crate) fn measure(&mut self, run: impl FnOnce() -> u32) -> Duration {
+        let (used_before, began) = ((self.runs_to_measure > 0).then(clock::worked), Instant::now());
+        let commands = run();
+        let (took, slow) = (began.elapsed(), LONG_RUN.max(SLOW_COMMAND * commands));
+        if took < slow {
+            self.runs_to_measure = self.runs_to_measure.saturating_sub((commands > 0).into());
+            return took;
+        }
+        self.runs_to_measure = MEASURED_RUNS;
+        if let Some(used) = used_before.map(|before| clock::worked() - before).filter(|&used| used >= slow) {
+            self.rest = Some(Box::pin(sleep_until(self.pacer.reserve(began, used).into())));
+        }
+        took
+    }
+
+    /// Whether the connection must run no command yet. If so, `cx` is woken when it may.
+    pub(crate) fn must_rest(&mut self, cx: &mut Context) -> bool {
+        self.rest.take_if(|sleep| sleep.as_mut().poll(cx).is_ready());
+        self.rest.is_some()
     }
 
     /// Moves its timer to the calling thread.
     pub(crate) fn move_here(&mut self) {
-        self.0.iter_mut().for_each(|sleep| sleep.set(sleep_until(sleep.deadline())));
+        self.rest.iter_mut().for_each(|sleep| sleep.set(sleep_until(sleep.deadline())));
     }
 }
 
@@ -89,5 +83,27 @@ mod tests {
         let (pacer, start, ms) = (Pacer::default(), Instant::now(), Duration::from_millis);
         let ends = [0, 0, 5, 1000].map(|began| pacer.reserve(start + ms(began), ms(10)) - start);
         assert_eq!(ends, [20, 40, 60, 1020].map(ms));
+    }
+
+    /// Runs `commands` that `spend` 3 ms in all, and says whether the connection then has a rest.
+    fn rests_after(pace: &mut Pace, commands: u32, spend: fn(Duration)) -> bool {
+        pace.measure(|| {
+            spend(Duration::from_millis(3));
+            commands
+        });
+        pace.rest.take().is_some()
+    }
+
+    #[tokio::test]
+    async fn slow_commands_earn_a_rest_but_a_long_pipeline_or_a_wait_for_a_core_does_not() {
+        let compute = |time| {
+            let until = clock::worked() + time;
+            while clock::worked() < until {}
+        };
+        let pacer = Pacer::default();
+        let mut pace = Pace::new(&pacer);
+        assert!((0..3).all(|_| !rests_after(&mut pace, 1, std::thread::sleep)));
+        assert!(!rests_after(&mut pace, 1000, compute));
+        assert!(rests_after(&mut pace, 1, compute));
     }
 }

@@ -37,7 +37,7 @@ pub struct Work {
 pub struct TooMuchWork;
 
 impl Work {
-    /// What a command or a `MULTI` may do: 10 to 40 ms on a slow or busy machine, well within the default lease.
+    /// What a command or a `MULTI` may do: up to about 20 ms, a tenth of the default lease.
     pub const LIMIT: Self = Self::new(64 << 20);
     /// No limit, for a caller that holds up nobody.
     pub const UNLIMITED: Self = Self::new(usize::MAX);
