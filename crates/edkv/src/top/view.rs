@@ -198,8 +198,14 @@ mod tests {
             ..ReplicaStatus::default()
         };
         let syncs = Timings { count: 30 * seconds, micros: 30 * 7000 * seconds };
-        let status =
-            NodeStatus { node: "b0".into(), ready: true, syncs, replicas: vec![replica], ..Default::default() };
+        let status = NodeStatus {
+            node: "b0".into(),
+            cluster_id: Some("1".into()),
+            ready: true,
+            syncs,
+            replicas: vec![replica],
+            ..Default::default()
+        };
         let node = |id: &str, status| Node {
             impostor: None,
             info: NodeInfo { id: id.into(), zone: id[..1].into(), address: String::new() },
