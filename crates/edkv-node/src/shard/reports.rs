@@ -78,12 +78,12 @@ impl Reports {
 }
 
 impl Shard {
-    /// Sets what this replica reports about its node from now on. The part about the disk comes from its
-    /// [limits](Shard::set_disk_limits).
+    /// Sets what this replica reports about its node from now on, together with what its
+    /// [disk limits](Shard::set_disk_limits) say.
     pub fn set_shortage(&mut self, shortage: Shortage) {
         let DiskLimits { is_short, window, .. } = self.disk_limits;
         let disk_window = (window < self.replica.config().window.bytes).then_some(window);
-        self.reports.shortage = Shortage { disk: is_short, disk_window, ..shortage };
+        self.reports.shortage = Shortage { disk: shortage.disk || is_short, disk_window, ..shortage };
     }
 
     /// What each other member last reported, learners too, and how long ago. A member that is down stays listed.
