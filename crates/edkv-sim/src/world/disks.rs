@@ -115,6 +115,8 @@ impl<H: Host> World<H> {
         self.io.tally.count(count);
         let machine = &mut self.machines[id];
         machine.loss = Some(loss);
+        // The event that ends a full disk would reach only the next machine.
+        machine.disk.set_free_space(None);
         let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
         self.replaced = (loss == DataLoss::Evident && !self.scenario.moves).then_some((id, leaving));
     }
