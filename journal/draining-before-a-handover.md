@@ -34,7 +34,8 @@ The round trip is long so that it outweighs the noise: the machine had a load of
 | 5 | 63 | 67 | 88 | 91 |
 
 So a drain costs one round trip. Releasing at once lost nothing in those runs, but with five replicas it can. The successor deposes the leader as soon as it holds the log,
-and if it is then slow, the other three can elect a shorter one. The script `with_five_voters_the_tail_commits_before_the_release` sets that up. With three, every winner needs the vote of
+and if it is then slow, the other three can elect a shorter one. The script `with_five_voters_the_tail_commits_before_the_release` sets that up, and the simulator loses puts to it
+within 700 seeds (`shortcuts/run release-without-draining`). With three, every winner needs the vote of
 the leader or of its successor, so the round trip would buy nothing.
 
 ## The stop
