@@ -67,8 +67,8 @@ At that commit a sweep passed over the new rules unless it was told to seek one,
 
 ## What it found after the fixes
 
-The first fixes passed about 10,000 seeds. Longer sweeps then found six more bugs, which `bugs-found.md` lists: a queue of snapshots with no bound, a drifting clock, and
-four rare ways to a long outage or a loss. With every seed forced to be a trial, such cases come seven times as often, and that is how the last of them were hunted.
+The first fixes passed about 10,000 seeds. Longer sweeps then found seven more bugs, which `bugs-found.md` lists: a queue of snapshots with no bound, a drifting clock, and
+five rare ways to a long outage or a loss. With every seed forced to be a trial, such cases come seven times as often, and that is how the last of them were hunted.
 
 ### A lone entry on a crawling link
 
@@ -82,6 +82,30 @@ beside two followers whose probes passed in 10 ms. A test on real nodes even dem
 
 We chose to resign. A leader whose own link is far worse than its followers' has failed, and a failure may erase the tail. When all links are slow no probe shows a better
 replica, so the leader stays: 8,359 trials with every machine slow held no election. A planned stop still crawls to the end of its tail.
+
+### What still fails
+
+Two of five machines on crawling links (27 KB/s, with three shards), so narrow that heartbeats starve too. The leader loses its lease before any probe is asked for, the other sick
+replica wins with its longer log, and then the first wins again. The shard took no write for 28 leases. That was one of 4,000 `node` seeds forced to be trials, so about one plain
+seed in 27,000; 15,000 such `raft` seeds were clean. It is not fixed, and `outage` makes no exception for it. Nothing that was promised about data is broken.
+
+## The shortcuts
+
+Each brings back one old bug, or a half of its fix. The first seed that catches it, at 86860bc:
+
+| Shortcut | Target | Rule | Seed |
+|---|---|---|---:|
+| `hand-over-in-a-fixed-time` | node | `planned` | 14 |
+| `stop-in-a-fixed-time` | node | `planned` | 564 |
+| `stop-without-a-word` | node | `silent-loss` | 562 |
+| `lead-on-with-a-hung-disk` | raft | `outage` | 40 |
+| `lead-on-while-pulses-pass` | raft | `outage` | 42 |
+| `go-home-to-a-sick-node` | node | `flapping` | 55 |
+| `resign-without-a-probe` | node | `needless-election` | 290 |
+| `expire-by-the-own-clock` | node | `expiry` | 362 |
+| `snapshot-after-snapshot` | node | `backlog` | 29 |
+
+All the older shortcuts were still caught at c9056e1. The rarest were `vote-at-once` (seed 115,318), `sync-from-the-lease` (33,236) and `witness-ignores-votes` (23,110).
 
 ## Where a check was wrong
 

@@ -115,7 +115,7 @@ fn a_leader_is_replaced_while_one_huge_entry_crawls_over_its_own_links() -> Resu
     let cluster = cluster_of(3)?;
     let before = epoch(&cluster)?;
     limit_links(&cluster, &["a0"], LinkLimit { bytes_per_second: Some(64 << 10), ..LinkLimit::default() });
-    // This would take over two minutes to cross.
-    put(&cluster, 8 << 20)?;
+    // This would take 48 leases to cross.
+    put(&cluster, 3 << 20)?;
     wait_until("another replica leads", || Ok(epoch(&cluster).is_ok_and(|epoch| epoch > before)))
 }
