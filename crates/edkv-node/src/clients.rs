@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::thread::ThreadId;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edkv_secure::Stream;
 use edkv_wire::resp::Allowance;
@@ -18,7 +18,7 @@ use crate::audit::Who;
 use crate::buffer::ReadBuffer;
 use crate::memory::Account;
 use crate::node::Node;
-use crate::pacing::Pace;
+use crate::pacing::{Pacer, Turn};
 use crate::session::Session;
 use crate::{clock, crew};
 
@@ -43,8 +43,9 @@ pub(crate) async fn attend(
 
     let who = Who::at(stream.socket().peer_addr()?);
     let session = Session::new(&node, who, account.clone());
-    let pace = Pace::new(&node.pacer);
-    let mut connection = Connection { stream, input, session, account, pace, thread: None, at_end: false };
+    let pacer = &node.pacer;
+    let mut connection =
+        Connection { stream, input, session, account, pacer, queued: None, thread: None, at_end: false };
     while poll_fn(|cx| connection.poll_within_budget(cx)).await? == Next::Yield {
         tokio::task::yield_now().await;
     }
@@ -56,7 +57,9 @@ struct Connection<'a> {
     input: ReadBuffer,
     session: Session<'a>,
     account: Arc<Account>,
-    pace: Pace<'a>,
+    pacer: &'a Pacer,
+    /// Its place in the queue for a turn.
+    queued: Option<Pin<Box<dyn Future<Output = Turn<'a>> + Send + 'a>>>,
     /// The thread that gave it its last stint.
     thread: Option<ThreadId>,
     /// Whether the client has sent all that it will. It may still be waiting for replies.
@@ -70,7 +73,7 @@ enum Next {
     Close,
 }
 
-impl Connection<'_> {
+impl<'a> Connection<'a> {
     /// Polls the connection, and then charges it for all that it holds. It is closed if it may not keep that.
     fn poll_within_budget(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
         let next = self.poll_stint(cx);
@@ -103,27 +106,30 @@ impl Connection<'_> {
         if std::mem::replace(&mut self.thread, thread) != thread {
             // With no descriptor to spare, the old thread goes on watching the socket. That is only slower.
             let _ = self.stream.move_here();
-            self.pace.move_here();
             self.session.wake_through(cx.waker().clone());
             self.account.wake_through(cx.waker().clone());
         }
 
         let mut has_had_enough = false;
         loop {
-            let is_resting = self.run(cx);
+            let is_queued = self.run(cx);
             if self.session.has_overflowed() {
                 return self.drop_for_memory(cx);
             }
 
             let was_backed_up = self.session.is_backed_up();
             let is_written = self.poll_write(cx)?.is_ready();
-            if is_resting {
+            if is_queued {
                 return Poll::Pending;
             }
-            if is_written && !was_backed_up && self.session.is_finished(self.at_end) {
+            if is_written && !was_backed_up && !self.session.needs_turn() && self.session.is_finished(self.at_end) {
                 return Poll::Ready(Ok(Next::Close));
             }
-            if has_had_enough || self.session.is_yielding() || (was_backed_up && !self.session.is_backed_up()) {
+            if has_had_enough
+                || self.session.is_yielding()
+                || self.session.needs_turn()
+                || (was_backed_up && !self.session.is_backed_up())
+            {
                 return Poll::Ready(Ok(Next::Yield));
             }
             if self.at_end || !self.session.wants_input() {
@@ -140,17 +146,26 @@ impl Connection<'_> {
         }
     }
 
-    /// Answers the waits that are over and, unless the connection is [resting](crate::pacing), runs its requests. Returns
-    /// whether it is resting now.
+    /// Runs the session. Returns true if that now waits for a [turn](crate::pacing), for which `cx` will be woken.
     fn run(&mut self, cx: &mut Context) -> bool {
-        let was_resting = self.pace.must_rest(cx);
-        crew::count_running(self.pace.measure(|| {
-            let (consumed, commands) = self.session.run(if was_resting { &[] } else { self.input.unread() });
-            self.input.consume(consumed);
-            commands
-        }));
-        // A rest that has ended meanwhile has woken nobody, so the requests that it kept waiting must run now.
-        self.pace.must_rest(cx) || (was_resting && self.run(cx))
+        let turn = self.poll_turn(cx);
+        let is_waiting = turn.is_none() && self.queued.is_some();
+        let began = Instant::now();
+        let consumed = self.session.run(self.input.unread(), turn.is_some());
+        self.input.consume(consumed);
+        crew::count_running(began.elapsed());
+        is_waiting
+    }
+
+    fn poll_turn(&mut self, cx: &mut Context) -> Option<Turn<'a>> {
+        if !self.session.needs_turn() {
+            self.queued = None;
+            return None;
+        }
+        let queued = self.queued.get_or_insert_with(|| Box::pin(self.pacer.turn()));
+        let Poll::Ready(turn) = queued.as_mut().poll(cx) else { return None };
+        self.queued = None;
+        Some(turn)
     }
 
     fn poll_write(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {

@@ -166,6 +166,16 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// Replaces [`Work::LIMIT`]. Call it before any command.
+    pub fn limit_work(&mut self, work: Work) {
+        self.work = work;
+    }
+
+    /// Whether that limit has been met.
+    pub fn is_out_of_work(&self) -> bool {
+        matches!(self.abort, Some(Abort::Work(_)))
+    }
+
     /// Pays for a command whose reply the caller writes.
     pub fn count_command(&mut self) {
         self.abort = self.abort.or(self.work.pay(work::CHANGE).err().map(Abort::Work));
@@ -217,6 +227,11 @@ impl<'a> Transaction<'a> {
         Ok(self.work.pay(price)?)
     }
 
+    /// A reply is paid for once it is written. Call this first, if one value of it may be long.
+    pub(crate) fn check_work_for_reply(&self, value: &[u8]) -> Result<(), Abort> {
+        Ok({ self.work }.pay(2 * value.len())?)
+    }
+
     pub(crate) fn work(&mut self) -> &mut Work {
         &mut self.work
     }
@@ -234,6 +249,16 @@ impl<'a> Transaction<'a> {
             self.write(Change::delete(key.bytes))?;
         }
         Ok(self.keyspace.table.get(key))
+    }
+
+    /// The same, for a command that may copy the key's string.
+    pub(crate) fn get_to_copy(&mut self, key: &[u8]) -> Result<Option<&Record>, Abort> {
+        let mut work = self.work;
+        let record = self.get(key)?;
+        if let Some(Record::Packed(bytes)) = record {
+            work.pay(2 * bytes.len())?;
+        }
+        Ok(record)
     }
 
     fn may_have_expired_keys(&self) -> bool {

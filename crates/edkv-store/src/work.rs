@@ -26,6 +26,7 @@ pub(crate) const CHANGE: usize = 8 << 10;
 #[derive(Clone, Copy, Debug)]
 pub struct Work {
     left: usize,
+    half: usize,
 }
 
 /// A command needs more work than is left.
@@ -39,12 +40,14 @@ pub struct TooMuchWork;
 impl Work {
     /// What a command or a `MULTI` may do: up to about 20 ms, a tenth of the default lease.
     pub const LIMIT: Self = Self::new(64 << 20);
+    /// What a command may do without holding up the commands of other clients: about half a millisecond.
+    pub const LIGHT: Self = Self::new(2 << 20);
     /// No limit, for a caller that holds up nobody.
     pub const UNLIMITED: Self = Self::new(usize::MAX);
 
     /// As much as it takes to copy so many bytes.
     pub const fn new(bytes: usize) -> Self {
-        Self { left: bytes }
+        Self { left: bytes, half: bytes / 2 }
     }
 
     /// Pays for watching `key`: adding the watch, checking it at `EXEC`, or removing it.
@@ -52,9 +55,9 @@ impl Work {
         self.pay(CHANGE + lookup(key) + 32 * key.len())
     }
 
-    /// Whether a scan should end its step, and keep the rest of [`Self::LIMIT`] for a key that needs much.
+    /// Whether a scan should end its step, and keep the other half for a key that needs much.
     pub fn should_pause(self) -> bool {
-        self.left < Self::LIMIT.left / 8 * 7
+        self.left < self.half
     }
 
     pub(crate) fn is_spent(self) -> bool {

@@ -1,33 +1,57 @@
 //! The commands that read and write keys, with and without receipts.
 
-use edkv_store::Spec;
+use edkv_store::{Spec, Transaction};
 use edkv_wire::resp::Writer;
-use edkv_wire::{ErrorReply, slot};
+use edkv_wire::{ErrorReply, Receipt, slot};
 
 use super::{Args, Session, Stop};
 
 impl Session<'_> {
     /// A plain command, such as `SET` or `GET`.
     pub(super) fn data(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
-        self.on_shard(common_slot(spec.keys(args))?, spec.writes, |shard, now, out| {
-            shard.execute(now, out, |transaction, out| transaction.run(spec, args, out)).map(drop)
-        })
+        self.execute(common_slot(spec.keys(args))?, spec.writes, |transaction, out| transaction.run(spec, args, out))
+            .map(drop)
     }
 
     /// `ED.SET`, `ED.GET` or `ED.DEL`: the reply of the plain command `spec`, and its receipt.
     pub(super) fn receipted(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
         let (args, durable) = without_durable(spec, args)?;
         let (slot, start) = (slot(args[1]), self.out().len());
-        let receipt = self.on_shard(slot, spec.writes, |shard, now, out| {
-            shard.execute(now, out, |transaction, out| {
-                open_pair(out, |out| transaction.run(spec, args, out));
-            })
+        let receipt = self.execute(slot, spec.writes, |transaction, out| {
+            open_pair(out, |out| transaction.run(spec, args, out));
         })?;
         if !is_error(self.out(), start) {
             self.out().receipt(receipt);
             if durable {
                 self.await_durable(slot, receipt, spec.writes, start);
             }
+        }
+        Ok(())
+    }
+
+    /// Runs `command` in the shard of `slot`, within the work that the session may do now.
+    fn execute(
+        &mut self,
+        slot: u16,
+        writes: bool,
+        command: impl FnOnce(&mut Transaction, &mut Writer),
+    ) -> Result<Receipt, Stop> {
+        let (work, start, mut is_out_of_work) = (self.work(), self.out().len(), false);
+        let receipt = self.on_shard(slot, writes, |shard, now, out| {
+            shard.execute(now, out, |transaction, out| {
+                transaction.limit_work(work);
+                command(transaction, out);
+                is_out_of_work = transaction.is_out_of_work();
+            })
+        })?;
+        self.check_work(is_out_of_work, start).map(|()| receipt)
+    }
+
+    /// Takes back the reply from `start` on, if the store has run out of work for it.
+    pub(super) fn check_work(&mut self, is_out_of_work: bool, start: usize) -> Result<(), Stop> {
+        if is_out_of_work {
+            self.out().truncate(start);
+            return Err(self.out_of_work());
         }
         Ok(())
     }

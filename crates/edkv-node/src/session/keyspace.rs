@@ -5,7 +5,7 @@
 //! smaller number. Each visit to a shard checks its lease, and looks at a bounded number of keys.
 
 use ed_raft::Refusal;
-use edkv_store::{CURSOR_BITS, Scan, TooMuchWork, Work};
+use edkv_store::{CURSOR_BITS, Scan, TooMuchWork};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, slot, slots_of};
 
@@ -68,11 +68,12 @@ impl Session<'_> {
     /// `ED.SCAN key cursor [SCAN's options]`: one step through the shard of `key`, wherever that is led.
     pub(super) fn scan_shard(&mut self, args: Args) -> Result<(), Stop> {
         let (cursor, scan) = cursor_and_options(&args[2..])?;
-        let (mut found, mut work) = (Found::for_reply_to(self.out()), Work::LIMIT);
+        let (mut found, mut work) = (Found::for_reply_to(self.out()), self.work());
         let step =
             |shard: &mut Shard, now, _: &mut Writer| shard.scan(now, cursor, &scan, &mut work, |key| found.add(key));
         let (next, _) = self.on_shard(slot(args[1]), false, step)?;
-        found.write(Some(next?), self.out());
+        let next = next.map_err(|_| self.out_of_work())?;
+        found.write(Some(next), self.out());
         Ok(())
     }
 
@@ -92,12 +93,12 @@ impl Session<'_> {
 
         let (mut place, mut found) = (upper % places, Found::for_reply_to(self.out()));
         // Small shards go several to a step, so that a scan of a few keys takes one call.
-        let (mut looked_at, mut work) = (0, Work::LIMIT);
+        let (mut looked_at, mut work) = (0, self.work());
         while let Some(&shard) = shards.get(place as usize) {
             let (next, size) = self.on_mastered(shard, false, |shard, now| {
                 Ok((shard.scan(now, within, &scan, &mut work, |key| found.add(key))?.0, shard.count(now)?))
             })?;
-            within = next?;
+            within = next.map_err(|_| self.out_of_work())?;
             looked_at += size;
             place += u64::from(within == 0);
             if within != 0 || looked_at >= scan.step_size() || work.should_pause() {
@@ -129,11 +130,15 @@ impl Session<'_> {
 
     fn list_more(&mut self, shard: u32, pattern: &[u8], listing: &mut Listing) -> Result<(), Stop> {
         let scan = Scan { count: KEYS_AT_ONCE, ..options(&[b"match", pattern])? };
-        let step = |shard: &mut Shard, now| {
-            shard.scan(now, listing.cursor, &scan, &mut Work::default(), |key| listing.found.add(key))
-        };
+        let (mut work, count, len) = (self.work(), listing.found.count, listing.found.keys.len());
+        let step =
+            |shard: &mut Shard, now| shard.scan(now, listing.cursor, &scan, &mut work, |key| listing.found.add(key));
         let (cursor, receipt) = self.on_mastered(shard, false, step)?;
-        let cursor = cursor?;
+        let Ok(cursor) = cursor else {
+            listing.found.count = count;
+            listing.found.keys.truncate(len);
+            return Err(self.out_of_work());
+        };
         if *listing.epoch.get_or_insert(receipt.epoch) != receipt.epoch {
             return Err(moved_away(shard));
         }

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use edkv_store::{TooMuchWork, Work};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Limits, RequestParser, Writer};
 use smallvec::SmallVec;
@@ -45,6 +46,8 @@ use crate::shard::Now;
 const DEFAULT_HOLD: Duration = Duration::from_millis(200);
 /// A pipeline that has run for this long lets the other connections of its thread run.
 const LONGEST_RUN: Duration = Duration::from_millis(2);
+/// A command with more arguments is heavy, whatever it does with them.
+const MOST_LIGHT_ARGS: usize = 2048;
 
 /// A request: the command's name, and then its arguments.
 type Args<'a> = &'a [&'a [u8]];
@@ -66,6 +69,10 @@ pub(crate) struct Session<'a> {
     is_held: bool,
     /// The held command waits for nothing but the other connections of its thread.
     is_yielding: bool,
+    /// The held command is heavy, and needs a [turn](crate::pacing).
+    needs_turn: bool,
+    /// The command that is running has one.
+    has_turn: bool,
     transaction: Transaction,
     listing: Option<Box<Listing>>,
     /// The keys that `ED.BACKUP` is reading.
@@ -113,6 +120,8 @@ impl<'a> Session<'a> {
             hold: DEFAULT_HOLD,
             is_held: false,
             is_yielding: false,
+            needs_turn: false,
+            has_turn: false,
             transaction: Transaction::default(),
             listing: None,
             backup: None,
@@ -126,39 +135,43 @@ impl<'a> Session<'a> {
         self.bell.wake_through(waker);
     }
 
-    /// Answers the waits that are over, and runs the requests in `input`. Returns how many bytes of it are
-    /// finished with, and how many commands it ran.
-    pub(crate) fn run(&mut self, input: &[u8]) -> (usize, u32) {
+    /// Answers the waits that are over, and runs the requests in `input`. Returns how much of it is finished with.
+    /// If it [needs a turn](Self::needs_turn), it runs requests only if it `has_turn`.
+    pub(crate) fn run(&mut self, input: &[u8], has_turn: bool) -> usize {
         if self.is_held || self.replies.has_waits() {
             self.is_held &= !std::mem::take(&mut self.is_yielding);
             self.answer_bell();
         }
-        if input.is_empty() || !self.wants_input() {
-            return (0, 0);
+        if input.is_empty() || !self.wants_input() || (self.needs_turn && !has_turn) {
+            return 0;
         }
+        (self.needs_turn, self.has_turn) = (false, has_turn);
         self.now = clock::now();
         self.batch.began.get_or_insert(self.now.time);
         self.replies.limit_to_part_of(self.account.free_bytes());
 
         let (mut parser, mut consumed, mut seen) = (self.parser.take().unwrap_or_default(), 0, 0);
         let is_new_request = parser.is_between_requests();
-        let (mut commands, mut began) = (0, None);
+        let mut began = None;
         while self.wants_input() {
             match parser.parse(&input[consumed..]) {
                 Ok(Some(request)) => {
-                    if commands > 0 || request.wire.len() < input.len() {
+                    if request.wire.len() < input.len() {
                         let time = clock::coarse();
                         if time - *began.get_or_insert(time) >= LONGEST_RUN {
                             (self.is_held, self.is_yielding) = (true, true);
                             break;
                         }
                     }
-                    commands += 1;
                     // A lone request has nothing to overlap with.
                     if consumed >= seen && consumed + request.wire.len() < input.len() {
                         seen = consumed + self.look_ahead(&input[consumed..]);
                     }
-                    self.dispatch(&request.args.iter().collect::<SmallVec<[_; 8]>>());
+                    match self.require_turn(request.args.len() > MOST_LIGHT_ARGS) {
+                        Ok(()) => self.dispatch(&request.args.iter().collect::<SmallVec<[_; 8]>>()),
+                        Err(_) => self.is_held = true,
+                    }
+                    self.has_turn = false;
                     consumed += if self.is_held { 0 } else { request.wire.len() };
                 }
                 Ok(None) => break,
@@ -172,7 +185,32 @@ impl<'a> Session<'a> {
         if consumed > 0 || is_new_request {
             self.account.note_progress(self.now.time);
         }
-        (consumed, commands)
+        consumed
+    }
+
+    /// Whether it can run nothing until it has a [turn](crate::pacing).
+    pub(crate) fn needs_turn(&self) -> bool {
+        self.needs_turn && !self.is_backed_up()
+    }
+
+    /// The work that the command which is running may do.
+    fn work(&self) -> Work {
+        if self.has_turn { Work::LIMIT } else { Work::LIGHT }
+    }
+
+    /// Holds a command that `is_heavy`, unless it has a turn.
+    fn require_turn(&mut self, is_heavy: bool) -> Result<(), Stop> {
+        if is_heavy && !self.has_turn {
+            self.needs_turn = true;
+            self.is_yielding = true;
+            return Err(Stop::Held);
+        }
+        Ok(())
+    }
+
+    /// For a command that has needed more than [`Self::work`], and has changed nothing.
+    fn out_of_work(&mut self) -> Stop {
+        self.require_turn(true).err().unwrap_or_else(|| TooMuchWork.into())
     }
 
     pub(crate) fn wants_input(&self) -> bool {

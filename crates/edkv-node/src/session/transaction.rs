@@ -16,6 +16,8 @@ use crate::shard::{Now, Shard};
 const MAX_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 /// A short command such as `ED.NODES` can take long to answer.
 const MAX_KEYLESS: usize = 256;
+/// With more than this, it is a [heavy](crate::pacing) command.
+const MOST_LIGHT_KEYLESS: usize = 4;
 /// What an argument takes beyond that count: its allocation's rounding, and its part of a command or of a watch.
 const BYTES_PER_ARG: usize = 48;
 
@@ -185,7 +187,8 @@ impl Session<'_> {
     }
 
     fn run_queued(&mut self, queued: &[Queued]) -> Result<(), Stop> {
-        let start = self.out().len();
+        self.require_turn(self.transaction.keyless > MOST_LIGHT_KEYLESS || self.transaction.watch_work.should_pause())?;
+        let (start, work, mut is_out_of_work) = (self.out().len(), self.work(), false);
         let Some(slot) = self.transaction.slot else {
             self.out().array(queued.len());
             queued.iter().for_each(|local| self.run_late(&Late::Local(local), None));
@@ -199,10 +202,15 @@ impl Session<'_> {
                 out.nil_array();
                 return Ok(None);
             }
-            let receipt = shard.execute(now, out, |keys, out| late = run_all(queued, keys, out))?;
+            let receipt = shard.execute(now, out, |keys, out| {
+                keys.limit_work(work);
+                late = run_all(queued, keys, out);
+                is_out_of_work = keys.is_out_of_work();
+            })?;
             Ok(Some((receipt, shard.mark(now)?)))
         });
         self.transaction.watches = watches;
+        self.check_work(is_out_of_work, start)?;
 
         if let Some(receipts) = receipts?.filter(|_| !late.is_empty() && !is_error(self.out(), start)) {
             let draft = self.out().split_off(start);

@@ -33,7 +33,10 @@ fn hash(call: &mut Call) -> Result<Option<Record>> {
 /// Gives `read` the value of the field that the second argument names.
 fn with_field<T>(call: &mut Call, read: impl FnOnce(Option<&[u8]>, &mut Writer) -> T) -> Result<T> {
     call.transaction.pay(work::lookup(call.args[1]))?;
-    Ok(read(fields_of(hash(call)?.as_ref())?.get(call.args[1]), call.out))
+    let record = hash(call)?;
+    let value = fields_of(record.as_ref())?.get(call.args[1]);
+    call.transaction.check_work_for_reply(value.unwrap_or_default())?;
+    Ok(read(value, call.out))
 }
 
 /// Sets or removes fields of the first key. Returns by how many they grew or shrank.
@@ -136,7 +139,9 @@ pub(super) fn hmget(mut call: Call) -> Result {
     call.out.array(names.len());
     for name in names {
         call.transaction.pay(4 * name.len())?;
-        bulk_or_nil(call.out, fields.get(name));
+        let value = fields.get(name);
+        call.transaction.check_work_for_reply(value.unwrap_or_default())?;
+        bulk_or_nil(call.out, value);
         call.transaction.check_reply(call.out)?;
     }
     Ok(())
@@ -159,6 +164,7 @@ fn list(mut call: Call, header: fn(&mut Writer, usize), element: fn(&mut Writer,
     let fields = fields_of(record.as_ref())?;
     header(call.out, fields.len());
     for pair in fields.pairs(call.transaction.work())? {
+        call.transaction.check_work_for_reply(pair.1)?;
         element(call.out, pair);
         call.transaction.check_reply(call.out)?;
     }
@@ -221,6 +227,7 @@ pub(super) fn hrandfield(mut call: Call) -> Result {
         }
         call.out.bulk(name);
         if with_values {
+            call.transaction.check_work_for_reply(value)?;
             call.out.bulk(value);
         }
         call.transaction.check_reply(call.out)?;

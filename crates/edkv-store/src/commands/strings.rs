@@ -9,7 +9,7 @@ use crate::transaction::Transaction;
 
 /// The string at `key`, and its expiry.
 pub(super) fn string<'t>(transaction: &'t mut Transaction, key: &[u8]) -> Result<(Option<&'t [u8]>, Option<u64>)> {
-    let Some(record) = transaction.get(key)? else { return Ok((None, None)) };
+    let Some(record) = transaction.get_to_copy(key)? else { return Ok((None, None)) };
     match record.value() {
         Value::String(value) => Ok((Some(value), record.expires_at())),
         Value::Hash(_) => Err(Error::WRONG_TYPE),
@@ -60,7 +60,7 @@ pub(super) fn getex(mut call: Call) -> Result {
 pub(super) fn mget(call: Call) -> Result {
     call.out.array(call.args.len());
     for key in call.args {
-        match call.transaction.get(key)?.map(Record::value) {
+        match call.transaction.get_to_copy(key)?.map(Record::value) {
             Some(Value::String(value)) => call.out.bulk(value),
             _ => call.out.nil(),
         }

@@ -102,7 +102,7 @@ fn a_scan_of_costly_keys_takes_more_steps_and_misses_none() {
     };
     let (mut cursor, mut found, mut steps) = (0, 0, 0);
     while steps == 0 || cursor != 0 {
-        (cursor, steps) = (step(10, cursor, &mut found).unwrap(), steps + 1);
+        (cursor, steps) = (step(40, cursor, &mut found).unwrap(), steps + 1);
     }
     assert!(found == 20 && steps >= 5, "{found} keys in {steps} steps");
     assert_eq!(step(1000, 0, &mut found), Err(TooMuchWork));

@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
-use anyhow::{Result, ensure};
-use edkv_lab::{Cluster, Connection};
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Cluster, Connection, Options, Threads};
 use edkv_wire::key_for_shard;
 use edkv_wire::resp::Reply;
 
@@ -103,4 +103,30 @@ fn pipelines_of_heavy_commands_let_every_shard_go_on() -> Result<()> {
         assert!(others? < 4 * PIPELINED, "the other clients waited for the pipelines");
         Ok(())
     })
+}
+
+#[test]
+fn a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each() -> Result<()> {
+    const CROWD: usize = 100;
+    let cluster = start(Options { threads: Threads::Each(1), ..led_by_a0() })?;
+    let (node, hash, counter) = (cluster.node("a0"), key("hash"), key("counter"));
+    let mut client = node.connect()?;
+    client.call(&["HSET", &hash, &"a".repeat(60_000), "1"])?;
+    let mut crowd = (0..CROWD).map(|_| node.connect()).collect::<Result<Vec<_>>>()?;
+    crowd.iter_mut().try_for_each(|member| member.call(&["PING"]).map(drop))?;
+
+    // The node finds them all waiting when it wakes, and the put behind them.
+    node.pause();
+    let heavy = format!("MULTI\r\nHSCAN {hash} 0 MATCH *{}b\r\nINCR {counter}\r\nEXEC\r\n", "a".repeat(50));
+    crowd.iter_mut().try_for_each(|member| member.send_raw(heavy.as_bytes()))?;
+    client.send(&["INCRBY", &counter, "0"])?;
+    node.resume();
+    let ran_first: usize = client.receive()?.as_int().context("the put was refused")?;
+    assert!(ran_first < CROWD / 2, "the put waited for {ran_first} heavy commands");
+
+    for member in &mut crowd {
+        (0..4).try_for_each(|_| member.receive().map(drop))?;
+    }
+    assert_eq!(client.call(&["GET", &counter])?, bulk(&CROWD.to_string()), "each runs exactly once");
+    Ok(())
 }
