@@ -83,7 +83,7 @@ Each page begins where the one before fell short.
 - [Taking turns after an outage](taking-turns-after-an-outage.md): a slow leader must not be the one to hurry.
 - [A thousand nodes at peak](a-thousand-nodes-at-peak.md): a zone's loss that failed its target, a sync traced, and how it scales.
 - [Waiting out a full link](waiting-out-a-full-link.md): leaders that stay and clients that back off. The zone's loss **failed again**.
-- [Bounding the work of a command](bounding-the-work-of-a-command.md): one allowance, locks that replication never waits for, and pacing.
+- [Bounding the work of a command](bounding-the-work-of-a-command.md): one allowance, locks that replication never waits for, and turns for heavy commands.
 
 ## Changing a cluster
 

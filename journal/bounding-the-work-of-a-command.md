@@ -56,28 +56,34 @@ rule removed, the lane in the test had not had its ten turns after a minute.
 
 ## A pipeline of allowed commands kept a client thread
 
-The longest pause of a put to another shard, on a node with two client threads:
+We built three remedies, each on top of the first. The longest pause of a put to another shard, with two client threads:
 
-| Load on one shard | Before | Pipelines yield every 2 to 4 ms | **And slow connections rest** |
-|---|---|---|---|
-| 16 pipelines of `HSCAN` at the limit | 3.45 s | 0.21 s | 0.13 s |
-| 8 pipelines of `EXPIRE` of 4 MB | 1.10 s | 0.04 s | 0.03 s |
-| 8 connections, `DEL` with 800,000 arguments | 0.26 s | 0.23 s | 0.11 s |
+| Load on one shard | Before | Pipelines yield every 2 to 4 ms | Slow connections rest (f3ccec8) | **Heavy commands take turns** |
+|---|---|---|---|---|
+| 16 pipelines of `HSCAN` at the limit | 3.45 s | 0.21 s | 0.13 s | 0.02 s |
+| 8 pipelines of `EXPIRE` of 4 MB | 1.10 s | 0.04 s | 0.03 s | 0.01 s |
+| 8 connections, `DEL` with 800,000 arguments | 0.26 s | 0.23 s | 0.11 s | 0.05 s |
+| 50 clients that connect anew for each `HSCAN` | not run | not run | 0.35 s | 0.02 s |
+| 100 pipelines of commands of about 1 ms | not run | not run | 0.36 s | 0.02 s |
+| 300 connections, one `MGET` of 192 MiB each | not run | not run | 3.35 s | 0.03 s |
 
-Each is one run of 4 s. The middle column is 3719cb4 with `LONG_RUN` made too long to be met, so there is no losing commit.
+Each is one run of a few seconds.
 
-**Our first pacing cost a third more processor at Kestrel's load** (3719cb4). To tell a slow command from a wait for a core, each client
-thread read its own processor time every 0.5 ms. That takes only 0.5 µs, but three nodes used 5.4 to 6.2 cores with the reading and 4.4 to 4.6
-without: each had put a second client thread to work. We suppose that the call lets the kernel preempt a thread in the middle of
-its commands, which then look slow. Now only a connection that has just had a long run is measured. That lets its first slow command
-through, so the last column rose from 0.08, 0.02 and 0.06 s. The nodes use 4.83 and 4.87 cores, against 4.84 before any of this work,
-with a median put of 0.17 to 0.18 ms in both. Those are the two quieter runs of four. The tails were the machine's, and show nothing.
+**Resting lost.** A connection that had just been slow, by its thread's processor time, slept for as long again. We chose that first because it needed
+nothing from the store. But it acts only afterwards, so every member of a crowd ran once, back to back. Torture's `greedy` found that, in one run of
+ten. Its first form (3719cb4) also cost a third more processor at Kestrel's load. Each client thread read its processor time every 0.5 ms, which takes only
+0.5 µs, yet three nodes used 5.4 to 6.2 cores with the reading and 4.4 to 4.6 without. We suppose that the call let the busy kernel preempt a thread in the
+middle of its commands, which then looked slow and brought a second thread to work.
+
+**Turns act beforehand.** A command runs with a thirty-second of the limit. If that is too little it is undone, as a refusal is, and runs again when it has the
+node's one turn. After each turn comes a pause as long. The price is that a heavy command's first half millisecond is done twice, and that all heavy
+commands share half a core. We did not measure what that does to the throughput of values over 700 kB.
 
 The count of work adds 3% to the instructions of the store's own benchmark (12.67 to 13.04 billion, by cachegrind).
 
 ## What is not mended
 
 - Connections that share a thread wait for one command, which may be 20 ms.
-- Rests do not reach a client that connects anew for each heavy command. Fifty such clients paused other shards' puts for 0.35 s.
-  Nor do they reach commands of under 2 ms: 100 pipelines of those gave 0.36 s. Neither cut any shard.
+- A crowd of commands that are just light is an ordinary overload, of about half a millisecond each.
+- A heavy command waits behind all the heavy commands that came first.
 - A lease far shorter than the default can be outlasted by one allowed command.

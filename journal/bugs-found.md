@@ -602,3 +602,9 @@ A scan with a costly pattern, or `HGETALL` of three million fields, held its sha
 every other shard lost its lease too. Now [work is bounded, and they do not wait](bounding-the-work-of-a-command.md).
 
 Found by sending such commands under load. Held by `store::work`, `shard::applying`, the tests in `shard_lock.rs`, and `e2e::heavy_commands`.
+
+## Node: a crowd of heavy commands held up other shards for seconds
+
+A connection rested only after a slow command, so 300 connections with one each ran back to back for 3 s. Now [heavy commands take turns](bounding-the-work-of-a-command.md#a-pipeline-of-allowed-commands-kept-a-client-thread).
+
+Found by torture's `greedy`, in one run of ten. Held by `a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each`.
