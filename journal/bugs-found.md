@@ -608,3 +608,42 @@ Found by sending such commands under load. Held by `store::work`, `shard::applyi
 A connection rested only after a slow command, so 300 connections with one each ran back to back for 3 s. Now [heavy commands take turns](bounding-the-work-of-a-command.md#a-pipeline-of-allowed-commands-kept-a-client-thread).
 
 Found by torture's `greedy`, in one run of ten. Held by `a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each`.
+## Node: a node with no `http` address could not change its addresses
+
+Its announcement left the absent field out, which the binary encoding of frames cannot read back, so the registry dropped every one. Every node of the lab has an `http` address.
+
+Found by following the runbook. Held by `a_node_announces_its_new_addresses_to_peers_whose_files_have_the_old`.
+
+## Node: a start without the volume spoiled intact disks, if most other nodes were up
+
+Two nodes of six, or one whose shards had no other replica, joined on the empty directory and moved their witnesses on. With the volumes mounted again, the shards needed `edkv recover`.
+Now [an empty node waits](when-an-empty-node-may-join.md) while a shard of its own could not rebuild it.
+
+Found by trying an operator's slips. Held by `unmounted_volumes_that_a_shard_cannot_do_without_stay_usable_though_most_nodes_are_up`.
+
+## Storage: a volume that was mounted under a running node was written over
+
+Files were reached by path, so the node deleted the volume's segments as if they were its own. Now every operation checks that the path leads to the directory that was opened, and the node stops if not.
+
+Found by review, and reproduced by swapping directories. Held by `a_volume_that_is_mounted_after_its_node_has_joined_is_not_written_to`.
+
+## Recovery: three ways to leave empty nodes waiting for ever
+
+With three of five nodes wiped, all in one zone, every shard had a quorum but no majority could admit them. They advised `edkv recover`, which found nothing to do. Now it admits them.
+A wiped node that no file lists listened nowhere, so the command could not admit it. Now it listens where any member says that it should.
+And the command looked for empty machines only at the placement's addresses, which cannot change while the registry is down. Now it also tries those of `--addr`.
+
+Found by following the advice. Held by `recover_admits_empty_nodes_that_outnumber_the_rest_though_every_shard_has_a_quorum` and `a_recovery_reaches_empty_machines_at_addresses_that_the_placement_does_not_have`.
+
+## Node: copies of the disks drew a running cluster to themselves
+
+Three copies, started at other addresses, announced those, and the originals announced their own again: 51 placements in 10 s, with clients sent to the copies. No synced key was lost in that run.
+Now a node does not start at a new peer address while it answers at the old.
+
+Found by making a staging cluster from copied disks. Held by `a_copy_of_a_running_node_does_not_start_at_other_addresses`.
+
+## Command line: `edkv status` did not show an order of unknown outcome
+
+And a command whose order was in force exited with 1 if it then lost sight of the cluster. It now exits with 5, which no test holds.
+
+Found by review. Held by `an_order_that_no_majority_confirms_is_unknown_and_shows_as_pending_until_it_is_durable`.

@@ -493,3 +493,22 @@ Each was read by someone who had not made it.
 
 **Not covered:** restoring or recovering a shard while it moves, and nodes that were only written into the cluster file. Those fixes have only our own tests. Nor were the limits on connections, stock Redis libraries, TLS,
 torn writes, clocks that drift, or more than eight servers. On separate machines there were no old disks, moves or recoveries.
+
+## A cluster's identity and life, 2027-01-05
+
+A reader who had not written the code read `edkv init`, joining, settings, addresses, `edkv recover` and the runbook, and then tried slips on real nodes over loopback, on a busy machine.
+
+| Tried | Result |
+|---|---|
+| The runbook's change of address, for a node with no `http` address | **Never took effect** |
+| Volumes not mounted: two nodes of six, and one of three with `replicas = 1` | **Intact disks counted as lost** |
+| A volume mounted after its node had joined | **Its files were deleted** |
+| Three of five nodes wiped, in one zone | **They waited for ever** |
+| Two of three machines lost, and replaced at other addresses; or wiped nodes that use `--join` | **`edkv recover` could not reach them** |
+| Copies of all disks started beside the cluster, during durable puts | **The addresses flapped.** All 503 synced keys were there afterwards |
+| An order in a partition | Exit code 5, but **`edkv status` did not show it** |
+| Two of three disks from an earlier cluster | Nothing changed, but `edkv status` called the live node the stranger. It now says that it cannot tell |
+| Extreme values of six settings | Each could be set back |
+
+The reader mended [each bug](bugs-found.md), so those fixes have had no second reader. Interrupted and simultaneous inits and recoveries were only read, since the simulator and `tests/bootstrap` try each step of those.
+Real mounts were not tried: directories were renamed.

@@ -91,6 +91,9 @@ pub enum Error {
     /// It is no longer part of the cluster.
     #[error("node {0} has been removed from the cluster; to use its machine again, add it under a new id")]
     Removed(String),
+    /// It has new addresses, and another process with its id still answers at the old.
+    #[error("node {0} of this cluster is running at {1}; stop it first, or to copy a cluster use `edkv init --from`")]
+    RunningElsewhere(String, String),
     /// One of its addresses cannot be used.
     #[error("cannot listen on the {0} address {1}: {2}; it must be this machine's and free, or else pass --listen-{0}")]
     Listen(&'static str, String, io::Error),
@@ -191,6 +194,9 @@ async fn identify(options: &Options, placement: &Placement) -> Result<edkv_clust
         placement.unused_in(file).iter().for_each(|line| tracing::warn!("not used: {line}"));
     }
     if let Some(entry) = options.listed_nodes().iter().find(|entry| entry.id == *id) {
+        if entry.peer != me.peer {
+            check_not_running(options, placement, &me).await?;
+        }
         me.take_addresses(entry);
         return Ok(me);
     }
@@ -203,8 +209,19 @@ async fn identify(options: &Options, placement: &Placement) -> Result<edkv_clust
     Ok(me)
 }
 
+/// Fails if the node still answers at the peer address in `me`. This process is then a copy, as of a staging cluster that
+/// was made from snapshots, and would draw the cluster's clients and replicas to itself.
+async fn check_not_running(options: &Options, placement: &Placement, me: &edkv_cluster::Node) -> Result<(), Error> {
+    let (cluster, id, tls) = (Some(&*placement.name), Some(placement.cluster_id), options.security.peer_tls.as_ref());
+    let (answers, _) = Inquirer { node: &me.id, cluster, id, tls }.ask_some([&me.peer], 1).await;
+    match answers.iter().any(|answer| answer.node == me.id) {
+        true => Err(Error::RunningElsewhere(me.id.clone(), me.peer.clone())),
+        false => Ok(()),
+    }
+}
+
 /// A node's ports. It keeps them from before it is sealed, so that nobody finds them closed in between.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Listeners {
     pub(crate) client: Option<Arc<TcpListener>>,
     pub(crate) peer: Option<Arc<TcpListener>>,

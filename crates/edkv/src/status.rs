@@ -41,7 +41,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let pending = survey.pending_recoveries();
         let is_whole = survey.leader(survey.shards).is_some() && shards.iter().all(|shard| shard.is_whole(&survey));
         let has_room = !nodes.iter().any(Node::is_disk_full);
-        let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room && pending.is_empty()) {
+        let is_settled = pending.is_empty() && !survey.has_pending_order();
+        let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room && is_settled) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
             (false, _) => (Exit::Unavailable, "unavailable"),
@@ -60,7 +61,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         parts.extend(args.shards.then(|| shard_table(&shards)));
         parts.extend((!problems.is_empty()).then(|| problems.join("\n")));
         let json =
-            json!({ "cluster": cluster, "cluster_id": survey.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "problems": problems });
+            json!({ "cluster": cluster, "cluster_id": survey.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_order": survey.has_pending_order(), "problems": problems });
         Ok(Report { exit, text: line(parts.join("\n\n")), advice: String::new(), json })
     })
 }

@@ -19,6 +19,8 @@ pub(crate) const MAX_ASKING: usize = 128;
 pub(crate) const NODE_PATIENCE: Duration = Duration::from_secs(2);
 /// NTP keeps clocks far closer than this. The alert `EdkvClockSkew` has the same bound.
 const NOTABLE_SKEW_MS: u64 = 1000;
+/// An order that is still not durable at this age is waiting for more than a flush.
+const PENDING_AFTER_MS: u64 = 1000;
 
 /// What the nodes said, each at a slightly different moment.
 pub(crate) struct Survey {
@@ -124,6 +126,15 @@ impl Survey {
         (0..=self.shards).filter(|&group| self.replicas(group).any(|replica| is_pending(replica.state))).collect()
     }
 
+    /// Whether the registry holds a change that is not known to be durable, and is not about to be.
+    pub(crate) fn has_pending_order(&self) -> bool {
+        let furthest = |index: fn(&ReplicaStatus) -> u64| self.replicas(self.shards).map(|it| index(it.state)).max();
+        match self.leader(self.shards) {
+            Some(leader) => leader.state.window_age_ms > PENDING_AFTER_MS,
+            None => furthest(|it| it.last_index) > furthest(|it| it.commit_index),
+        }
+    }
+
     /// What a replica says is wrong, unless it has not seen that disks are lost, and would say to start running nodes.
     fn remark(&self, replica: &ReplicaStatus) -> Option<String> {
         let is_misled = || !replica.suspects_data_loss && matches!(self.outlook(replica.shard), Outlook::DisksLost);
@@ -143,6 +154,13 @@ impl Survey {
                 outlook => advice(outlook),
             };
             problems.push(format!("Nobody leads the registry, so nodes cannot be added or removed: {advice}"));
+        }
+        if self.has_pending_order() {
+            problems.push(
+                "An order is pending: the registry holds a change that is not known to be durable, and that may take \
+                 effect later. Give the order again to finish it, or the opposite order to cancel it."
+                    .into(),
+            );
         }
         let pending = self.pending_recoveries();
         if !pending.is_empty() {
@@ -246,8 +264,9 @@ impl Node {
     fn disregard_unless_of(&mut self, cluster_id: &str) {
         self.impostor = self.status.as_ref().and_then(|status| match status.cluster_id.as_deref() {
             Some(other) if other != cluster_id => Some(format!(
-                "runs a node of another cluster, whose id is {other} and not {cluster_id}. They exchange nothing. Give \
-                 the node its own data directory back, or move that one away to have it rebuilt."
+                "runs a node of another cluster, whose id is {other} and not {cluster_id}. They exchange nothing. This \
+                 report follows the id that most nodes have, so first check which cluster is the one in use. Then give \
+                 each node of the other its own data directory back, or move that one away to have the node rebuilt."
             )),
             _ => (status.node != self.info.id).then(|| format!("runs node {}. Check the addresses.", status.node)),
         });

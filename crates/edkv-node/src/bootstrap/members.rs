@@ -26,6 +26,8 @@ pub struct Shortfall {
     pub heard: usize,
     /// How many must.
     pub needed: usize,
+    /// The group whose nodes are counted, once the cluster's are enough.
+    pub group: Option<u32>,
 }
 
 /// What a sealed node makes of a caller.
@@ -76,7 +78,8 @@ pub(super) fn agree<'a>(
     let judge = |placement: &'a Placement| {
         let majority = count_other_established(placement, me) / 2 + 1;
         let needed = if known.is_some() { 1 } else { majority.min(ENOUGH_ANSWERS) };
-        (placement, Shortfall { id: placement.cluster_id, heard: count_members(placement, me, answers), needed })
+        let heard = count_members(placement, me, answers);
+        (placement, Shortfall { id: placement.cluster_id, heard, needed, group: None })
     };
     let listing = candidates.filter(|placement| placement.node_named(me).is_some() || placement.has_removed(me));
     match listing.map(judge).max_by_key(|(_, count)| (count.heard >= count.needed, count.heard)) {
@@ -85,10 +88,28 @@ pub(super) fn agree<'a>(
     }
 }
 
+/// A group that the empty node `me` has held, and whose other nodes among `answers` are too few to rebuild it.
+///
+/// That group is down whether or not the node joins. But to join moves the witness on, so if the node's volume is only
+/// unmounted, the disk that could have saved the group would count as lost.
+pub(super) fn find_stranded_group(placement: &Placement, me: &str, answers: &[Answer]) -> Option<Shortfall> {
+    let (number, heard) = (placement.node_named(me)?.number, other_members(placement, me, answers));
+    let mut held =
+        placement.groups().filter(|(_, placed)| placed.is_held_by(number) && !placed.joining.contains(&number));
+    held.find_map(|(group, placed)| {
+        let (heard, needed) = (placed.holders().filter(|it| heard.contains(it)).count(), placed.replicas.len() / 2 + 1);
+        (heard < needed).then_some(Shortfall { id: placement.cluster_id, heard, needed, group: Some(group) })
+    })
+}
+
 fn count_members(placement: &Placement, me: &str, answers: &[Answer]) -> usize {
-    let ours = answers.iter().filter(|answer| answer.placement.cluster_id == placement.cluster_id);
-    let nodes: BTreeSet<&str> = ours.map(|answer| answer.node.as_str()).collect();
-    nodes.into_iter().filter(|&node| node != me && placement.node_named(node).is_some()).count()
+    other_members(placement, me, answers).len()
+}
+
+/// The numbers of those that gave these answers.
+fn other_members(placement: &Placement, me: &str, answers: &[Answer]) -> BTreeSet<u32> {
+    let ours = answers.iter().filter(|answer| answer.placement.cluster_id == placement.cluster_id && answer.node != me);
+    ours.filter_map(|answer| Some(placement.node_named(&answer.node)?.number)).collect()
 }
 
 /// The other members that are known to have had the id: init made them, or a move to them has finished. If nodes that

@@ -12,7 +12,7 @@ use edkv_cluster::{ClusterId, Placement};
 use serde_bytes::ByteBuf;
 
 use super::files::{Identity, load_placement};
-use super::members::agree;
+use super::members::{agree, find_stranded_group};
 use super::{Answer, Error, Request, Shortfall, Stage, Volume, owner};
 use crate::shard::{FirstReplica, create_replicas};
 
@@ -90,7 +90,10 @@ impl Newcomer {
         let stage = self.stage(volume)?;
         match agree(&self.node, stage.cluster_id(), answers) {
             _ if matches!(stage, Stage::Sealed(_)) => Ok(None),
-            Ok(placement) => self.join(volume, stage, Arc::new(placement.clone())).map(|_| None),
+            Ok(placement) => match find_stranded_group(placement, &self.node, answers) {
+                Some(shortfall) if matches!(stage, Stage::Empty { .. }) => Ok(Some(shortfall)),
+                _ => self.join(volume, stage, Arc::new(placement.clone())).map(|_| None),
+            },
             Err(shortfall) => Ok(shortfall),
         }
     }

@@ -36,7 +36,7 @@ pub trait Environment {
     fn elapsed(&self) -> Duration;
     /// A random number.
     fn entropy(&mut self) -> u64;
-    /// Tells the operator what may be lost, and returns whether to go on.
+    /// Tells the operator what may be lost, and returns whether to go on. A plan with no group only admits empty nodes.
     async fn confirm(&mut self, placement: &Placement, plan: &[Planned]) -> bool;
     /// Opens the operator's backup of `shard`.
     fn backup(&mut self, shard: u32) -> Result<Chunks, String>;
@@ -116,7 +116,11 @@ impl<E: Environment> Command<E> {
         if !self.environment.confirm(&self.view.placement, &plan).await {
             return Err(Problem::NotConfirmed);
         }
-        self.admit_empty_nodes().await;
+        let admitted = self.admit_empty_nodes().await;
+        // In a recovery, a node that has not started counts as down.
+        if plan.is_empty() {
+            return admitted;
+        }
         let (registry, shards): (Vec<_>, Vec<_>) = plan.iter().partition(|it| it.group == self.registry());
         let mut begun = self.begin_histories(&registry).await?;
         if !shards.is_empty() {
@@ -227,18 +231,19 @@ impl<E: Environment> Command<E> {
     }
 
     /// Gives the empty nodes the cluster's id, which too few members may be left to do, and waits for them to start.
-    async fn admit_empty_nodes(&mut self) {
+    async fn admit_empty_nodes(&mut self) -> Result<(), Problem> {
         let (empty, placement) = (std::mem::take(&mut self.view.empty), Arc::new(self.view.placement.clone()));
         let join = |(&node, &seen): (&u32, &Stage)| {
             Some((placement.node(node)?.clone(), bootstrap::Request::Join { seen, placement: placement.clone() }))
         };
         self.environment.call_newcomers(empty.iter().filter_map(join).collect()).await;
-        let obstacle =
-            |Self { view, .. }: &Self| empty.keys().any(|it| !view.nodes.contains_key(it)).then_some(Problem::NoAnswer);
-        // Any that has not started counts as down.
-        if !empty.is_empty() {
-            _ = self.look_until(self.patience, obstacle).await;
-        }
+        let obstacle = |Self { view, .. }: &Self| {
+            empty
+                .keys()
+                .find(|it| !view.nodes.contains_key(it))
+                .map(|&it| Problem::NotStarted(view.name(it).to_owned()))
+        };
+        if empty.is_empty() { Ok(()) } else { self.look_until(self.patience, obstacle).await }
     }
 
     async fn await_registry(&mut self, begun: &Recovered) -> Result<(), Problem> {

@@ -72,6 +72,8 @@ pub enum Problem {
     Backup(String),
     /// The operator did not agree.
     NotConfirmed,
+    /// The empty node with this id was sent the cluster's id, and has not started.
+    NotStarted(String),
     /// The group's replicas are no longer as the operator was shown.
     Changed(u32),
     /// The node with this id refused a step for a group, or did not answer.
@@ -113,7 +115,9 @@ impl Options {
         let lost: Vec<u32> = plan.iter().filter(is_lost).map(|planned| planned.group).collect();
         let is_source_used = |it: &Planned| it.source == self.source || it.best.iter().any(|(_, it)| it.recovering);
         if plan.is_empty() {
-            Err(Problem::NothingToRecover)
+            // Too few members may be left to admit the empty nodes, though every group has a quorum without them.
+            let is_admitting = !view.empty.is_empty() && self.source == Source::Replica;
+            if is_admitting { Ok(plan) } else { Err(Problem::NothingToRecover) }
         } else if !lost.is_empty() {
             Err(Problem::NoCopy(lost))
         } else if !plan.iter().any(is_source_used) {

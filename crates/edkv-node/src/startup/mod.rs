@@ -11,14 +11,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_cluster::{ClusterFile, Placement};
+use edkv_cluster::{ClusterFile, NodeEntry, Placement};
 use edkv_log::{Disk, Log, Owner, RealDisk, Recovered, Witness};
 use edkv_secure::PeerTls;
 use edkv_wire::status::NodeStatus;
 use parking_lot::Mutex;
 use rustix::fs::Access;
 use tokio::net::TcpListener;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::bootstrap::{self, Answer, ENOUGH_ANSWERS, Newcomer, Shortfall, Stage, Volume};
@@ -52,6 +52,8 @@ struct Waiting {
     newcomer: Mutex<Newcomer>,
     /// What came of the last round of asking: how near it is to joining, and the first refusal.
     heard: Mutex<(Option<Shortfall>, Option<String>)>,
+    /// Its addresses by some member's word, if no file lists it. `edkv status` and `edkv recover` look for it there.
+    told: watch::Sender<Option<NodeEntry>>,
     /// Rung when a member calls, so that there is a cluster to ask.
     called: Notify,
     /// Rung when a request has sealed the node, and the reply has been sent.
@@ -92,8 +94,8 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
         check_writable(&options.data).map_err(unusable)?;
         listeners.bind(options, options.origin.file().and_then(|file| file.node(&options.node))).await?;
         let (options, directories, newcomer) = (options.clone(), Directories::of(options), newcomer.into());
-        let (heard, called, sealed) = Default::default();
-        Arc::new(Waiting { options, directories, newcomer, heard, called, sealed }).run(listeners).await?;
+        let (heard, told, called, sealed) = Default::default();
+        Arc::new(Waiting { options, directories, newcomer, heard, told, called, sealed }).run(listeners).await?;
     }
     let placement = directories.disk(false).and_then(|disk| bootstrap::load_placement(&*disk)).map_err(unusable)?;
     placement.ok_or_else(|| unusable(io::Error::other("it was emptied while the node was starting")))
@@ -113,20 +115,33 @@ fn check_writable(data: &Path) -> io::Result<()> {
 
 impl Waiting {
     async fn run(self: Arc<Self>, listeners: &Listeners) -> Result<(), Error> {
-        let routes = http::routes(|| false, || "# EOF\n".to_owned());
         let answering = async {
-            tokio::join!(
-                with(&listeners.client, |listener| clients::serve(self.clone(), listener)),
-                with(&listeners.peer, |listener| self.clone().note_calls(listener)),
-                with(&listeners.http, |listener| http::serve(routes, listener)),
-            );
-            std::future::pending().await
+            let mut told = self.told.subscribe();
+            let entry = tokio::select! {
+                () = self.answer_at(listeners) => None,
+                entry = told.wait_for(Option::is_some) => entry.ok().and_then(|entry| entry.clone()),
+            };
+            // Too few have vouched for these addresses, so they are kept only until the node is sealed.
+            let mut more = listeners.clone();
+            more.bind(&self.options, entry.as_ref()).await.unwrap_or_else(|error| tracing::warn!("{error}"));
+            self.answer_at(&more).await;
         };
         tokio::select! {
             () = answering => Ok(()),
             () = self.sealed.notified() => Ok(()),
             joined = self.look_for_members() => joined.map_err(|error| self.options.blame_data(error)),
         }
+    }
+
+    /// Never returns.
+    async fn answer_at(self: &Arc<Self>, listeners: &Listeners) {
+        let routes = http::routes(|| false, || "# EOF\n".to_owned());
+        tokio::join!(
+            with(&listeners.client, |listener| clients::serve(self.clone(), listener)),
+            with(&listeners.peer, |listener| self.clone().note_calls(listener)),
+            with(&listeners.http, |listener| http::serve(routes, listener)),
+        );
+        std::future::pending().await
     }
 
     /// Runs a step of the newcomer's on a thread that may block.
@@ -158,10 +173,15 @@ impl Waiting {
         let (mut pause, mut logged) = (ASK_PAUSE.0, String::new());
         loop {
             let (answers, refusals) = self.ask_around(self.step(|it, volume| it.stage(volume)).await?).await;
+            let latest = answers.iter().map(|answer| &answer.placement).max_by_key(|placement| placement.version);
+            let entry = latest.and_then(|placement| Some(placement.node_named(&self.options.node)?.entry()));
             let (shortfall, stage) =
                 self.step(move |it, volume| Ok((it.hear(volume, &answers)?, it.stage(volume)?))).await?;
             if let Stage::Sealed(_) = stage {
                 return Ok(());
+            }
+            if self.options.listed_nodes().iter().all(|listed| listed.id != self.options.node) {
+                self.told.send_replace(entry);
             }
             *self.heard.lock() = (shortfall, refusals.into_iter().min());
             let reason = self.explain(stage);
@@ -175,7 +195,7 @@ impl Waiting {
         }
     }
 
-    /// Asks some of the addresses that it was given, and then more of the members that those name.
+    /// Asks some of the addresses that it was given, then more of the members that those name, and then its own peers.
     async fn ask_around(&self, stage: Stage) -> (Vec<Answer>, Vec<String>) {
         let Options { origin, node, security, .. } = &self.options;
         let (cluster, tls) = (cluster_name(&self.options), security.peer_tls.as_ref());
@@ -192,7 +212,24 @@ impl Waiting {
         let unheard: BTreeSet<&String> = unheard.map(|other| &other.peer).collect();
         let (more, _) = inquirer.ask_some(unheard, 2 * ENOUGH_ANSWERS.saturating_sub(answers.len())).await;
         answers.extend(more);
+        let peers = self.unheard_peers(&answers);
+        let (more, _) = inquirer.ask_some(&peers, peers.len()).await;
+        answers.extend(more);
         (answers, refusals)
+    }
+
+    /// The addresses of the nodes that share a group with this one, and that have given none of `answers`.
+    fn unheard_peers(&self, answers: &[Answer]) -> BTreeSet<String> {
+        let mut addresses = BTreeSet::new();
+        for Answer { placement, .. } in answers {
+            let peers = placement.node_named(&self.options.node).map(|me| placement.peers_of(me.number));
+            let peers = peers.into_iter().flatten().filter_map(|number| placement.node(number));
+            for peer in peers.filter(|peer| answers.iter().all(|answer| answer.node != peer.id)) {
+                let listed = self.options.origin.file().and_then(|file| file.node(&peer.id));
+                addresses.extend(listed.map(|entry| &entry.peer).into_iter().chain([&peer.peer]).cloned());
+            }
+        }
+        addresses
     }
 
     /// What the node waits for, in words.
@@ -210,7 +247,11 @@ impl Waiting {
             _ => "is empty (is its volume mounted?)",
         };
         let wait = match self.heard.lock().clone() {
-            (Some(Shortfall { id, heard, needed }), _) => format!(
+            (Some(Shortfall { id, heard, needed, group: Some(group) }), _) => format!(
+                "waiting to join cluster {id}, since shard {group} can be rebuilt only from {needed} other replicas, and \
+                 {heard} answer: mount the volume or start them, or if the disks are gone, run `edkv recover`"
+            ),
+            (Some(Shortfall { id, heard, needed, group: None }), _) => format!(
                 "waiting to join cluster {id}, which takes the word of {needed} of its other nodes, and has {heard}: start \
                  more of them, or if their disks are gone too, run `edkv recover`"
             ),

@@ -27,12 +27,25 @@ fn joined(me: &str, answers: &[Answer]) -> Result<Option<u64>, Error> {
 #[test]
 fn an_empty_node_needs_a_majority_of_the_other_members_of_one_cluster() {
     let nodes = ["a0", "a1", "b0", "b1", "c0", "c1"];
-    let (old, live) = (placement(1, &nodes), placement(2, &nodes));
+    // With one shard, b0 and c0 are enough to rebuild a0, so only the majority is in question.
+    let [old, live] =
+        [1, 2].map(|id| Placement { cluster_id: ClusterId(id), ..Placement::founding(&file(1, 3, &nodes)) });
+    assert_eq!(live.peers_of(0), [2, 4]);
     let hear = |of_old, of_live| joined("a0", &[answers(&old, of_old), answers(&live, of_live)].concat()).unwrap();
     assert_eq!(hear(&["c1"], &[]), None);
     assert_eq!(hear(&["c0", "c1"], &["b0", "b1"]), None);
     assert_eq!(hear(&[], &["b0", "b0", "b1", "a0", "z9"]), None);
-    assert_eq!(hear(&["c0", "c1"], &["a1", "b0", "b1"]), Some(2));
+    assert_eq!(hear(&["b1", "c1"], &["b0", "c0"]), None);
+    assert_eq!(hear(&[], &["b0", "b0", "c0", "a0", "z9"]), None);
+    assert_eq!(hear(&["b1", "c1"], &["a1", "b0", "c0"]), Some(2));
+}
+
+#[test]
+fn an_empty_node_waits_while_one_of_its_shards_could_not_rebuild_it() {
+    let placement = placement(1, &["a0", "a1", "b0", "b1", "c0", "c1"]);
+    assert_eq!(placement.peers_of(0), [2, 3, 5]);
+    assert_eq!(joined("a0", &answers(&placement, &["a1", "b0", "b1", "c0"])).unwrap(), None);
+    assert_eq!(joined("a0", &answers(&placement, &["b0", "b1", "c1"])).unwrap(), Some(1));
 }
 
 #[test]

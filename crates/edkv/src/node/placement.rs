@@ -32,12 +32,14 @@ pub(crate) struct PlacementClient {
     addresses: VecDeque<String>,
     /// A placement older than this is not believed.
     version: u64,
+    /// Whether an order of its own is in force. From then on it must not report that it has failed.
+    has_given: bool,
 }
 
 impl PlacementClient {
     pub(crate) fn new(client: Client, patience: Duration) -> Self {
         let addresses = client.nodes().into_iter().map(|node| node.address).collect();
-        Self { client, patience, addresses, version: 0 }
+        Self { client, patience, addresses, version: 0, has_given: false }
     }
 
     /// Gives `order` to the registry's leader until it is durable. Giving it twice does no harm.
@@ -46,7 +48,7 @@ impl PlacementClient {
         while Instant::now() < deadline {
             match self.ask(async |node| node.call(&["ED.PLACE", &order]).await).await {
                 Ok(Reply::Int(version)) => {
-                    self.version = version.unsigned_abs();
+                    (self.version, self.has_given) = (version.unsigned_abs(), true);
                     return Ok(());
                 }
                 Ok(Reply::Error(ErrorReply::Moved { address, .. })) => {
@@ -97,7 +99,16 @@ impl PlacementClient {
             }
             sleep(RETRY_PAUSE).await;
         }
-        Err(Failure::new(Exit::Failed, "no node answers", "Any moves go on, and `edkv node progress` shows them."))
+        Err(match self.has_given {
+            true => Failure::new(
+                Exit::Unknown,
+                "the order is in force, but no node answers, so how far its moves have got is unknown",
+                "They go on, and `edkv node progress` shows them. The opposite order undoes them.",
+            ),
+            false => {
+                Failure::new(Exit::Failed, "no node answers", "Any moves go on, and `edkv node progress` shows them.")
+            }
+        })
     }
 
     /// Refuses new addresses for a node that is running at others: it would announce those again.

@@ -44,7 +44,7 @@ pub(crate) struct Remote {
     /// The client address of any node. Give several, with commas, in case one is down
     #[arg(long, env = "EDKV_ADDR", value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:7000")]
     #[arg(value_parser = address)]
-    addr: Vec<String>,
+    pub(crate) addr: Vec<String>,
     /// How long to wait for a leader or a verdict
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = edkv_cluster::parse_duration)]
     pub(crate) timeout: Duration,

@@ -32,6 +32,10 @@ const WHAT_MAY_BE_LOST: &str = "\
 - Each gets a new history. No receipt from before will be confirmed again, and a sync with no receipt reports a loss.
 - Any other replica of the old history, now or when it returns, saves its keys in its data directory and is rebuilt.";
 
+const ONLY_ADMITTING: &str = "\
+No shard has lost its quorum, and none will change. But some nodes wait with empty disks, and this gives them the cluster's id,
+so that they are rebuilt. If their volumes are only unmounted, mount them instead.";
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// Only these shards, such as 0-7,12 [default: all that have lost their quorum]. The registry goes first if it has too
@@ -67,6 +71,8 @@ struct Shell<'a> {
     began: Instant,
     /// By address, from the last round of requests if that was small.
     connections: BTreeMap<String, Connection>,
+    /// The addresses that the operator gave, by the id of the node there. No other can change while the registry is down.
+    given: BTreeMap<String, String>,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
@@ -84,7 +90,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             (None, false) => Source::Replica,
         };
         let options = Options { shards: args.shards.iter().cloned().flatten().collect(), source };
-        let shell = Shell { args: &args, client, files, began: Instant::now(), connections: BTreeMap::new() };
+        let given = identify(&client, &args.remote.addr, &placement).await;
+        let shell = Shell { args: &args, client, files, began: Instant::now(), connections: BTreeMap::new(), given };
         let command = Command::new(shell, placement, options, args.remote.timeout, args.wait);
         let outcome = match args.cancel {
             true => command.cancel().await.map(|groups| report_cancelled(&groups, registry)),
@@ -92,6 +99,20 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         };
         outcome.map_err(|failure| explain(&failure, registry))
     })
+}
+
+/// Finds which node runs at each of `addresses` that `placement` does not have, unless it is of another cluster.
+async fn identify(client: &Client, addresses: &[String], placement: &Placement) -> BTreeMap<String, String> {
+    let mut found = BTreeMap::new();
+    for address in addresses.iter().filter(|&address| placement.nodes.iter().all(|node| node.client != *address)) {
+        let asking = async { client.connection_to(address).await?.status().await };
+        if let Ok(Ok(status)) = tokio::time::timeout(NODE_PATIENCE, asking).await
+            && status.cluster_id.is_none_or(|id| id == placement.cluster_id.to_string())
+        {
+            found.insert(status.node, address.clone());
+        }
+    }
+    found
 }
 
 /// Reads every byte, so that a damaged backup is found before any shard is touched.
@@ -121,6 +142,7 @@ impl Shell<'_> {
         let (mut open, mut calls) = (std::mem::take(&mut self.connections), JoinSet::new());
         let mut replies = vec![None; requests.len()];
         for (place, (Node { id, client: address, .. }, request)) in requests.into_iter().enumerate() {
+            let address = self.given.get(&id).cloned().unwrap_or(address);
             let (client, turns, open) = (self.client.clone(), turns.clone(), open.remove(&address));
             let patience = self.args.remote.timeout.min(NODE_PATIENCE);
             let request = postcard::to_stdvec(&request).expect("plain data can be written to memory");
@@ -203,6 +225,9 @@ async fn ask(
 
 impl Shell<'_> {
     fn warning(&self, placement: &Placement, plan: &[Planned]) -> String {
+        if plan.is_empty() {
+            return ONLY_ADMITTING.to_owned();
+        }
         let row = |planned: &Planned| {
             let mut doubts: Vec<_> = planned.doubts.iter().map(|(node, why)| format!("{node} ({why})")).collect();
             let mut row = vec![group_names([&planned.group], placement.registry_number())];
@@ -243,7 +268,7 @@ impl Shell<'_> {
 
 fn report_recovered(histories: &recovery::Recovered, registry: u32) -> Report {
     let text = match histories.len() {
-        0 => "The recovery that was pending has finished.".to_owned(),
+        0 => "Every shard has a quorum, and no node waits to join.".to_owned(),
         _ => format!("Recovered: {}. All of it serves again.", group_names(histories.keys(), registry)),
     };
     let histories: BTreeMap<_, _> = histories.iter().map(|(group, it)| (group, format!("{:016x}", it.0))).collect();
@@ -287,7 +312,7 @@ fn describe_problem(problem: &Problem, registry: u32) -> String {
         Problem::RegistryUnsettled => "the registry does not serve, though it has a quorum; check the network".into(),
         Problem::TooFewNodes { group, needed, found } => format!(
             "{} needs {needed} of its nodes running and without a leader, and has {found}. Start a machine with an \
-             empty disk under the id of each node that is gone",
+             empty disk under the id of each node that is gone, and if it has new addresses, add it to --addr",
             name(group)
         ),
         Problem::NoCopy(shards) => format!(
@@ -300,6 +325,7 @@ fn describe_problem(problem: &Problem, registry: u32) -> String {
             .into(),
         Problem::Backup(why) => format!("cannot use the backup: {why}"),
         Problem::NotConfirmed => "that is not the cluster's name".into(),
+        Problem::NotStarted(node) => format!("{node} was sent the cluster's id, and has not started; see its log"),
         Problem::Changed(group) => format!("the replicas of {} are no longer as shown; run this again", name(group)),
         Problem::Step(group, node, None) => format!("{node} did not answer about {}", name(group)),
         Problem::Step(group, node, Some(why)) => format!("{node} refused a step for {}: {why}", name(group)),

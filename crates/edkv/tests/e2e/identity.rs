@@ -1,10 +1,13 @@
 //! A cluster's id keeps an operator's slips with disks and machines from costing synced data.
 
 use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use edkv_cluster::Order;
 use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
+use edkv_node::bootstrap::{Request, Stage};
 use edkv_wire::key_for_shard;
 
 use crate::init::{edkv, is_empty, start_empty, wait_for_status};
@@ -14,6 +17,16 @@ fn replace(cluster: &Cluster, old: &str) -> Result<()> {
     let new = cluster.start_spare(cluster.node(old).zone())?.entry();
     cluster.order(&Order::Replace { old: old.to_owned(), new })?;
     cluster.node(old).wait_for_exit().map(drop)
+}
+
+fn ask_newcomer(node: &Node, request: &Request) -> Result<Stage> {
+    let reply = node.connect()?.call(&["ED.INIT".as_bytes(), node.id().as_bytes(), &postcard::to_stdvec(request)?])?;
+    Ok(postcard::from_bytes(reply.as_bytes().unwrap_or_default())?)
+}
+
+/// Where the data directory of `node` is while its volume is not mounted.
+fn elsewhere(node: &Node) -> PathBuf {
+    node.data_dir().with_extension("unmounted")
 }
 
 #[test]
@@ -61,6 +74,15 @@ fn a_shard_whose_every_disk_is_wiped_stays_down_even_through_an_init() -> Result
     victims.iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
     assert!(edkv(&cluster, &["init"], 0)?.contains("already exists"));
 
+    wait_for_status(&cluster, 6, "can be rebuilt only from 2 other replicas, and 0 answer")?;
+
+    // A recovery of other shards lets them in.
+    for node in &victims {
+        let placement = Arc::new(cluster.placement().clone());
+        let seen = wait_for("the node to listen", || ask_newcomer(node, &Request::Describe))?;
+        ensure!(matches!(seen, Stage::Empty { .. }), "it is {seen}");
+        ask_newcomer(node, &Request::Join { seen, placement })?;
+    }
     for node in victims {
         wait_for("the node to join", || node.placement())?;
         let mut client = node.connect()?;
@@ -123,7 +145,6 @@ fn a_start_with_the_volumes_not_mounted_leaves_the_disks_usable() -> Result<()> 
     router.save(&records)?;
     let marks = router.mark_all()?;
     cluster.stop_all()?;
-    let elsewhere = |node: &Node| node.data_dir().with_extension("unmounted");
     for node in cluster.nodes() {
         fs::rename(node.data_dir(), elsewhere(node))?;
         node.start()?;
@@ -136,6 +157,69 @@ fn a_start_with_the_volumes_not_mounted_leaves_the_disks_usable() -> Result<()> 
     a0.stop()?;
     [a0, b0].iter().try_for_each(|node| fs::rename(elsewhere(node), node.data_dir()))?;
     a0.start()?;
+    router.check(&records)?;
+    router.sync_from(&marks)
+}
+
+#[test]
+fn unmounted_volumes_that_a_shard_cannot_do_without_stay_usable_though_most_nodes_are_up() -> Result<()> {
+    for (replicas, unmounted) in [(3, 2), (1, 1)] {
+        let cluster = start(Options { replicas, nodes_per_zone: 2, ..small() })?;
+        let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+        router.save(&records)?;
+        let (marks, victims) = (router.mark_all()?, cluster.replicas(5).take(unmounted).collect::<Vec<_>>());
+        victims.iter().try_for_each(|node| node.stop())?;
+        for node in &victims {
+            fs::rename(node.data_dir(), elsewhere(node))?;
+            node.start()?;
+            wait_until("it to hear the other nodes", || Ok(node.log().contains("can be rebuilt only from")))?;
+        }
+        victims.iter().try_for_each(|node| fs::rename(elsewhere(node), node.data_dir()))?;
+        cluster.wait_ready()?;
+        router.check(&records)?;
+        router.sync_from(&marks)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_volume_that_is_mounted_after_its_node_has_joined_is_not_written_to() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, records, node) = (Router::new(&cluster), Records::small(0..100), cluster.node("c0"));
+    router.save(&records)?;
+    node.stop()?;
+    fs::rename(node.data_dir(), elsewhere(node))?;
+    node.start()?;
+    cluster.wait_ready()?;
+
+    node.pause();
+    fs::rename(node.data_dir(), node.data_dir().with_extension("hidden"))?;
+    fs::rename(elsewhere(node), node.data_dir())?;
+    node.resume();
+    assert!(!node.wait_for_exit()?.success() && node.log().contains("replaced while it was in use"));
+    node.start()?;
+    cluster.wait_ready()?;
+    router.check(&records)
+}
+
+#[test]
+fn recover_admits_empty_nodes_that_outnumber_the_rest_though_every_shard_has_a_quorum() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 2, ..small() })?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    let zone = [cluster.node("a0"), cluster.add_node("a")?, cluster.add_node("a")?];
+    edkv(&cluster, &["node", "progress", "--timeout=60s"], 0)?;
+    cluster.wait_ready()?;
+    let marks = router.mark_all()?;
+    zone.iter().try_for_each(|node| node.stop())?;
+    zone.iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
+    zone.iter().try_for_each(|node| wait_for("it to listen", || node.status().map(drop)))?;
+    wait_for_status(&cluster, 7, "run `edkv recover`")?;
+
+    assert!(edkv(&cluster, &["recover"], 1)?.contains("none will change"));
+    assert!(zone.iter().all(|node| is_empty(&node.data_dir())));
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    cluster.wait_ready()?;
     router.check(&records)?;
     router.sync_from(&marks)
 }

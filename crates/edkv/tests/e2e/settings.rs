@@ -1,15 +1,16 @@
 //! Settings and addresses have one home, the placement: `edkv config` changes them, and an edited file does not.
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::{Command, Output};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use edkv_cluster::{ClusterFile, NodeEntry, Timing};
-use edkv_lab::{Cluster, Node, Options, wait_for};
+use edkv_lab::{Cluster, Flushes, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
-use crate::support::{EDKV, Records, Router, address, is_refusal, receipt, small, start, wait_until};
+use crate::support::{EDKV, Records, Router, address, complaint, is_refusal, receipt, small, start, wait_until};
 
 /// Runs `edkv LINE` through the node at `address`.
 fn edkv(address: &str, line: &str) -> Result<Output> {
@@ -134,8 +135,13 @@ fn an_edited_file_is_named_in_the_log_and_not_used() -> Result<()> {
     edited.window.entries = 1;
     fs::write(cluster.file_path(), edited.to_toml())?;
 
-    for node in cluster.nodes() {
-        node.restart()?;
+    let (wiped, intact) = (cluster.nodes().iter().take(1), cluster.nodes().iter());
+    for (node, is_wiped) in wiped.map(|node| (node, true)).chain(intact.map(|node| (node, false))) {
+        node.stop()?;
+        if is_wiped {
+            node.wipe_disk()?;
+        }
+        node.start()?;
         cluster.wait_ready()?;
         assert_eq!((node.placement()?, node.status()?.copies), (before.clone(), 3));
         for field in ["`replicas`", "`shards`", "`leader_zones`", "`window.entries`"] {
@@ -174,10 +180,32 @@ fn a_node_announces_its_new_addresses_to_peers_whose_files_have_the_old() -> Res
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     succeed(&address(&cluster, "a0"), "put trip paid --durable")?;
     let moved = cluster.node("c0");
-    let entries = [cluster.node("a0").entry(), cluster.node("b0").entry(), at_addresses_of(cluster.node("c1"), moved)];
-    moved.stop()?;
-    restart_with(&cluster, moved, &entries)?;
-    wait_until_healthy_at(&entries[0])
+    let there = at_addresses_of(cluster.node("c1"), moved);
+    let back_without_http = NodeEntry { http: None, ..at_addresses_of(moved, moved) };
+    for entry in [there, back_without_http] {
+        let entries = [cluster.node("a0").entry(), cluster.node("b0").entry(), entry];
+        moved.stop()?;
+        restart_with(&cluster, moved, &entries)?;
+        wait_until_healthy_at(&entries[0])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_of_a_running_node_does_not_start_at_other_addresses() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let (original, spare, file) = (cluster.node("c0"), cluster.node("c1"), cluster.dir().join("staging.toml"));
+    let nodes = vec![cluster.node("a0").entry(), cluster.node("b0").entry(), at_addresses_of(spare, original)];
+    fs::write(&file, ClusterFile { nodes, ..cluster.file().clone() }.to_toml())?;
+    let mut copy = Command::new(EDKV);
+    copy.args(["serve", "--node", "c0", "--cluster"]).arg(file);
+    copy.arg("--data").arg(spare.data_dir()).arg("--runtime-dir").arg(spare.witness_dir());
+    // The first start seals its directory, so the second is that of a copied disk.
+    for _ in 0..2 {
+        assert!(complaint(&mut copy)?.contains("node c0 of this cluster is running at"));
+    }
+    assert_eq!(cluster.current_placement()?.version, 0);
+    Ok(())
 }
 
 #[test]
@@ -189,4 +217,46 @@ fn a_cluster_survives_every_node_taking_the_addresses_of_another() -> Result<()>
     cluster.stop_all()?;
     nodes.iter().try_for_each(|node| restart_with(&cluster, node, &entries))?;
     wait_until_healthy_at(&entries[0])
+}
+
+#[test]
+fn a_recovery_reaches_empty_machines_at_addresses_that_the_placement_does_not_have() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    b0.kill();
+    succeed(&address(&cluster, "c0"), "put trip paid --durable")?;
+    cluster.kill_all();
+    [a0, b0].iter().try_for_each(|node| node.wipe_disk())?;
+    let entries = [("c0", c0), ("a1", a0), ("b1", b0)].map(|(at, node)| at_addresses_of(cluster.node(at), node));
+    cluster.nodes().iter().try_for_each(|node| restart_with(&cluster, node, &entries))?;
+    entries
+        .iter()
+        .try_for_each(|entry| wait_until("it to listen", || Ok(TcpStream::connect(&entry.client).is_ok())))?;
+
+    succeed(&entries.each_ref().map(|entry| entry.client.as_str()).join(","), "recover --yes")?;
+    wait_until_healthy_at(&entries[0])
+}
+
+#[test]
+fn an_order_that_no_majority_confirms_is_unknown_and_shows_as_pending_until_it_is_durable() -> Result<()> {
+    let cluster = start(small())?;
+    let (a0, followers) = (&address(&cluster, "a0"), [cluster.node("b0"), cluster.node("c0")]);
+    let run = |line: &str| Command::new(EDKV).args(line.split(' ')).args(["--timeout=1s", "--addr", a0]).output();
+    let is_pending = || Ok(String::from_utf8(run("status")?.stdout)?.contains("An order is pending"));
+    followers.iter().try_for_each(|node| node.set_flushes(Flushes::Hung))?;
+    wait_until("the order to show as pending", || {
+        assert_eq!(run("config set window.entries 7")?.status.code(), Some(5));
+        is_pending()
+    })?;
+    assert!(!run("status")?.status.success());
+
+    cluster.kill_all();
+    followers.iter().try_for_each(|node| node.set_flushes(Flushes::Normal))?;
+    cluster.node("a0").start()?;
+    wait_until("the order to show as pending with no leader", is_pending)?;
+    followers.iter().try_for_each(|node| node.start())?;
+    cluster.wait_ready()?;
+    succeed(a0, "config set window.entries 7")?;
+    assert!(!is_pending()?);
+    Ok(())
 }
