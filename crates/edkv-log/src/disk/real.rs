@@ -14,9 +14,14 @@ use super::{Capacity, Disk, File, Lock};
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// A real directory. Its errors say what was being done, and to which path.
+///
+/// If another directory takes its place, as when a volume is mounted late, everything fails. That one's files have the
+/// same names, and would be replaced and deleted.
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
+    /// Held open, so that no other directory can be given its inode.
+    directory: fs::File,
 }
 
 impl RealDisk {
@@ -32,7 +37,8 @@ impl RealDisk {
     /// Uses the directory at `path`, which must be there already.
     pub fn existing(path: impl AsRef<Path>) -> io::Result<RealDisk> {
         let path = path.as_ref();
-        Ok(RealDisk { path: path.canonicalize().map_err(context("find", path))? })
+        let path = path.canonicalize().map_err(context("find", path))?;
+        Ok(RealDisk { directory: fs::File::open(&path).map_err(context("open", &path))?, path })
     }
 
     /// The directory's canonical path.
@@ -40,8 +46,19 @@ impl RealDisk {
         &self.path
     }
 
+    /// The same, unless it no longer leads to the same directory.
+    fn checked_path(&self) -> io::Result<&Path> {
+        let (ours, found) =
+            (self.directory.metadata()?, fs::metadata(&self.path).map_err(context("find", &self.path))?);
+        if (ours.dev(), ours.ino()) != (found.dev(), found.ino()) {
+            let path = self.path.display();
+            return Err(io::Error::other(format!("{path} was mounted, unmounted or replaced while it was in use")));
+        }
+        Ok(&self.path)
+    }
+
     fn open_with(&self, name: &str, options: &OpenOptions) -> io::Result<Box<dyn File>> {
-        let path = self.path.join(name);
+        let path = self.checked_path()?.join(name);
         let file = options.open(&path).map_err(context("open", &path))?;
         Ok(Box::new(RealFile { file, path }))
     }
@@ -50,7 +67,7 @@ impl RealDisk {
 impl Disk for RealDisk {
     /// Locks the directory itself, since a lock file could be deleted from under its holder.
     fn lock(&self) -> io::Result<Option<Lock>> {
-        let directory = fs::File::open(&self.path).map_err(context("open", &self.path))?;
+        let directory = fs::File::open(self.checked_path()?).map_err(context("open", &self.path))?;
         match directory.try_lock() {
             Ok(()) => Ok(Some(Box::new(directory))),
             Err(TryLockError::WouldBlock) => Ok(None),
@@ -59,14 +76,14 @@ impl Disk for RealDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)
+        fs::read_dir(self.checked_path()?)
             .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect())
             .map_err(context("list", &self.path))
     }
 
     #[allow(clippy::useless_conversion, reason = "the widths differ between platforms")]
     fn capacity(&self) -> io::Result<Capacity> {
-        let found = nix::sys::statvfs::statvfs(&self.path).map_err(io::Error::from);
+        let found = nix::sys::statvfs::statvfs(self.checked_path()?).map_err(io::Error::from);
         let found = found.map_err(context("measure", &self.path))?;
         let bytes =
             |blocks| u64::from(blocks).saturating_mul(found.fragment_size().into()).min(Capacity::UNKNOWN.total);
@@ -88,17 +105,17 @@ impl Disk for RealDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let from = self.path.join(from);
+        let from = self.checked_path()?.join(from);
         fs::rename(&from, self.path.join(to)).map_err(context("rename", &from))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.path.join(name);
+        let path = self.checked_path()?.join(name);
         fs::remove_file(&path).map_err(context("delete", &path))
     }
 
     fn sync(&self) -> io::Result<()> {
-        sync_directory(&self.path)
+        sync_directory(self.checked_path()?)
     }
 }
 
