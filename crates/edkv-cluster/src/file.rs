@@ -76,7 +76,6 @@ pub struct NodeEntry {
     /// Where other nodes reach it.
     pub peer: String,
     /// Where it serves `/health`, `/ready` and `/metrics`, if anywhere.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http: Option<String>,
 }
 
