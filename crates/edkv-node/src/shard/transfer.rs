@@ -174,7 +174,8 @@ impl Shard {
         let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
         let has_room = self.budget.may_receive_snapshot || self.store.is_empty();
         // Each transfer is paced by this disk, but one after another would not be, and would queue without limit.
-        let has_flushed = self.part_counts.flushed == self.part_counts.logged;
+        // The last parts of one may overlap the next, since a refusal costs the leader all of its patience.
+        let has_flushed = self.part_counts.logged - self.part_counts.flushed < PARTS_IN_FLIGHT;
         if number == 0 && !is_known && has_room && has_flushed && self.replica.leader() == Some(from) {
             self.expect_parts(now, from, transfer);
         }
