@@ -252,7 +252,7 @@ impl Node {
     /// Whether it is safe to restart another node. A replica that is on its way here counts, and one that has moved
     /// away does not.
     pub(crate) fn is_ready(&self) -> bool {
-        let is_ready = |group| self.with_shard(group, |shard| shard.replica().is_ready(clock::now().time));
+        let is_ready = |group| self.with_shard(group, |shard| shard.is_ready(clock::now()));
         !self.stopping.load(Ordering::Relaxed)
             && self.disk_problem().is_none()
             && self.placement().groups_on(self.me.number).all(|group| is_ready(group) == Some(true))

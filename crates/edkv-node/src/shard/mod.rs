@@ -220,7 +220,7 @@ impl Shard {
             Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
             Letter::Stored { transfer, parts } => self.parts_stored(now, transfer, parts),
             Letter::Leaving => self.let_go(now, from),
-            Letter::Dismissed(dismissal) => self.take_leave(dismissal),
+            Letter::Dismissed(dismissal) => self.take_leave(now, dismissal),
             Letter::HistoryQuery(theirs) => self.answer_history_query(from, theirs),
             Letter::HistoryInfo(info) => self.hear_history(now, from, info),
         }

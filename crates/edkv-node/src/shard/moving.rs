@@ -188,14 +188,15 @@ impl Shard {
         lags.all(|lag| lag <= commit.since(changed_by))
     }
 
-    pub(super) fn take_leave(&mut self, Dismissal { history, commit }: Dismissal) {
+    pub(super) fn take_leave(&mut self, now: Now, Dismissal { history, commit }: Dismissal) {
         let ledger = self.replica.ledger();
         // A letter can be late. To vote again this replica would have had to learn of a later commit: its admission.
         let is_current = ledger.last().index <= commit && self.leading.is_none();
         match ledger.history() {
             _ if !self.is_unwanted() => {}
-            // The shard's members never held this data, so it must be set aside, as a superseded replica's is.
-            Some(own) if own != history => self.close(),
+            // The shard's members never held this data, so it must be set aside. A recovery may still need it.
+            Some(own) if own != history && !self.is_fenced() && !self.is_recovering() => self.supersede(now),
+            Some(own) if own != history => {}
             _ if is_current => self.dismiss(),
             _ => {}
         }

@@ -89,6 +89,7 @@ impl Shard {
         let old_keys = std::mem::replace(&mut self.store, Store::new(self.rng.u64(..)));
         self.output.garbage.push(Box::new((old_keys, self.incoming.take(), self.outgoing.take())));
         (self.instance, self.last_write, self.is_superseded) = (self.rng.u64(..), Default::default(), false);
+        self.restart_steering();
         self.output.log.push(LogEntry::Forget);
         self.store_fence(self.fence);
         self.level_keys(Work::UNLIMITED);

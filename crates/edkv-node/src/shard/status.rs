@@ -48,6 +48,11 @@ impl Shard {
         }
     }
 
+    /// Whether its group could do without another member. The sole voter of a recovery's history is caught up, too.
+    pub fn is_ready(&self, now: Now) -> bool {
+        self.replica.is_ready(now.time) && !self.is_short_handed()
+    }
+
     fn problem(&self, now: Now) -> Option<&'static str> {
         let replica = &self.replica;
         Some(match self.serving(now) {
@@ -83,7 +88,7 @@ impl Shard {
                  every replica agrees: start or reconnect the missing nodes"
             }
             Err(Refusal::NotLeader(Some(_))) => match replica.standing().status {
-                Status::Proved(_) if replica.is_ready(now.time) => return None,
+                Status::Proved(_) if self.is_ready(now) => return None,
                 Status::Empty | Status::Damaged => {
                     "this replica is being rebuilt from its leader; stop no other node yet"
                 }

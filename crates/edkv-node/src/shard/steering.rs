@@ -100,6 +100,13 @@ impl Shard {
         self.is_halted() || is_replaced || (has_waited && (self.replica.may_stop() || self.replica.is_plain_follower()))
     }
 
+    /// Forgets what it knew of a replica that has been replaced by a blank one. A stop that is under way goes on.
+    pub(super) fn restart_steering(&mut self) {
+        let Steering { home, stage, retiring_since, .. } = self.steering;
+        self.steering = Steering { home, retiring_since, ..Steering::default() };
+        self.advance(stage);
+    }
+
     fn advance(&mut self, stage: Stage) {
         if self.steering.stage == Stage::Running {
             // An earlier loss is no fault of this stop's.

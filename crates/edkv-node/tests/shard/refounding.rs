@@ -106,6 +106,19 @@ fn an_abandoned_recovery_does_not_supersede_the_next_whatever_its_generation() {
 }
 
 #[test]
+fn a_replica_that_gives_way_while_its_node_is_stopping_goes_on_stopping() {
+    let mut group = Group::leaderless(&[0, 1, 2], &[]);
+    group.fence(&[0, 1], 100);
+    group.shards[0].retire();
+    assert_eq!(group.shards[0].begin_restore(group.now, Term(100)), Err(StepError::Busy));
+    group.shards[0].give_way(group.now);
+    group.shards[0].begin_restore(group.now, Term(100)).unwrap();
+    group.shards[0].finish_restore(group.now, Term(100), 0).unwrap();
+    group.wait();
+    assert_eq!(group.shards[0].replica().term(), Term(100), "it stood for election");
+}
+
+#[test]
 fn a_new_history_waits_for_three_nodes_of_a_move_but_only_once() {
     let mut group = Group::leaderless(&[0, 2, 3], &[1]);
     group.fence(&[0, 3], 100);

@@ -131,7 +131,7 @@ impl Process {
 
     /// Whether each replica that it should have is proved and has caught up.
     pub(super) fn is_ready(&self) -> bool {
-        let is_ready = |group| self.node.with_shard(group, |shard| shard.replica().is_ready(self.node.time.get()));
+        let is_ready = |group| self.node.with_shard(group, |shard| shard.is_ready(self.node.now()));
         self.node.placement().groups_on(self.node.id.0).all(|group| is_ready(group) == Some(true))
     }
 }

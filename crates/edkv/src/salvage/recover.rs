@@ -239,7 +239,12 @@ impl Shell<'_> {
                     format!("epoch {}, index {}", replica.last_term, replica.last_index),
                 ]),
                 (source, best) => {
-                    row.extend([self.describe(source, planned.group), String::new(), String::new(), String::new()]);
+                    row.extend([
+                        self.describe(placement, source, planned.group),
+                        String::new(),
+                        String::new(),
+                        String::new(),
+                    ]);
                     doubts.extend(best.iter().map(|(node, it)| format!("{node} (HAS {} KEYS)", it.keys)));
                 }
             }
@@ -254,11 +259,12 @@ impl Shell<'_> {
         )
     }
 
-    fn describe(&self, source: Source, group: u32) -> String {
+    fn describe(&self, placement: &Placement, source: Source, group: u32) -> String {
         match (source, self.files.get(&group)) {
-            (Source::Backup, Some((_, Label { cluster, unix_ms, .. }))) => {
+            (Source::Backup, Some((_, Label { cluster, cluster_id, unix_ms, .. }))) => {
                 let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(*unix_ms));
-                format!("the backup of {cluster} made at {made}")
+                let other = if *cluster_id == placement.cluster_id { "" } else { ", OF ANOTHER CLUSTER ID" };
+                format!("the backup of {cluster} made at {made}{other}")
             }
             (Source::Replica, _) => "the latest placement that a node has".into(),
             _ => "nothing: ALL IS LOST".into(),
