@@ -122,6 +122,7 @@ Each page begins where the one before fell short.
 - [Greedy clients in torture](greedy-clients-in-torture.md): no election and bounded memory, but a crowd of slow commands **still holds up a node**.
 - [Simulating the protocol and the node](simulating-the-protocol-and-the-node.md): the design, what it missed at first, and the long runs.
 - [Simulating large values and half-broken machines](simulating-half-broken-machines.md): trials under load, and what they find in the old code.
+- [Simulating a cluster's life](simulating-a-clusters-life.md): the real `init` and `recover` among lost disks and killed commands, and a seeded bug for each rule.
 - [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
 - [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): losses are inferred from reads, and not taken from the store.
 - [Why `slow` failed, and why faults did not bite](why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.

@@ -647,3 +647,41 @@ Found by making a staging cluster from copied disks. Held by `a_copy_of_a_runnin
 And a command whose order was in force exited with 1 if it then lost sight of the cluster. It now exits with 5, which no test holds.
 
 Found by review. Held by `an_order_that_no_majority_confirms_is_unknown_and_shows_as_pending_until_it_is_durable`.
+## Recovery: a restore that had reported failure took effect when a partition healed
+
+The new history was written on one replica, which was cut off, and the command gave up waiting. When the network healed, that history outranked the one that had gone on serving.
+Now [a majority is fenced first](fencing-a-recovery.md), a shard with a quorum is refused, and a run that cannot undo its steps says that it is pending.
+
+Shown on real nodes. Held by `a_recovery_that_is_interrupted_shows_as_pending_and_once_cancelled_never_takes_effect`, and the simulator's rule `failure`.
+
+## Recovery: a replica lifted its own fence too early
+
+A fenced replica that heard a majority report a history lifted its fence, even if that was the very history that it waited for. With several moves piled up, the history still
+lacked voters then, and only a fence admits a replica to such a history. So the recovery never finished. The fence now stays until the history has a leader that can serve.
+
+Found by `edkv-sim cluster`, in two seeds of 1,500, before the fence was first committed. Held by its rule `progress`.
+
+## Recovery: the copies kept to the rate for moves
+
+A recovery adds its members as a move does, so a low `move_rate` slowed it, while the shard served nobody. A rerun then began again from nothing. The rate now applies only to a shard that has its voters.
+
+Found by `edkv-sim cluster`, in three seeds of 2,000. Those seeds also had the bug above, so we do not know that the rate alone would have failed them.
+
+## Recovery: a node said that it was ready while its shard could not serve
+
+The sole voter of a new history is proved, caught up and holds a lease, which was all that `/ready` asked. It now also asks that the history has its voters.
+
+Found by reading. Held by the simulator's rule `status`, and the shortcut `ready-while-recovering`.
+
+## Recovery: a replica that was made blank during a stop stood for election for ever
+
+The new replica had not been told to retire, but the shard still counted itself as closed. So it won a term, gave it up, and won the next, and the stop never ended.
+
+Found by `edkv-sim salvage`, in one seed of 20,000. Held by `a_replica_that_gives_way_while_its_node_is_stopping_goes_on_stopping`.
+
+## Node: a second snapshot that came within a flush of the first cost ten leases
+
+The [bound on queued snapshots](#shard-a-follower-with-a-slow-disk-queued-snapshots-without-limit) had a follower ignore a transfer while any part of an earlier one was unflushed, and the leader learns of that only by running out
+of patience. A recovery changes its roster several times in a few milliseconds, so with a small buffer it needs two snapshots in a row. Now four parts may be unflushed.
+
+Found by `edkv-sim salvage`, in one seed of 10,000. Held by its rule `progress`.

@@ -45,8 +45,8 @@ pub enum Rule {
     Consent,
     /// A command that reports failure, or is cancelled, takes no effect later.
     Failure,
-    /// The status of a group that stays down says that it needs an operator.
-    Advice,
+    /// No leader is ready unless it serves, and the status of a group that stays down says that it needs an operator.
+    Status,
     /// Once the faults end, every member recovers and the group serves.
     Progress,
     /// A stop, a move or a handover loses no acknowledged put while a majority is making progress.

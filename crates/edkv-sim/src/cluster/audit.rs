@@ -13,7 +13,8 @@ use edkv_cluster::{ClusterId, Placement};
 use edkv_node::bootstrap::Outcome;
 use edkv_node::placing::Host;
 use edkv_node::recovery::{Failure, Planned, Source};
-use edkv_node::shard::Wait;
+use edkv_node::shard::{Shard, Wait};
+use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Receipt, shard_of, slot};
 
 use super::commands::{Ending, Record};
@@ -117,7 +118,7 @@ impl Audit {
     }
 }
 
-fn shown_log(replica: &edkv_wire::status::ReplicaStatus) -> (u64, Position) {
+fn shown_log(replica: &ReplicaStatus) -> (u64, Position) {
     let history = replica.history.as_ref().and_then(|it| u64::from_str_radix(it, 16).ok()).expect("it holds something");
     (history, Position { term: Term(replica.last_term), index: Index(replica.last_index) })
 }
@@ -136,7 +137,7 @@ impl Cluster {
         let losses = founders.filter(|it| is_lost(it)).map(|machine| machine.loss = Some(Loss::Evident)).count();
         self.audit = Some(Audit {
             id,
-            may_need_operator: losses > 1,
+            may_need_operator: losses > 1 || self.file.replicas == 1,
             groups: placement.groups().map(|_| Group::default()).collect(),
             placements: BTreeMap::from([(placement.version, Arc::new(placement))]),
             restored,
@@ -180,10 +181,11 @@ impl Cluster {
     pub(super) fn held_by(&self, id: MachineId) -> Vec<Held> {
         let Some((_, node)) = self.members().find(|&(member, _)| member == id) else { return Vec::new() };
         let shards = node.shards.borrow();
-        let held = |(&group, shard): (&u32, &edkv_node::shard::Shard)| {
+        let held = |(&group, shard): (&u32, &Shard)| {
             Some(Held { group, history: shard.replica().ledger().history()?.0, last: shard.replica().last() })
         };
-        shards.iter().filter_map(held).collect()
+        // A log that has never had its voters has no put in it, however long it is.
+        shards.iter().filter(|(_, shard)| !shard.is_recovering()).filter_map(held).collect()
     }
 
     /// The operator has agreed to a plan. It must not pass over a better replica of the history that served last.
@@ -247,13 +249,19 @@ impl Cluster {
 
     /// Looks at every replica, whether or not a client would ask it.
     pub(super) fn watch_histories(&mut self) {
-        let mut replicas = Vec::new();
+        let (mut replicas, mut falsely_ready) = (Vec::new(), None);
         for (id, node) in self.awake() {
             for (&group, shard) in node.shards.borrow().iter() {
-                let history = shard.replica().ledger().history();
-                replicas.extend(history.map(|it| (id, group, it.0, shard.serving(node.now()).is_ok())));
+                let (history, is_serving) = (shard.replica().ledger().history(), shard.serving(node.now()).is_ok());
+                replicas.extend(history.map(|history| (id, group, history.0, is_serving)));
+                if !is_serving && shard.replica().leading().is_some() && shard.is_ready(node.now()) {
+                    falsely_ready = Some((&self.machines[id].name, group));
+                }
             }
         }
+        let says =
+            falsely_ready.map(|(name, group)| format!("{name} leads group {group} and is ready, but does not serve"));
+        says.into_iter().for_each(|says| self.violations.report(Rule::Status, || says));
         for &(id, group, history, is_serving) in &replicas {
             let Some(audit) = &mut self.audit else { return };
             if audit.groups[group as usize].begun.insert(history) {

@@ -3,7 +3,11 @@
 //! Any number of disks may be lost in ways that show. Only a loss that a node cannot see is rationed, as the promises
 //! ration it: it is the only loss until it has been made good.
 
+use std::time::Duration;
+
+use ed_raft::Time;
 use edkv_log::MemDisk;
+use edkv_node::placing::Host;
 use fastrand::Rng;
 
 use super::machine::State;
@@ -13,6 +17,7 @@ use crate::dice::Dice;
 
 /// The longest that a machine stays down, paused or cut off, in leases.
 const LONGEST_FAULT: u32 = 16;
+const LONGEST_ABSENCE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -102,7 +107,7 @@ impl Cluster {
         self.rng.u32(..self.machines.len() as u32) as usize
     }
 
-    fn end_of_fault(&mut self) -> ed_raft::Time {
+    fn end_of_fault(&mut self) -> Time {
         self.now + self.rng.scaled(self.file.timing.lease * LONGEST_FAULT, 6)
     }
 
@@ -122,6 +127,10 @@ impl Cluster {
             }
             Fault::Relocation => {
                 machine.disks.tmpfs.swap(&machine.disks.other_host);
+                if machine.loss.is_some() {
+                    // The host that it leaves may have the lost disk's witness, which would show that loss again.
+                    machine.disks.other_host.take();
+                }
                 Count::Relocations
             }
             Fault::Unmount if machine.unmounted.is_none() => {
@@ -160,8 +169,14 @@ impl Cluster {
         let (group, share) = (self.rng.u32(..=latest.registry_number()), self.rng.pick(&[50, 70, 100]));
         self.tally.count(Count::Disasters);
         for id in latest.holders(group).filter_map(|node| self.machine_named(&node.id)).collect::<Vec<_>>() {
-            let fault = if self.rng.percent(share) { Fault::EmptyDisk } else { Fault::Crash };
-            self.inflict(fault, id);
+            if self.rng.percent(share) {
+                self.inflict(Fault::EmptyDisk, id);
+            } else if self.rng.bool() {
+                // It knows what the others have forgotten, and is away for long enough to miss a recovery.
+                let until = self.now + self.rng.up_to(LONGEST_ABSENCE);
+                self.trace(format_args!("FAULT absence of {} for {:?}", self.machines[id].name, until - self.now));
+                self.kill(id).idle_until = until;
+            }
         }
     }
 
@@ -201,7 +216,7 @@ impl Cluster {
     pub(super) fn mount(&mut self, id: MachineId) {
         let Some((data, _)) = self.machines[id].unmounted.take() else { return };
         self.trace(format_args!("{} gets its volume back", self.machines[id].name));
-        if self.machines[id].disks.data.files().is_empty() {
+        if self.machines[id].disks.placement().is_none() {
             self.kill(id).disks.data = data;
         } else if self.node(id).is_some() {
             self.swap_beside_the_witness(id, data);
@@ -230,7 +245,7 @@ impl Cluster {
         }
         let (cluster, data) = self.machines[id].old_disks.remove(self.rng.u32(..copies) as usize);
         let is_ours = self.audit.as_ref().is_some_and(|audit| audit.id == cluster);
-        let is_hidden = is_ours && is_only_loss && self.rng.bool();
+        let is_hidden = is_ours && is_only_loss && self.file.replicas > 1 && self.rng.bool();
         if is_ours && running != cluster && !is_hidden {
             return;
         }
@@ -248,10 +263,10 @@ impl Cluster {
         self.machines.iter().any(|machine| machine.loss.is_some() || machine.unmounted.is_some())
     }
 
-    /// One lost disk never calls for an operator. A second may, if the first has not been made good.
+    /// One lost disk never calls for an operator, unless it had the only copy. A second may, if the first has not been made good.
     pub(super) fn note_loss(&mut self, id: MachineId, loss: Loss) {
         let is_second = self.machines.iter().enumerate().any(|(other, it)| other != id && it.loss.is_some());
-        self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= is_second);
+        self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= is_second || self.file.replicas == 1);
         self.machines[id].loss = self.machines[id].loss.max(Some(loss));
     }
 
@@ -263,7 +278,7 @@ impl Cluster {
         for machine in self.machines.iter_mut().filter(|_| is_current) {
             let is_whole = match &machine.state {
                 State::Running(process) if latest.node_named(&machine.name).is_some() => {
-                    process.is_ready() && edkv_node::placing::Host::placement(&process.node) == latest
+                    process.is_ready() && process.node.placement() == latest
                 }
                 _ => latest.has_removed(&machine.name),
             };

@@ -8,18 +8,20 @@ use std::collections::BTreeSet;
 
 use super::machine::Machine;
 use super::process::Node;
-use super::{Cluster, MachineId};
+use super::{Cluster, MachineId, TICK};
 use crate::Rule;
 
 /// How many ticks the cluster has to come to rest.
 const HEALING_TICKS: u32 = 6_000;
-/// The operator looks this often. By the first look, every fault has run its course.
+/// The operator looks this often. By the first look, every fault is over.
 const LOOK_EVERY: u32 = 400;
 
 impl Cluster {
     pub(super) fn heal(&mut self) {
         self.trace(format_args!("the faults are over"));
         (self.is_healed, self.order) = (true, Some(Order::Pace(2)));
+        let soon = self.now + TICK * (LOOK_EVERY - 1);
+        self.machines.iter_mut().for_each(|machine| machine.idle_until = machine.idle_until.min(soon));
         for tick in 1..=HEALING_TICKS {
             if tick % LOOK_EVERY == 0 && self.runs.is_empty() {
                 self.mend();
@@ -35,7 +37,7 @@ impl Cluster {
         for group in 0..groups {
             let (outlook, is_served) = (self.outlook(group), self.leader(group).is_some());
             self.statuses(group).iter().for_each(|status| self.trace(format_args!("{status:?}")));
-            self.violations.require(is_served || outlook.is_stuck(), Rule::Advice, || {
+            self.violations.require(is_served || outlook.is_stuck(), Rule::Status, || {
                 format!("group {group} has long been down, but its outlook is {outlook:?}")
             });
         }

@@ -89,7 +89,7 @@ fn entry(zone: &str, serial: usize) -> NodeEntry {
 
 impl Cluster {
     fn new(mut rng: Rng, is_traced: bool) -> Self {
-        let replicas = rng.pick(&[3, 3, 5]);
+        let replicas = rng.pick(&[3, 3, 3, 3, 3, 3, 5, 5, 5, 1]);
         let zones = &operator::ZONES[..replicas + usize::from(rng.percent(30))];
         let places = zones.iter().flat_map(|zone| vec![zone; rng.pick(&[1, 1, 2, 3])]);
         let file = ClusterFile {

@@ -76,7 +76,13 @@ impl Cluster {
 
     pub(super) fn gossip(&mut self, from: MachineId, placement: &Placement) {
         let Some(me) = self.node(from).map(Host::id) else { return };
-        for to in neighbours(placement, me) {
+        // As a node does, it passes over the next in line while that cannot be reached.
+        let (before, after): (Vec<_>, Vec<_>) = placement.nodes.iter().partition(|node| node.number <= me.0);
+        let reachable: Vec<_> = self.reachable_from(from).map(|(id, _)| &self.machines[id].name).collect();
+        let next = after.into_iter().chain(before).find(|node| reachable.contains(&&node.id));
+        let mut listeners = neighbours(placement, me);
+        listeners.extend(next.map(|node| NodeId(node.number)));
+        for to in listeners {
             self.send(from, to, |briefing, sender| Frame::News(briefing.next(sender)));
         }
     }

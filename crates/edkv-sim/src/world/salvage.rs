@@ -119,6 +119,12 @@ impl World<Node> {
             asked.retain(|id| !newly.contains(id));
             fenced.extend(newly);
             if fenced.len() >= majority && (asked.is_empty() || !self.is_healed) {
+                // Often the others stay out of touch until well after the new history serves.
+                for absent in machines.clone().filter(|id| !fenced.contains(id)).collect::<Vec<_>>() {
+                    if self.unlucky(50) {
+                        self.cut_off(absent, lease * 30);
+                    }
+                }
                 return Some(Fenced { generation, history, source: self.io.rng.pick(&fenced) });
             }
             self.run_for(lease / 4);
@@ -130,6 +136,14 @@ impl World<Node> {
             machines.for_each(|id| _ = self.operate(id, |shard, now| shard.lift_fence(now, generation).ok()));
         }
         None
+    }
+
+    fn cut_off(&mut self, id: NodeId, span: Duration) {
+        let until = self.agenda.now + span;
+        for other in self.scenario.machines() {
+            self.link(id, other).cut_until = until;
+            self.link(other, id).cut_until = until;
+        }
     }
 
     /// Time passes between the steps, so a crash may interrupt it.
