@@ -8,10 +8,10 @@ host, port, *secrets = sys.argv[1:]
 redis = connect(host, int(port), *secrets)
 
 
-def read_aloud(key):
+def read_aloud(key, *others):
     value = "nothing"
     try:
-        return (value := redis.get(key))
+        return (value := redis.mget(key, *others)[0] if others else redis.get(key))
     finally:
         print("read", value, flush=True)
 
@@ -29,7 +29,7 @@ def obey(order, key, *rest):
         case "count":
             return redis.pipeline(transaction=True).hincrby(key, "n", 1).expire(key, 600).execute()[0]
         case "bill":
-            return "charged " + durably(redis, key, lambda: read_aloud(key))
+            return "charged " + durably(redis, key, lambda: read_aloud(key, *rest))
         case "find":
             return len(set(redis.scan_iter(key)))
         case "owner":

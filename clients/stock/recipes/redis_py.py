@@ -16,15 +16,21 @@ def connect(host, port, password=None, ca_file=None):
 
 def durably(redis, key, read):
     """What `read` returns, once no failover can erase it. It may read any keys that share a slot with `key`."""
-    deadline = time.monotonic() + 30
+    deadline, failed_reads = time.monotonic() + 30, 0
     while True:
         try:
             mark = redis.execute_command("ED.MARK", key)
+            failed_reads += 1
             value = read()
+            failed_reads = 0
             redis.execute_command("ED.SYNC", key, mark)
             return value
         except (exceptions.ResponseError, *NO_REPLY) as error:
-            # After a loss or without a verdict, forget the value and start again.
-            if not (isinstance(error, NO_REPLY) or error.status_code in MAY_PASS) or time.monotonic() > deadline:
+            # After a loss or without a verdict, forget the value and start again. An error that is no reply may be a
+            # broken connection, but if `read` fails twice running while marks succeed, the error is its own.
+            is_reply = isinstance(error, exceptions.ResponseError)
+            if not (error.status_code in MAY_PASS if is_reply else failed_reads < 2) or time.monotonic() > deadline:
                 raise
+            if is_reply:
+                failed_reads = 0
             time.sleep(0.05)

@@ -7,6 +7,7 @@
 //! | `set key value` | the library's own `set` |
 //! | `count key` | adds 1 to a hash's field, in a `MULTI` |
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
+//! | `bill key other` | redis-py only: the same, with an `MGET` of both keys |
 //! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
 //! | `owner key` | redis-py only: the nodes that `CLUSTER SHARDS` gives for the key |
 //! | anything else | sends it as a command |
@@ -96,6 +97,17 @@ fn no_recipe_repeats_a_read_that_cannot_succeed() -> Result<()> {
         ensure!(said.starts_with("error") && said.contains("WRONGTYPE"), "{name} went on with {said:?}");
         Ok(())
     })
+}
+
+/// redis-py refuses keys of two slots by itself, with the exception that it also raises when no node can be reached.
+#[test]
+fn the_redis_py_recipe_gives_up_a_read_that_the_library_refuses() -> Result<()> {
+    let cluster = start(small())?;
+    let mut puppet = Puppet::redis_py(&cluster)?;
+    puppet.expect("bill trip:1 trip:2", "read nothing")?;
+    let said = [puppet.hear()?, puppet.hear()?];
+    ensure!(said[0] == "read nothing" && said[1].starts_with("error") && said[1].contains("slot"), "{said:?}");
+    Ok(())
 }
 
 /// The other two libraries have no such option.
