@@ -685,3 +685,30 @@ The [bound on queued snapshots](#shard-a-follower-with-a-slow-disk-queued-snapsh
 of patience. A recovery changes its roster several times in a few milliseconds, so with a small buffer it needs two snapshots in a row. Now four parts may be unflushed.
 
 Found by `edkv-sim salvage`, in one seed of 10,000. Held by its rule `progress`.
+## Memory: the waits of closed connections were charged to nobody
+
+A shard kept the waker of each sync, and of each held command, until its verdict or its timeout, which the client chooses. While a shard could not commit, a client that sent
+syncs with a long timeout and reconnected grew the node without bound: by 245 MB in 25 s. Now a session takes its wakers back when it ends.
+
+Found by a reader who had not written the code. Held by `the_waits_of_a_connection_end_with_it`.
+
+## Memory: every refusal ranked every connection
+
+With the clients' share used up, each request for memory looked at all connections, under one lock. 3,000 connections that each sent 200 `GET`s and read nothing kept the client thread
+at that for over 30 s, and no new connection got an answer. The first guess had been the kernel's buffers; a profile showed otherwise. Now one ranking serves for 2 µs for each connection in it. In the same
+attack, on a busy machine, a bystander waited 0.7 s at most, and 4 of its 724 commands were refused or lost their connection.
+
+Found by the same reader. Held by `many_refusals_share_one_ranking`.
+
+## Memory: the wrong connection was taken for the greediest
+
+A connection that had been idle asked for its reply with its idle time still counted, so it was refused before those that held the share. And a `PING` counted as progress for a connection that kept
+a large name or transaction. Beside 400 of those, a client with values of 200 KB had no command served. Now a request is progress before it runs, unless its connection keeps memory between requests.
+
+Found by the same reader. Held by `connections_that_keep_memory_make_way_even_if_they_look_busy`.
+
+## Recipes: redis-py repeated for 30 s a read that the library itself refuses
+
+For keys of two slots it raises the same exception as when no node can be reached. Like those for Node, the recipe now gives up when the read fails twice running while marks succeed.
+
+Found by the same reader. Held by `the_redis_py_recipe_gives_up_a_read_that_the_library_refuses`.

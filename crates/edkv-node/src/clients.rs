@@ -175,7 +175,7 @@ impl<'a> Connection<'a> {
                 count => self.session.sent(count),
             }
             if !self.session.unsent().is_empty() {
-                self.account.note_progress(clock::now().time);
+                self.session.note_progress(clock::now().time);
             }
         }
         Pin::new(&mut self.stream).poll_flush(cx)

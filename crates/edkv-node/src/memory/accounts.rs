@@ -29,6 +29,9 @@ const TLS_BYTES: u64 = 16 << 10;
 const STALLS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
 /// When there is room for no more connections, one that has done nothing for this long gives its place to a new one.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// Connections are ranked anew only after this long for each of them. Thousands of connections that are each refused
+/// hundreds of times would otherwise keep a thread ranking for minutes.
+const RANKING_LASTS: Duration = Duration::from_micros(2);
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -44,6 +47,11 @@ struct Open {
     next_id: u64,
     /// The part of the total that no eviction can free.
     base_bytes: u64,
+    /// The part that evicted connections are about to free.
+    evicted_bytes: u64,
+    /// The greed and the id of each connection that could be evicted, greediest last, and until when that holds.
+    ranking: Vec<(u128, u64)>,
+    ranked_until: Time,
 }
 
 /// What other threads see of one connection.
@@ -52,7 +60,8 @@ struct Charge {
     bytes: AtomicU64,
     progressed_at: AtomicU64,
     holds_snapshot: AtomicBool,
-    is_evicted: AtomicBool,
+    /// Its part of [`Open::evicted_bytes`]. It is never 0 while the connection is evicted.
+    evicted_bytes: AtomicU64,
     is_displaced: AtomicBool,
     task: Mutex<Waker>,
 }
@@ -83,6 +92,34 @@ impl Open {
             |charge: &&Arc<Charge>| charge.stall(now) >= IDLE_AFTER && !charge.is_displaced.swap(true, Relaxed);
         self.charges.values().rev().find(is_idle).inspect(|charge| charge.task.lock().wake_by_ref()).is_some()
     }
+
+    /// Evicts connections that hold `bytes` between them. If too few are greedier than `asker`, it evicts none.
+    fn evict_greediest(&mut self, bytes: u64, asker: Option<&Charge>, now: Time) -> bool {
+        if now >= self.ranked_until {
+            let greeds = self.charges.iter().map(|(&id, charge)| (charge.greed(now), id));
+            self.ranking = greeds.filter(|&(greed, _)| greed > 0).collect();
+            self.ranking.sort_unstable();
+            self.ranked_until = now + RANKING_LASTS * self.charges.len() as u32;
+        }
+        let (asker_greed, mut found, mut kept) = (asker.map(|asker| asker.greed(now)), 0, self.ranking.len());
+        while found < bytes && kept > 0 && Some(self.ranking[kept - 1].0) > asker_greed {
+            kept -= 1;
+            found += self.victim(self.ranking[kept].1, asker).map_or(0, |victim| victim.bytes.load(Relaxed));
+        }
+        if found < bytes && asker.is_some() {
+            return false;
+        }
+        for (_, id) in self.ranking.split_off(kept) {
+            self.evicted_bytes += self.victim(id, asker).map_or(0, Charge::evict);
+        }
+        true
+    }
+
+    /// The connection, if it is still there to be evicted for `asker`.
+    fn victim(&self, id: u64, asker: Option<&Charge>) -> Option<&Charge> {
+        let charge = &**self.charges.get(&id)?;
+        (!charge.is_evicted() && !asker.is_some_and(|asker| std::ptr::eq(asker, charge))).then_some(charge)
+    }
 }
 
 impl Charge {
@@ -94,10 +131,16 @@ impl Charge {
         u128::from(self.bytes.load(Relaxed)) * self.stall(now).clamp(STALLS.0, STALLS.1).as_millis()
     }
 
-    fn evict(&self) {
-        if !self.is_evicted.swap(true, Relaxed) {
-            self.task.lock().wake_by_ref();
-        }
+    fn is_evicted(&self) -> bool {
+        self.evicted_bytes.load(Relaxed) > 0
+    }
+
+    /// Returns what to add to [`Open::evicted_bytes`].
+    fn evict(&self) -> u64 {
+        let bytes = self.bytes.load(Relaxed).max(1);
+        self.evicted_bytes.store(bytes, Relaxed);
+        self.task.lock().wake_by_ref();
+        bytes
     }
 }
 
@@ -106,8 +149,9 @@ impl Memory {
     pub(super) fn review_accounts(&self) {
         self.make_room(None);
         if self.budget().snapshot.is_some() {
-            let open = self.accounts.open.lock();
-            open.charges.values().filter(|it| it.holds_snapshot.load(Relaxed)).for_each(|it| it.evict());
+            let open = &mut *self.accounts.open.lock();
+            let backups = open.charges.values().filter(|it| it.holds_snapshot.load(Relaxed) && !it.is_evicted());
+            open.evicted_bytes += backups.map(|backup| backup.evict()).sum::<u64>();
         }
     }
 
@@ -116,32 +160,16 @@ impl Memory {
     }
 
     /// Evicts the greediest connections until the others fit. Returns false if `asker` cannot keep what it is charged.
-    fn make_room(&self, asker: Option<&Arc<Charge>>) -> bool {
+    fn make_room(&self, asker: Option<&Charge>) -> bool {
         let limit = self.limit_for_clients();
         if self.accounts.total() <= limit {
             return true;
         }
-        let (open, now) = (self.accounts.open.lock(), clock::now().time);
-        let is_asker = |charge: &Arc<Charge>| asker.is_some_and(|asker| Arc::ptr_eq(asker, charge));
-        let (mut staying, mut candidates) = (open.base_bytes, std::collections::BinaryHeap::new());
-        for (&id, charge) in &open.charges {
-            let bytes = charge.bytes.load(Relaxed);
-            if bytes > 0 && (is_asker(charge) || !charge.is_evicted.load(Relaxed)) {
-                staying += bytes;
-                candidates.push((charge.greed(now), bytes, id));
-            }
-        }
-        let mut victims = Vec::new();
-        while staying > limit
-            && let Some((_, bytes, id)) = candidates.pop()
-        {
-            staying -= bytes;
-            victims.push(&open.charges[&id]);
-        }
-        if victims.iter().any(|victim| is_asker(victim)) {
+        let (mut open, now) = (self.accounts.open.lock(), clock::now().time);
+        let excess = self.accounts.total().saturating_sub(limit + open.evicted_bytes);
+        if excess > 0 && !open.evict_greediest(excess, asker, now) {
             return false;
         }
-        victims.into_iter().for_each(|victim| victim.evict());
         // An evicted connection frees nothing until its thread gets to it, so only so much is lent against that.
         self.accounts.total() <= limit + self.shares().clients / 2
     }
@@ -161,7 +189,7 @@ impl Account {
             bytes: AtomicU64::new(0),
             progressed_at: AtomicU64::new(clock::now().time.0),
             holds_snapshot: AtomicBool::new(false),
-            is_evicted: AtomicBool::new(false),
+            evicted_bytes: AtomicU64::new(0),
             is_displaced: AtomicBool::new(false),
             task: Mutex::new(Waker::noop().clone()),
         });
@@ -177,9 +205,17 @@ impl Account {
         *self.charge.task.lock() = task;
     }
 
-    /// Notes that the client has begun or finished a request, or has taken some of a reply.
-    pub(crate) fn note_progress(&self, now: Time) {
-        self.charge.progressed_at.store(now.0, Relaxed);
+    /// Notes that the client has begun or finished a request, or has taken some of a reply. That is no progress if it
+    /// keeps more than a little from one request to the next, as `kept_bytes`: a `PING` brings the end of those no nearer.
+    pub(crate) fn note_progress(&self, now: Time, kept_bytes: usize) {
+        if kept_bytes as u64 <= INCLUDED_BYTES {
+            self.charge.progressed_at.store(now.0, Relaxed);
+        }
+    }
+
+    /// Tells this connection from every other that the node has had.
+    pub(crate) fn id(&self) -> u64 {
+        self.id
     }
 
     /// Whether a new connection has been given this one's place. Close it, once it waits for no verdict.
@@ -201,13 +237,13 @@ impl Account {
         }
         self.charge.holds_snapshot.store(holds_snapshot, Relaxed);
         let fits = bytes <= before || self.memory.make_room(Some(&self.charge));
-        fits && !self.charge.is_evicted.load(Relaxed)
+        fits && !self.charge.is_evicted()
     }
 
     /// Like [`Self::report`], once a connection that could not keep its memory has given back what it can. If the answer
     /// is no again, close it.
     pub(crate) fn appeal(&self, bytes: usize, holds_snapshot: bool) -> bool {
-        self.charge.is_evicted.store(false, Relaxed);
+        self.end_eviction(&mut self.memory.accounts.open.lock());
         self.report(bytes, holds_snapshot);
         let fits = self.charge.bytes.load(Relaxed) == 0 || self.memory.make_room(Some(&self.charge));
         fits && !(holds_snapshot && self.memory.budget().snapshot.is_some())
@@ -216,6 +252,10 @@ impl Account {
     /// Notes that the connection is being closed for want of memory.
     pub(crate) fn count_as_dropped(&self) {
         self.memory.accounts.dropped.fetch_add(1, Relaxed);
+    }
+
+    fn end_eviction(&self, open: &mut Open) {
+        open.evicted_bytes -= self.charge.evicted_bytes.swap(0, Relaxed);
     }
 
     fn add(&self, bytes: u64) {
@@ -245,6 +285,7 @@ impl Drop for Account {
     fn drop(&mut self) {
         let mut open = self.memory.accounts.open.lock();
         open.charges.remove(&self.id);
+        self.end_eviction(&mut open);
         open.base_bytes -= self.base_bytes;
         self.memory.accounts.total.fetch_sub(self.base_bytes + self.charge.bytes.load(Relaxed), Relaxed);
     }
@@ -268,7 +309,7 @@ mod tests {
 
     /// Progress that stays recent, however slowly the test runs.
     fn keep_busy(accounts: &[&Arc<Account>]) {
-        accounts.iter().for_each(|account| account.note_progress(Time::NEVER));
+        accounts.iter().for_each(|account| account.note_progress(Time::NEVER, 0));
     }
 
     #[test]
@@ -290,5 +331,19 @@ mod tests {
         assert!(busy.grant(20 * MIB));
         assert!(!stalled.report(10 * MIB, false));
         assert!(stalled.appeal(0, false), "an idle connection only loses its buffers");
+    }
+
+    #[test]
+    fn many_refusals_share_one_ranking() {
+        let accounts = accounts::<1000>();
+        keep_busy(&accounts.each_ref());
+        let (mut open, start) = (accounts[0].memory.accounts.open.lock(), clock::now().time);
+        accounts[0].add(MIB as u64);
+        let mut rankings = std::collections::BTreeSet::new();
+        for micros in 0..1000 {
+            assert!(!open.evict_greediest(1, Some(&accounts[0].charge), start + Duration::from_micros(micros)));
+            rankings.insert(open.ranked_until);
+        }
+        assert_eq!(rankings.len(), 1);
     }
 }

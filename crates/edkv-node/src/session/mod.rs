@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use ed_raft::Time;
 use edkv_store::{TooMuchWork, Work};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Limits, RequestParser, Writer};
@@ -67,6 +68,8 @@ pub(crate) struct Session<'a> {
     batch: Batch,
     hold: Duration,
     is_held: bool,
+    /// The shard that last held a command.
+    held_by: Option<u32>,
     /// The held command waits for nothing but the other connections of its thread.
     is_yielding: bool,
     /// The held command is heavy, and needs a [turn](crate::pacing).
@@ -119,6 +122,7 @@ impl<'a> Session<'a> {
             batch: Batch::default(),
             hold: DEFAULT_HOLD,
             is_held: false,
+            held_by: None,
             is_yielding: false,
             needs_turn: false,
             has_turn: false,
@@ -151,7 +155,10 @@ impl<'a> Session<'a> {
         self.replies.limit_to_part_of(self.account.free_bytes());
 
         let (mut parser, mut consumed, mut seen) = (self.parser.take().unwrap_or_default(), 0, 0);
-        let is_new_request = parser.is_between_requests();
+        // Before the request runs, or a connection that has been idle would ask for its reply as the greediest of all.
+        if parser.is_between_requests() {
+            self.note_progress(self.now.time);
+        }
         let mut began = None;
         while self.wants_input() {
             match parser.parse(&input[consumed..]) {
@@ -182,8 +189,8 @@ impl<'a> Session<'a> {
             }
         }
         self.parser = Some(parser);
-        if consumed > 0 || is_new_request {
-            self.account.note_progress(self.now.time);
+        if consumed > 0 {
+            self.note_progress(self.now.time);
         }
         consumed
     }
@@ -211,6 +218,11 @@ impl<'a> Session<'a> {
     /// For a command that has needed more than [`Self::work`], and has changed nothing.
     fn out_of_work(&mut self) -> Stop {
         self.require_turn(true).err().unwrap_or_else(|| TooMuchWork.into())
+    }
+
+    /// See [`Account::note_progress`].
+    pub(crate) fn note_progress(&self, now: Time) {
+        self.account.note_progress(now, self.transaction.memory() + self.name.capacity());
     }
 
     pub(crate) fn wants_input(&self) -> bool {
@@ -324,6 +336,7 @@ impl<'a> Session<'a> {
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         self.forget_watches();
+        self.cancel_waits();
         self.node.memory.discard(self.backup.take().into_iter().map(|snapshot| snapshot as _).collect());
     }
 }

@@ -79,6 +79,10 @@ impl Replies {
         !self.waits.is_empty()
     }
 
+    pub(super) fn waiters(&self) -> impl Iterator<Item = &Waiter> {
+        self.waits.iter().filter_map(|gap| gap.waiter.as_ref())
+    }
+
     pub(super) fn is_full(&self) -> bool {
         let behind_last = self.waits.back().map_or(0, |gap| gap.behind.len());
         self.unsent().len() + self.held_back + behind_last >= self.max_unsent || self.waits.len() >= MAX_WAITS

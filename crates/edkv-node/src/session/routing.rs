@@ -53,7 +53,8 @@ impl Session<'_> {
         let hold_until = self.batch.began.unwrap_or(now.time) + self.hold;
         let outcome = self.node.with_shard(number, |shard| match visit(shard, now, self.replies.tail()) {
             Err(refusal) if may_pass(refusal) && now.time < hold_until => {
-                shard.wake_for(Awaited::EndOf(refusal), hold_until, self.bell.for_held());
+                shard.wake_for(self.account.id(), Awaited::EndOf(refusal), hold_until, self.bell.for_held());
+                self.held_by = Some(number);
                 Ok(None)
             }
             outcome => outcome.map(Some),

@@ -1,5 +1,6 @@
 //! The commands that wait for a verdict: `ED.SYNC`, `ED.FATE`, and any with `DURABLE`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ed_raft::{Refusal, Time};
@@ -84,6 +85,14 @@ impl Session<'_> {
         }
     }
 
+    /// Takes this session's wakers out of the shards. Once it has ended, no connection would be charged for them.
+    pub(super) fn cancel_waits(&self) {
+        let waiting = self.replies.waiters().map(|waiter| self.shard_of(waiter.slot));
+        for shard in waiting.chain(self.held_by.filter(|_| self.is_held)).collect::<BTreeSet<_>>() {
+            self.node.with_shard(shard, |shard| shard.cancel_waits(self.account.id()));
+        }
+    }
+
     fn receipt_for(&self, key: &[u8], text: &[u8]) -> Result<Receipt, Stop> {
         let receipt = Receipt::parse(text).map_err(|error| bad_input(error.to_string()))?;
         let (theirs, ours) = (receipt.shard, self.shard_of(slot(key)));
@@ -115,7 +124,7 @@ impl Session<'_> {
                 Ok(end) => return Some(end),
                 Err(not_yet) => not_yet,
             };
-            shard.wake_for(awaited, until, self.bell.for_wait(number));
+            shard.wake_for(self.account.id(), awaited, until, self.bell.for_wait(number));
             None
         };
         let gone = Some(End::Refused(Refusal::NotLeader(None)));

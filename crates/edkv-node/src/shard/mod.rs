@@ -49,6 +49,7 @@ use self::steering::Steering;
 pub use self::steering::StopStatus;
 use self::transfer::{Incoming, Outgoing, PartCounts};
 pub use self::transfer::{Part, TransferId};
+use self::waiting::Sleeper;
 pub use self::waiting::{Awaited, Question, Verdict, Wait};
 pub use self::wall_clock::WallTime;
 
@@ -168,7 +169,7 @@ pub struct Shard {
     incoming: Option<Incoming>,
     part_counts: PartCounts,
     /// The clients to wake, each with what it waits for and when it gives up.
-    sleepers: Vec<(Awaited, Time, Waker)>,
+    sleepers: Vec<Sleeper>,
     /// What has piled up since the last collection.
     output: Output,
     last_write: WriteId,

@@ -49,6 +49,14 @@ pub enum Awaited {
     EndOf(Refusal),
 }
 
+/// A command that is to be woken.
+pub(super) struct Sleeper {
+    client: u64,
+    awaited: Awaited,
+    until: Time,
+    waker: Waker,
+}
+
 impl Wait {
     /// A question that has not been asked yet.
     pub fn new(question: Question) -> Self {
@@ -78,18 +86,23 @@ impl Shard {
     }
 
     /// Has `waker` woken when `awaited` comes about, or at `until`.
-    pub fn wake_for(&mut self, awaited: Awaited, until: Time, waker: Waker) {
-        self.sleepers.push((awaited, until, waker));
+    pub fn wake_for(&mut self, client: u64, awaited: Awaited, until: Time, waker: Waker) {
+        self.sleepers.push(Sleeper { client, awaited, until, waker });
         self.stir(Urgency::Awaited);
+    }
+
+    /// Drops the wakers of a client that has gone.
+    pub fn cancel_waits(&mut self, client: u64) {
+        self.sleepers.retain(|sleeper| sleeper.client != client);
     }
 
     /// Wakes the clients whose wait is over. Returns when the next of those that remain gives up.
     pub(super) fn wake_sleepers(&mut self, now: Now) -> Time {
         let (mut sleepers, mut woken) = (std::mem::take(&mut self.sleepers), std::mem::take(&mut self.output.woken));
-        let over = sleepers.extract_if(.., |(awaited, until, _)| now.time >= *until || self.has_come(now, *awaited));
-        woken.extend(over.map(|(_, _, waker)| waker));
+        let over = sleepers.extract_if(.., |it| now.time >= it.until || self.has_come(now, it.awaited));
+        woken.extend(over.map(|sleeper| sleeper.waker));
         (self.sleepers, self.output.woken) = (sleepers, woken);
-        self.sleepers.iter().map(|&(_, until, _)| until).min().unwrap_or(Time::NEVER)
+        self.sleepers.iter().map(|sleeper| sleeper.until).min().unwrap_or(Time::NEVER)
     }
 
     fn has_come(&self, now: Now, awaited: Awaited) -> bool {

@@ -38,7 +38,7 @@ fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
 
     let refusal = shard.ask(now, &mut Wait::new(Question::Sync(None))).unwrap_err();
     let alarm = Arc::new(Alarm::default());
-    shard.wake_for(Awaited::EndOf(refusal), Time::NEVER, alarm.clone().into());
+    shard.wake_for(0, Awaited::EndOf(refusal), Time::NEVER, alarm.clone().into());
     collect(&mut shard, now);
     assert!(!alarm.0.load(Relaxed), "it was woken, only to be refused again");
 }

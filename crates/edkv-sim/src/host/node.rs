@@ -318,7 +318,7 @@ impl Node {
             Err(refusal) => Awaited::EndOf(refusal),
         };
         if now.time < waiter.until {
-            shard.wake_for(awaited, waiter.until, waiter.alarm.clone().into());
+            shard.wake_for(0, awaited, waiter.until, waiter.alarm.clone().into());
             self.waiting.push(waiter);
         }
     }

@@ -207,3 +207,42 @@ fn a_start_holds_neither_the_log_nor_its_entries_in_memory() -> Result<()> {
     assert!(mib <= 192, "{mib} MiB to load 96");
     router.check(&records(0..96))
 }
+
+#[test]
+fn the_waits_of_a_connection_end_with_it() -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, shards: 1, ..single() })?;
+    let node = cluster.node("a0");
+    node.set_flushes(Flushes::Hung)?;
+    assert_eq!(node.connect()?.call(&["SET", "k", "v"])?, ok());
+    let memory = || node.status().map(|status| status.memory);
+    // Closing a socket that has an unread reply resets the connection.
+    let bytes = [requests(1, &["PING"]), requests(16_000, &["ED.SYNC", "k", "TIMEOUT", "3600000"])].concat();
+    let before = memory()?.heap_bytes;
+    for _ in 0..20 {
+        let stream = send_on_many(&cluster, 1, &bytes)?;
+        wait_until("the syncs to wait", || Ok(memory()?.client_bytes > 6 << 20))?;
+        drop(stream);
+        wait_until("the connection to end", || Ok(memory()?.client_bytes < 1 << 20))?;
+    }
+    let grown = memory()?.heap_bytes.saturating_sub(before);
+    assert!(grown < 8 << 20, "{grown} bytes are left of connections that have ended");
+    node.set_flushes(Flushes::Normal)
+}
+
+#[test]
+fn connections_that_keep_memory_make_way_even_if_they_look_busy() -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, ..single() })?;
+    let (node, value) = (cluster.node("a0"), "x".repeat(2 * MIB));
+    let mut idle = node.connect()?;
+    assert_eq!(idle.call(&["SET", "k", &value])?, ok());
+    std::thread::sleep(Duration::from_secs(1));
+    let mut greedy = send_on_many(&cluster, 100, &requests(1, &["CLIENT", "SETNAME", &value[..MIB / 2]]))?;
+    wait_until("the share to be used up", || Ok(node.metric("edkv_clients_dropped_total")? > 0.0))?;
+    for _ in 0..100 {
+        greedy.retain_mut(|stream| stream.write_all(b"PING\r\n").is_ok());
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    let reply = idle.call(&["GET", "k"])?;
+    assert!(!is_oom(&reply) && reply == bulk(&value), "the connection that held nothing was refused");
+    Ok(())
+}
