@@ -4,6 +4,7 @@
 //! installs it. A [checkpoint](super::checkpoint) is that same sequence in a file of its own. So one loop replays both.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use ed_raft::{Boot, Config, Entry, Gap, History, NodeId, Replica, Stored, Write, WriteId};
 use edkv_log::{Batch, Log, Recovered};
@@ -103,10 +104,18 @@ pub enum RecoveryError {
     Headless,
 }
 
+/// A snapshot whose end has not been read yet, and which may have none.
+enum Unfinished {
+    Loading(Box<Store>),
+    /// The replica has other keys, and there may be no memory for both. So the snapshot's records, which follow the one
+    /// of this number, are read again once it is known to replace them.
+    Deferred(usize),
+}
+
 struct Replay {
     stored: Stored,
     store: Store,
-    unfinished: Option<Store>,
+    unfinished: Option<Unfinished>,
     fence: Fence,
     seed: u64,
     /// How much of what is committed stays in the log in memory. The rest is applied as it is read.
@@ -116,14 +125,55 @@ struct Replay {
 }
 
 impl Replay {
-    fn take(&mut self, record: &[u8]) -> Result<(), RecoveryError> {
-        match postcard::from_bytes(record)? {
-            Record::Begin => self.unfinished = Some(Store::new(self.seed)),
-            Record::Keys(chunk) => self.unfinished.as_mut().ok_or(RecoveryError::Headless)?.load_chunk(&chunk)?,
-            Record::Write(write) => {
-                if write.snapshot.is_some() {
-                    self.store = self.unfinished.take().ok_or(RecoveryError::Headless)?;
+    fn take_all(&mut self, log: &Recovered, shard: u32) -> Result<(), RecoveryError> {
+        let records = || log.chunks(shard).chain(log.records(shard)).enumerate();
+        let mut again = None;
+        for (number, record) in records() {
+            let record = record?;
+            let record = postcard::from_bytes(&record)?;
+            if let Record::Write(Write { snapshot: Some(_), .. }) = record {
+                match self.unfinished.take().ok_or(RecoveryError::Headless)? {
+                    Unfinished::Loading(store) => self.store = *store,
+                    Unfinished::Deferred(begin) => self.reload(begin..number, again.get_or_insert_with(records))?,
                 }
+            }
+            self.take(number, record)?;
+        }
+        // Only the last record shows whether those before it were read correctly.
+        Ok(again.into_iter().flatten().try_for_each(|(_, record)| record.map(drop))?)
+    }
+
+    /// Replaces the keys with those in the records of these `numbers`.
+    fn reload(
+        &mut self,
+        numbers: Range<usize>,
+        records: impl Iterator<Item = (usize, edkv_log::Result<Vec<u8>>)>,
+    ) -> Result<(), RecoveryError> {
+        self.store = Store::new(self.seed);
+        for (number, record) in records {
+            let record = record?;
+            if number == numbers.end {
+                break;
+            } else if numbers.contains(&number)
+                && let Record::Keys(chunk) = postcard::from_bytes(&record)?
+            {
+                self.store.load_chunk(&chunk)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, number: usize, record: Record) -> Result<(), RecoveryError> {
+        match record {
+            Record::Begin if self.store.is_empty() => {
+                self.unfinished = Some(Unfinished::Loading(Store::new(self.seed).into()))
+            }
+            Record::Begin => self.unfinished = Some(Unfinished::Deferred(number)),
+            Record::Keys(chunk) => match self.unfinished.as_mut().ok_or(RecoveryError::Headless)? {
+                Unfinished::Loading(store) => store.load_chunk(&chunk)?,
+                Unfinished::Deferred(_) => {}
+            },
+            Record::Write(write) => {
                 self.recent_bytes += write.entries.iter().map(Entry::size).sum::<u64>();
                 self.stored.apply(write)?;
                 if self.recent_bytes > self.kept_bytes / 4 {
@@ -158,7 +208,7 @@ impl Shard {
             recent_bytes: 0,
         };
         if let Some(log) = log {
-            log.chunks(start.shard).chain(log.records(start.shard)).try_for_each(|record| replay.take(&record?))?;
+            replay.take_all(log, start.shard)?;
         }
         let boot = Boot { seed: rng.u64(..), ..start.boot };
         let now = now();

@@ -246,3 +246,25 @@ fn connections_that_keep_memory_make_way_even_if_they_look_busy() -> Result<()> 
     assert!(!is_oom(&reply) && reply == bulk(&value), "the connection that held nothing was refused");
     Ok(())
 }
+
+#[test]
+fn a_start_does_not_hold_a_snapshot_beside_the_keys_that_it_replaced() -> Result<()> {
+    let cluster = start(Options { max_memory: Some(192 << 20), shards: 1, ..led_by_a0() })?;
+    let (node, mut router) = (cluster.node("c0"), Router::new(&cluster));
+    let records = |version| Records { numbers: 0..96, version, value_bytes: MIB };
+    router.save(&records(0))?;
+    cluster.wait_ready()?;
+    node.kill();
+    router.save(&records(1))?;
+    node.start()?;
+    cluster.wait_ready()?;
+    node.kill();
+    node.start()?;
+    cluster.wait_ready()?;
+    let mib = node.peak_memory()? >> 20;
+    assert!(mib <= 192, "{mib} MiB to load 96");
+    cluster.node("a0").kill();
+    cluster.node("b0").kill();
+    cluster.node("b0").start()?;
+    router.check(&records(1))
+}
