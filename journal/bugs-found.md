@@ -712,3 +712,18 @@ Found by the same reader. Held by `connections_that_keep_memory_make_way_even_if
 For keys of two slots it raises the same exception as when no node can be reached. Like those for Node, the recipe now gives up when the read fails twice running while marks succeed.
 
 Found by the same reader. Held by `the_redis_py_recipe_gives_up_a_read_that_the_library_refuses`.
+
+## Memory: a follower's hung disk stopped the writes of a healthy majority
+
+The leader took a snapshot for that follower, kept it for ten leases without progress, and took another. Their old versions filled the budget, so the shard's writes waited. With one full shard under
+overwrites and one disk hung for 25 s, 132 of a bystander's 290 or so puts were refused. Now the snapshot is taken only once the follower has flushed the first part, which holds no keys, and none of 873 was.
+That costs each transfer one more flush. A disk that hangs in the middle of a transfer can still hold writes, once, for ten leases.
+
+Found by a reader who had not written the code. Held by `no_write_waits_for_the_snapshot_of_a_follower_whose_disk_has_hung`.
+
+## Memory: a start held a snapshot beside the keys that it replaced
+
+A snapshot in the log may have no end, so the replay kept the old keys until it had loaded the new: 209 MiB for a shard of 96. Now it passes over the snapshot's keys, and when it meets the end it drops the old
+keys and reads the new ones again. A log that holds such a snapshot is read at most twice.
+
+Found by the same reader. Held by `a_start_does_not_hold_a_snapshot_beside_the_keys_that_it_replaced`.

@@ -512,3 +512,20 @@ A reader who had not written the code read `edkv init`, joining, settings, addre
 
 The reader mended [each bug](bugs-found.md), so those fixes have had no second reader. Interrupted and simultaneous inits and recoveries were only read, since the simulator and `tests/bootstrap` try each step of those.
 Real mounts were not tried: directories were renamed.
+
+## Memory, disks and clients, by a hostile reader
+
+2027-01-05. A reader who had not written the code read the log's start, replay, reserve and reclaiming, the memory budget, the sessions, both clients' scopes and the recipes. Then the reader attacked three real nodes,
+in the dev build, on a machine with a load average of 60 to 130.
+
+**Disks** were real tmpfs mounts of 24 to 512 MiB. In over 50 random runs, five writers made durable puts, hashes and deletes while nodes were killed, singly and all at once, and another program filled disks. Every key was then
+compared with what its writer had been told, and deleted. No synced write was lost, no answer was wrong, and no node died. Three runs took no put afterwards: the other program had left less than the margin free, which is
+[the rule](../docs/storage.md#a-full-disk). Scripted cases passed too: a full follower that misses every delete, one that is wiped, one with an eighth of the others' disk, 25 starts on a disk that is filled before each,
+and a start of all nodes on full disks with 1,024 shards. A real ext4 or XFS, and running out of inodes, were not tried.
+
+**Memory** was attacked with `max_memory` of 256 MiB. Tiny keys, tiny hashes, requests of a million arguments, `SETRANGE`, `COPY`, `FLUSHALL` and refill, and backups that nobody reads stayed within it, or 1 MiB over.
+A `max_memory` of 1 MiB could be raised again after a restart of every node. Five bugs were [found and fixed](bugs-found.md#memory-the-waits-of-closed-connections-were-charged-to-nobody), and a sixth in a recipe.
+Reading the Rust and Python scopes found nothing.
+
+**Not fixed.** A follower that is sent a snapshot still holds two copies of that shard. With all keys in one shard it peaked at 296 to 352 MiB, and a fast bulk load was enough to cause that, with no fault. A leader under
+heavy overwrites peaked at 279. While thousands of connections arrive that read nothing, about one of a bystander's commands in 180 to 700 gets `OOM` or loses its connection.

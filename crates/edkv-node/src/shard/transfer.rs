@@ -4,6 +4,9 @@
 //! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Nothing is
 //! sent twice: a transfer that stalls is given up, and the protocol asks for a new one. A transfer for a
 //! [move](super::moving) is in no hurry, and also keeps to a rate.
+//!
+//! The leader takes the snapshot only once the follower has flushed the first part, which holds no keys. A snapshot keeps
+//! old versions alive, and writes wait when those fill the memory, so none is kept for a disk that has hung.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +42,7 @@ pub enum Part {
 
 pub(super) struct Outgoing {
     source: Source,
+    has_snapshot: bool,
     ordered: u64,
     stored: u64,
     progressed_at: Time,
@@ -60,8 +64,8 @@ struct Rest {
     made: u64,
     /// The size of the last part that was made.
     last_bytes: u64,
-    keys: Snapshot,
-    offer: Option<Offer>,
+    /// From when the first part is flushed until the last is made.
+    snapshot: Option<(Snapshot, Offer)>,
 }
 
 pub(super) struct Incoming {
@@ -85,12 +89,12 @@ impl Source {
     pub(super) fn next_part(&self) -> Option<(NodeId, Letter)> {
         let rest = &mut *self.rest.lock();
         let mut chunk = Vec::new();
-        let has_keys = rest.made > 0 && rest.keys.next_chunk(&mut chunk);
+        let has_keys = rest.made > 0 && rest.snapshot.as_mut()?.0.next_chunk(&mut chunk);
         rest.last_bytes = chunk.len() as u64;
         let part = match rest.made {
             0 => Part::Begin,
             _ if has_keys => Part::Keys(chunk),
-            _ => Part::End(Box::new(rest.offer.take()?)),
+            _ => Part::End(Box::new(rest.snapshot.take()?.1)),
         };
         rest.made += 1;
         Some((self.to, Letter::Part { transfer: self.transfer, number: rest.made - 1, part }))
@@ -100,7 +104,7 @@ impl Source {
 impl Outgoing {
     /// Orders the parts that are due, and returns when the next will be.
     fn order(&mut self, now: Time, parts: &mut Vec<Source>) -> Time {
-        while self.ordered < self.stored + PARTS_IN_FLIGHT {
+        while self.ordered < if self.has_snapshot { self.stored + PARTS_IN_FLIGHT } else { 1 } {
             if now < self.next_part_at {
                 return self.next_part_at;
             }
@@ -149,16 +153,32 @@ impl Shard {
         if self.outgoing.is_none() && may_start && self.is_level() {
             self.outgoing = self.start_transfer(now);
         }
+        if self.is_level()
+            && let Some(outgoing) = self.outgoing.as_mut().filter(|it| it.stored > 0 && !it.has_snapshot)
+            && let Some(offer) = self.replica.offer_snapshot(outgoing.source.to, self.store.memory() as u64)
+        {
+            outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), offer));
+            outgoing.has_snapshot = true;
+        }
         self.outgoing.as_mut().map_or(Time::NEVER, |outgoing| outgoing.order(now.time, &mut self.output.parts))
     }
 
     fn start_transfer(&mut self, now: Now) -> Option<Outgoing> {
         let to = self.replica.snapshot_wanted(now.time)?;
-        let offer = Some(self.replica.offer_snapshot(to, self.store.memory() as u64)?);
-        let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, keys: self.store.snapshot(), offer }));
+        // This offer only tells the protocol of the transfer. The one that is sent is made with the snapshot.
+        self.replica.offer_snapshot(to, 0)?;
+        let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, snapshot: None }));
         let source = Source { to, transfer: TransferId(self.rng.u64(..)), rest };
         let rate = self.next_copy_rate(to);
-        Some(Outgoing { source, ordered: 0, stored: 0, progressed_at: now.time, rate, next_part_at: now.time })
+        Some(Outgoing {
+            source,
+            has_snapshot: false,
+            ordered: 0,
+            stored: 0,
+            progressed_at: now.time,
+            rate,
+            next_part_at: now.time,
+        })
     }
 
     pub(super) fn parts_stored(&mut self, now: Now, transfer: TransferId, parts: u64) {

@@ -75,3 +75,18 @@ fn entries_kept_for_a_follower_are_given_up_and_it_gets_a_snapshot() {
     group.wait();
     assert_eq!(group.shards[2].store().len(), 10);
 }
+
+#[test]
+fn no_write_waits_for_the_snapshot_of_a_follower_whose_disk_has_hung() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.fill(8);
+    group.shards[0].set_budget(Budget { retained: Some(0), snapshot: Some(0), ..Budget::default() });
+    group.cut_off.clear();
+    group.slow_disks.insert(2, Duration::from_secs(3600));
+    for _ in 0..3 {
+        group.wait();
+        assert!(group.shards[0].is_transferring());
+        assert_eq!(group.set(0, b"k", b"v"), Ok(()));
+    }
+}
