@@ -59,16 +59,6 @@ impl Config {
         self.lease * 5 / 2
     }
 
-    /// How long a follower may stay behind before it is a straggler.
-    pub(crate) fn longest_behind(&self) -> Duration {
-        self.lease * 5
-    }
-
-    /// A quorum that keeps up never fills this. One that does not still answers soon enough to count as prompt.
-    pub(crate) fn narrow_window(&self) -> Window {
-        Window { age: self.window.age.min(self.lease / 4), ..self.window }
-    }
-
     /// How long a leader that could be replaced goes on without a quorum's answer, or any waits for its successor.
     pub(crate) fn patience(&self) -> Duration {
         self.lease + self.lease / 2

@@ -89,7 +89,7 @@ mod vetting;
 pub use config::{Config, Window};
 pub use entry::{Data, Ending, Entry, Payload};
 pub use ids::{History, Incarnation, Index, NodeId, Position, Term, Time};
-pub use leader::{Barrier, Change, ChangeError, LinkState, Passage, Refusal, Tail};
+pub use leader::{Barrier, Change, ChangeError, FollowerState, Passage, Refusal, Tail};
 pub use ledger::{Cut, Epoch, Fate, Ledger, Receipt, SyncError};
 pub use message::{Answer, Append, Body, Canvass, Header, Message, Offer, Outcome, Phase, Release, StallReport, Stamp};
 pub use replica::{Replica, RoleName};

@@ -6,8 +6,8 @@ use crate::local::Local;
 use crate::probe::Probation;
 use crate::role::Role;
 use crate::{
-    Barrier, Body, Boot, Change, ChangeError, Config, Data, History, Index, Ledger, LinkState, Message, NodeId, Offer,
-    Passage, Position, Receipt, Refusal, Release, Roster, Standing, Stored, Tail, Term, Time, Window, Write, WriteId,
+    Barrier, Body, Boot, Change, ChangeError, Config, Data, FollowerState, History, Index, Ledger, Message, NodeId,
+    Offer, Passage, Position, Receipt, Refusal, Release, Roster, Standing, Stored, Tail, Term, Time, Write, WriteId,
 };
 
 /// One member of one group. The [crate's introduction](crate) says how to host it.
@@ -71,12 +71,16 @@ impl Replica {
         self.role.on_flushed(&mut self.local, now);
     }
 
-    /// Tells a leader the state of its link to each follower, which holds until it is told again. A host that carries many
-    /// groups on one link needs this, or they would all catch a returning follower up at once, each with its own
-    /// [`Config::in_flight_bytes`].
-    pub fn note_links(&mut self, link_to: impl Fn(NodeId) -> LinkState) {
+    /// As a leader, the progress of every other member, in order of id.
+    pub fn followers(&self) -> impl Iterator<Item = FollowerState> {
+        self.as_leader().into_iter().flat_map(Leader::followers)
+    }
+
+    /// Has a leader send `id` no more entries while so many `bytes` are in flight, for the rest of the term or until the
+    /// next call. [`Config::in_flight_bytes`] holds in any case.
+    pub fn limit_in_flight(&mut self, id: NodeId, bytes: Option<u64>) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.note_links(link_to);
+            leader.limit_in_flight(id, bytes.unwrap_or(u64::MAX));
         }
     }
 
@@ -84,25 +88,6 @@ impl Replica {
     /// group's entries. Other groups' messages count, and so do unfinished ones: a huge entry on a slow link is progress.
     pub fn note_received(&mut self, bytes: u64) {
         self.local.received = bytes;
-    }
-
-    /// Whether a voter has been answering this leader for a long time without catching up.
-    pub fn has_straggler(&self, now: Time) -> bool {
-        self.as_leader().is_ok_and(|leader| leader.has_straggler(&self.local, now))
-    }
-
-    /// Shortens the age of a leader's window, or restores it. In an overload a full window is a queue that never
-    /// empties, and catching up waits behind it. So while any group on a host has a [straggler](Self::has_straggler), all
-    /// should be narrowed. That costs nothing unless the quorum is slow too.
-    pub fn narrow_window(&mut self, is_narrow: bool) {
-        if let Role::Leader(leader) = &mut self.role {
-            leader.is_narrow = is_narrow;
-        }
-    }
-
-    /// The bounds on speculation that are in force.
-    pub fn window(&self) -> Window {
-        self.as_leader().map_or(self.local.config.window, |leader| leader.window(&self.local))
     }
 
     /// Adds to `out` what should be sent now. None of it needs to wait for the disk.

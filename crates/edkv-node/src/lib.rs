@@ -29,6 +29,7 @@ mod crew;
 mod disk_space;
 mod door;
 mod express;
+pub mod flow;
 mod framing;
 mod http;
 mod inspect;

@@ -44,7 +44,7 @@ const OF_THE_NODE: [Figure<NodeStatus>; 20] = [
     ("disk_full", GAUGE, "1 if its shards take only writes that delete", |node| node.disk.is_full.into()),
 ];
 
-const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 14] = [
+const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 17] = [
     ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),
     ("shard_away_from_home", GAUGE, "1 if it leads, and another should", |it| it.is_away_from_home().into()),
     ("shard_proved", GAUGE, "1 if it counts towards a majority", |it| it.proved.into()),
@@ -55,6 +55,9 @@ const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 14] = [
     ("shard_cuts", COUNTER, "Epochs of that history that ended cut", |it| it.cuts as f64),
     ("shard_wills_used", COUNTER, "Elections that a will let it begin early", |it| it.wills_used as f64),
     ("shard_backpressure", COUNTER, "Times that a write met a full window here", |it| it.backpressure as f64),
+    ("shard_throttled_writes", COUNTER, "Times that flow control held a write here", |it| it.throttled as f64),
+    ("shard_flow_limit_bytes", GAUGE, "The tail at which heavy writers wait, or 0", |it| it.flow_limit_bytes as f64),
+    ("shard_flow_queue_seconds", GAUGE, "For how long entries lately queued", |it| it.queue_micros as f64 / 1e6),
     ("shard_window_entries", GAUGE, "Entries that are speculative", |it| it.window_entries as f64),
     ("shard_window_bytes", GAUGE, "The size of those entries", |it| it.window_bytes as f64),
     ("shard_window_age_seconds", GAUGE, "The age of the oldest", |it| it.window_age_ms as f64 / 1e3),

@@ -35,6 +35,8 @@ struct Pending {
     waiting_since: Option<Instant>,
     /// The same of the batch that the log thread has taken, until it is on disk.
     flushing_since: Option<Instant>,
+    /// How long the last flush took, and its size.
+    last_flush: (Duration, u64),
 }
 
 /// Few can wait. There is one `Checkpoint` at a time, and chores come only as segments fill and checkpoints finish.
@@ -62,6 +64,11 @@ impl LogQueue {
             drop(pending);
             self.changed.notify_one();
         }
+    }
+
+    /// How long the last flush took, and its size.
+    pub(crate) fn last_flush(&self) -> (Duration, u64) {
+        self.pending.lock().last_flush
     }
 
     /// The age of the oldest submission that is not on disk.
@@ -104,6 +111,7 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
         }
         let took = began.elapsed();
         node.metrics.flushes.observe(took);
+        node.log.pending.lock().last_flush = (took, batch.len() as u64);
         if took > node.settings().timing.lease / 2 {
             tracing::warn!(
                 bytes = batch.len(),

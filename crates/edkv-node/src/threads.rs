@@ -7,6 +7,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
+use crate::lane::awake;
+
 /// How long a thread may keep a core from another that wants it. Linux's default of about 3 ms is three times a put's
 /// whole budget, and in a virtual machine it often wakes a thread on a busy core though others are idle.
 #[derive(Clone, Copy)]
@@ -45,7 +47,11 @@ pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'st
 }
 
 pub(crate) fn runtime() -> io::Result<Runtime> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(awake::on_park)
+        .on_thread_unpark(awake::on_unpark)
+        .build()
 }
 
 /// Starts a thread with an event loop of its own. `start` runs there first, and returns what makes a task of each

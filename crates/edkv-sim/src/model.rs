@@ -31,6 +31,10 @@ pub(crate) enum Step {
 }
 
 impl Step {
+    pub(crate) fn writes(&self) -> bool {
+        matches!(self, Self::Set(..) | Self::SetLarge(..) | Self::Add(..) | Self::Delete(_) | Self::Expire(..))
+    }
+
     pub(crate) fn key(self) -> u8 {
         match self {
             Self::Get(key) | Self::Type(key) | Self::Delete(key) | Self::Watch(key) | Self::IfUnchanged(key) => key,

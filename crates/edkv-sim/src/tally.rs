@@ -26,6 +26,7 @@ counts! {
     PutsLost "puts lost",
     Gets "gets answered",
     WindowRefusals "puts that met a full window",
+    ThrottledWrites "puts that flow control held back",
     Syncs "syncs that succeeded",
     SyncsLost "syncs that reported a loss",
     FatesDurable "fates found durable",

@@ -154,6 +154,12 @@ pub struct ReplicaStatus {
     pub window_percent: u64,
     /// How many times a write has met a full window here since the node started.
     pub backpressure: u64,
+    /// How many times flow control has made a write wait.
+    pub throttled: u64,
+    /// If it leads: the size of the tail at which heavy writers wait. It is 0 while flow control sets no limit.
+    pub flow_limit_bytes: u64,
+    /// If it leads: for how long its entries lately queued, on the way to the follower with the longest queue.
+    pub queue_micros: u64,
     /// If it leads: for each follower, how many durable entries that one has yet to flush.
     pub lags: BTreeMap<String, u64>,
     /// Whether this is the replica that should lead.

@@ -15,11 +15,11 @@ use std::time::Duration;
 
 use self::handover::Handover;
 pub use self::membership::{Change, ChangeError};
-pub use self::progress::LinkState;
+pub use self::progress::FollowerState;
 use self::progress::Progress;
 use self::stall::Stall;
 use crate::local::{Interregnum, Local};
-use crate::{Data, Ending, Entry, Index, NodeId, Payload, Receipt, Stamp, Standing, Term, Time, Window};
+use crate::{Data, Ending, Entry, Index, NodeId, Payload, Receipt, Stamp, Standing, Term, Time};
 
 /// Why a replica will not answer a client just now. Nothing has been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -94,8 +94,6 @@ pub(crate) struct Leader {
     pulsed_at: Time,
     /// When each uncommitted write was acknowledged, oldest first.
     speculation: VecDeque<(Index, Time)>,
-    /// See [`Replica::narrow_window`](crate::Replica::narrow_window).
-    pub(crate) is_narrow: bool,
     stall: Stall,
     /// While set, the leader takes no writes, and waits for its tail to spread before it releases the term.
     draining: Option<Handover>,
@@ -116,7 +114,6 @@ impl Leader {
             heartbeat_round: 0,
             pulsed_at: Time::ZERO,
             speculation: VecDeque::new(),
-            is_narrow: false,
             stall: Stall::default(),
             draining: None,
             handover: None,
@@ -152,15 +149,11 @@ impl Leader {
         Tail { age, entries: last.since(commit), bytes: local.log.bytes(commit, last) }
     }
 
-    pub(crate) fn window(&self, local: &Local) -> Window {
-        if self.is_narrow { local.config.narrow_window() } else { local.config.window }
-    }
-
     pub(crate) fn room(&self, local: &Local, now: Time) -> usize {
         if self.draining.is_some() || self.stall.is_resigning {
             return 0;
         }
-        let (tail, window) = (self.tail(local, now), self.window(local));
+        let (tail, window) = (self.tail(local, now), local.config.window);
         // The followers can commit without this replica's own disk, which must not fall behind without limit.
         let unflushed = local.log.bytes(local.disk.flushed(), local.log.last().index);
         if tail.age >= window.age || tail.entries >= window.entries || unflushed >= window.bytes {

@@ -9,17 +9,21 @@ use std::time::Duration;
 use super::stall::Reported;
 use crate::local::Local;
 use crate::log::Log;
-use crate::{Index, Phase, Position, Stamp, Standing, Time};
+use crate::{Config, Index, NodeId, Phase, Position, Stamp, Standing, Time};
 
-/// What a host knows of its link to a follower. Either field puts off catching that follower up: it is sent nothing that
-/// has committed already, and no snapshot is wanted for it. New entries still go to one that is keeping up.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct LinkState {
-    /// Much is waiting to be sent on it.
-    pub is_congested: bool,
-    /// The follower has just come back, and others are to be caught up first. That time makes it no straggler. It need
-    /// not wait if the group is stuck without it.
-    pub waits_its_turn: bool,
+/// A follower's progress, as a host needs it for flow control.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FollowerState {
+    /// The follower.
+    pub id: NodeId,
+    /// The log up to here has been sent to it. Raft's `nextIndex` is one more.
+    pub sent: Index,
+    /// Its disk holds the log up to here: Raft's `matchIndex`.
+    pub flushed: Index,
+    /// The size of the entries between the two.
+    pub in_flight_bytes: u64,
+    /// The least time that it has taken to answer.
+    pub round_trip: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,13 +46,12 @@ pub(super) struct Progress {
     /// The last index and the size of each append that it has not yet flushed.
     in_flight: VecDeque<(Index, u64)>,
     in_flight_bytes: u64,
-    pub(super) link: LinkState,
+    /// See [`Replica::limit_in_flight`](crate::Replica::limit_in_flight).
+    pub(super) limit: u64,
     /// Answers to this round and earlier ones may come from an incarnation that has been replaced since.
     pub(super) met_in_round: u64,
     /// Complaints about this round and earlier ones have been dealt with.
     rewound_in_round: u64,
-    /// Since when it has been answering, and yet has not been sent all that is committed.
-    behind_since: Option<Time>,
     /// The snapshot that it is getting, or is catching up from.
     pub(super) transfer: Option<Transfer>,
     pub(super) reported: Option<Reported>,
@@ -77,10 +80,9 @@ impl Progress {
             sent,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
-            link: LinkState::default(),
+            limit: u64::MAX,
             met_in_round,
             rewound_in_round: 0,
-            behind_since: None,
             transfer: None,
             reported: None,
             carried: 0,
@@ -92,29 +94,14 @@ impl Progress {
         self.followed != Stamp::default() && now - self.followed.sent < local.config.lease / 2
     }
 
-    /// Notes whether it is behind. One that is silent or waits its turn is not, since no room that was made for it
-    /// would help.
-    pub(super) fn review(&mut self, local: &Local, now: Time) {
-        let is_answering = self.answered.is_some_and(|stamp| now - stamp.sent < local.config.lease);
-        let is_behind = is_answering && self.sent < local.log.commit() && !self.link.waits_its_turn;
-        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-    }
-
-    pub(super) fn is_straggler(&self, local: &Local, now: Time) -> bool {
-        self.behind_since.is_some_and(|since| now - since >= local.config.longest_behind())
-    }
-
-    /// Whether its link allows it to be caught up. If the group `is_stuck`, it goes out of turn, provided that it answers
-    /// promptly. If it does not, the trouble may be this leader's own network, and a backlog would only add to that.
-    pub(super) fn may_catch_up(&self, local: &Local, now: Time, is_stuck: bool) -> bool {
-        let is_needed = is_stuck && self.is_alive(local, now);
-        !self.link.is_congested && (!self.link.waits_its_turn || is_needed)
-    }
-
-    /// Whether it answers soon enough to be sent a snapshot. A straggler has waited too long for that to matter much.
+    /// Whether it has answered an append lately enough to be sent a snapshot. Its link may be slow.
     pub(super) fn can_take_snapshot(&self, local: &Local, now: Time) -> bool {
-        let is_slow = self.is_straggler(local, now) && now - self.followed.sent < local.config.longest_behind();
-        self.is_alive(local, now) || is_slow
+        self.followed != Stamp::default() && now - self.followed.sent < local.config.longest_lapse() / 2
+    }
+
+    pub(super) fn state(&self, id: NodeId) -> FollowerState {
+        let Self { sent, flushed, in_flight_bytes, round_trip, .. } = *self;
+        FollowerState { id, sent, flushed, in_flight_bytes, round_trip }
     }
 
     /// Whether the next entries that it needs are no longer in memory.
@@ -126,8 +113,9 @@ impl Progress {
         self.transfer.is_some_and(|transfer| !transfer.arrived)
     }
 
-    pub(super) fn has_credit(&self, in_flight_bytes: u64) -> bool {
-        self.in_flight_bytes < in_flight_bytes
+    /// How many more bytes may be sent.
+    pub(super) fn credit(&self, config: &Config) -> u64 {
+        self.limit.min(config.in_flight_bytes).saturating_sub(self.in_flight_bytes)
     }
 
     pub(super) fn on_sent(&mut self, last: Index, bytes: u64) {

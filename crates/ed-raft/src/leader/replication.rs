@@ -1,7 +1,7 @@
 //! Sending the log, and drawing conclusions from the answers.
 
 use super::Leader;
-use super::progress::{LinkState, Progress, Transfer};
+use super::progress::{FollowerState, Progress, Transfer};
 use crate::local::Local;
 use crate::log::trim;
 use crate::{Answer, Append, Body, Entry, Header, Index, Message, NodeId, Offer, Outcome, Stamp, Time};
@@ -18,7 +18,7 @@ impl Leader {
         }
         let wanted = std::mem::take(&mut self.round_wanted);
         let stamp = Stamp { round: self.round + 1, sent: now, lease: local.config.lease };
-        let (floor, is_stuck, before) = (self.floor(local), self.is_stuck(local, now), out.len());
+        let (floor, before) = (self.floor(local), out.len());
 
         for (&id, progress) in &mut self.followers {
             let mut send = |after: Index, entries: Vec<Entry>| {
@@ -26,9 +26,7 @@ impl Leader {
                 let append = Append { stamp, previous, entries, commit: local.log.commit(), floor };
                 out.push(local.message(id, Body::Append(append)));
             };
-            let may_send = progress.sent >= local.log.commit() || progress.may_catch_up(local, now, is_stuck);
-            let sent_entries = may_send && stream(local, id, progress, &mut send);
-            progress.review(local, now);
+            let sent_entries = stream(local, id, progress, &mut send);
             // Entries are answered only once they are flushed, and the lease must not depend on anybody's disk.
             if is_heartbeat || (wanted && !sent_entries) {
                 send(progress.sent, Vec::new());
@@ -62,19 +60,12 @@ impl Leader {
         }
     }
 
-    pub(crate) fn note_links(&mut self, link_to: impl Fn(NodeId) -> LinkState) {
-        self.followers.iter_mut().for_each(|(&id, progress)| progress.link = link_to(id));
+    pub(crate) fn followers(&self) -> impl Iterator<Item = FollowerState> {
+        self.followers.iter().map(|(&id, progress)| progress.state(id))
     }
 
-    /// Whether something has been waiting a whole lease to commit.
-    fn is_stuck(&self, local: &Local, now: Time) -> bool {
-        let is_settling = local.log.ledger().epoch() != local.term();
-        let waited = if is_settling { now - self.elected_at } else { self.tail(local, now).age };
-        waited >= local.config.lease
-    }
-
-    pub(crate) fn has_straggler(&self, local: &Local, now: Time) -> bool {
-        self.followers.iter().any(|(&id, it)| it.is_straggler(local, now) && local.log.roster().is_voter(id))
+    pub(crate) fn limit_in_flight(&mut self, id: NodeId, bytes: u64) {
+        self.followers.entry(id).and_modify(|progress| progress.limit = bytes);
     }
 
     pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, sender: Header, answer: Answer) {
@@ -155,9 +146,7 @@ impl Leader {
 
     pub(crate) fn snapshot_wanted(&self, local: &Local, now: Time) -> Option<NodeId> {
         let wants = |progress: &Progress| progress.is_stranded(&local.log) && !progress.is_awaiting_snapshot();
-        let can_take =
-            |it: &Progress| it.may_catch_up(local, now, self.is_stuck(local, now)) && it.can_take_snapshot(local, now);
-        self.followers.iter().find(|(_, it)| wants(it) && can_take(it)).map(|(&id, _)| id)
+        self.followers.iter().find(|(_, it)| wants(it) && it.can_take_snapshot(local, now)).map(|(&id, _)| id)
     }
 
     pub(crate) fn offer_snapshot(&mut self, local: &Local, to: NodeId, bytes: u64) -> Option<Offer> {
@@ -185,10 +174,9 @@ fn stream(local: &Local, id: NodeId, progress: &mut Progress, send: &mut impl Fn
     // A learner cannot campaign, so it must never hold the best log: an election that needs every vote would be stuck.
     let end = if local.log.roster().is_voter(id) { local.log.last().index } else { local.log.commit() };
     let start = progress.sent;
-    while progress.sent < end && !progress.is_stranded(&local.log) && progress.has_credit(local.config.in_flight_bytes)
-    {
+    while progress.sent < end && !progress.is_stranded(&local.log) && progress.credit(&local.config) > 0 {
         let after = progress.sent;
-        let entries = local.log.batch(after, end, local.config.batch_bytes);
+        let entries = local.log.batch(after, end, local.config.batch_bytes.min(progress.credit(&local.config)));
         let last = after + entries.len() as u64;
         progress.on_sent(last, local.log.bytes(after, last));
         send(after, entries);

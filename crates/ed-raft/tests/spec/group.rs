@@ -25,10 +25,6 @@ pub(crate) struct Group {
     /// Hosts that take in packets, but do only their express work.
     pub(crate) behind: BTreeSet<NodeId>,
     pub(crate) stopped_clocks: BTreeSet<NodeId>,
-    /// The followers whose links their leader is told are congested.
-    pub(crate) congested: BTreeSet<NodeId>,
-    /// Those that it is told are waiting their turn.
-    pub(crate) waiting: BTreeSet<NodeId>,
     /// Copies of whole machines.
     pub(crate) saved: BTreeMap<NodeId, Host>,
     /// The receipt of each value that was put.

@@ -9,7 +9,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use ed_raft::{Change, ChangeError, Index, LinkState, NodeId, Receipt, Replica, RoleName, Stored, Time};
+use ed_raft::{Change, ChangeError, Index, NodeId, Receipt, Replica, RoleName, Stored, Time};
 use goldenscript::{Command, Context, Runner};
 
 use crate::group::{Group, WaitingSync};
@@ -104,22 +104,13 @@ impl Group {
                 let lag = self.replica(id(host)).lag(id(member)).expect("the host leads that member");
                 self.story.push(format!("{member} is known to lack {lag} of the committed entries"));
             }
-            // These name all the followers that are so from now on.
-            [state @ ("congest" | "keep_waiting"), members @ .., "at", host] => {
-                *(if *state == "congest" { &mut self.congested } else { &mut self.waiting }) = ids(members).collect();
-                let Self { congested, waiting, hosts, .. } = self;
-                let link_to =
-                    |id| LinkState { is_congested: congested.contains(&id), waits_its_turn: waiting.contains(&id) };
-                hosts.get_mut(&id(host)).expect("the host exists").call(|replica, _| replica.note_links(link_to));
+            ["limit", member, "to", bytes, "at", host] => {
+                self.host(id(host)).call(|replica, _| replica.limit_in_flight(id(member), Some(number(bytes))));
+            }
+            ["unlimit", member, "at", host] => {
+                self.host(id(host)).call(|replica, _| replica.limit_in_flight(id(member), None));
             }
             ["received", bytes, "at", host] => _ = self.host(id(host)).call(|it, _| it.note_received(number(bytes))),
-            ["stragglers", "at", host] => {
-                let has_one = self.host(id(host)).call(|replica, now| replica.has_straggler(now)) == Some(true);
-                self.story.push(format!("{host} has {} straggler", if has_one { "a" } else { "no" }));
-            }
-            [how @ ("narrow" | "widen"), "window", "at", host] => {
-                self.host(id(host)).call(|replica, _| replica.narrow_window(*how == "narrow"));
-            }
             ["abandon", "snapshot", "from", host, "to", to] => {
                 self.host(id(host)).call(|replica, _| replica.abandon_snapshot(id(to)));
             }

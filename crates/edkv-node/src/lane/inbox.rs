@@ -1,8 +1,8 @@
 //! How other threads tell a lane that it has work, and when the lane gets to it.
 //!
-//! A packet or a flush costs far more than the puts that it carries, so a leader lets writes gather. It sends them on
-//! the next *beat*, which all its shards share: a slow beat when nobody is waiting, and a quick one when a
-//! sync is. A put never wakes the lane. At most it brings the lane's alarm forward.
+//! A packet or a flush costs far more than the puts that it carries, so a leader lets writes gather. All the lane's shards
+//! send at the same moments: at the next [`BATCH_INTERVAL`] when nobody is waiting, and sooner when a sync is. A put never
+//! wakes the lane. At most it brings the lane's alarm forward.
 
 use std::io;
 use std::time::Duration;
@@ -12,14 +12,10 @@ use edkv_timer::{Alarm, Timer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::beat::SlowBeat;
 use crate::clock;
+use crate::flow::Load;
+use crate::flow::tuning::{BATCH_INTERVAL, SYNC_INTERVAL};
 use crate::shard::{FlushToken, Urgency};
-
-/// The least time between two quick beats. A lone sync waits for none, and a burst, however large, shares them.
-const QUICK_BEAT: Duration = Duration::from_micros(250);
-/// So much more for each further lane in use. Those were added for want of processor, and must not spend it on packets.
-const PER_FURTHER_LANE: Duration = Duration::from_micros(500);
 
 pub(crate) struct Inbox {
     mail: Mutex<Mail>,
@@ -39,33 +35,31 @@ struct Mail {
     /// When the timer will ring.
     timer_at: Time,
     is_asleep: bool,
-    slow_beat: SlowBeat,
-    /// The latest quick beat, which may be yet to come.
-    quick_beat: Time,
-    quick_period: Duration,
+    /// The latest round that somebody waits for, which may be yet to come.
+    sync_round: Time,
+    sync_interval: Duration,
 }
 
 impl Mail {
-    fn next_quick_beat(&mut self, now: Time) -> Time {
-        if self.quick_beat < now {
-            self.quick_beat = now.max(self.quick_beat + self.quick_period);
+    fn next_sync_round(&mut self, now: Time) -> Time {
+        if self.sync_round < now {
+            self.sync_round = now.max(self.sync_round + self.sync_interval);
         }
-        self.quick_beat
+        self.sync_round
     }
 }
 
 impl Inbox {
     pub(super) fn new() -> io::Result<Self> {
-        let (stirred, flushed, slow_beat, quick_beat) = Default::default();
+        let (stirred, flushed, sync_round) = Default::default();
         let mail = Mail {
             stirred,
             flushed,
             due: Time::NEVER,
             timer_at: Time::NEVER,
             is_asleep: false,
-            slow_beat,
-            quick_beat,
-            quick_period: QUICK_BEAT,
+            sync_interval: SYNC_INTERVAL,
+            sync_round,
         };
         Ok(Self { mail: Mutex::new(mail), bell: Notify::new(), timer: Timer::new()? })
     }
@@ -75,19 +69,17 @@ impl Inbox {
         let mut mail = self.mail.lock();
         let due = match urgency {
             Urgency::Idle => return,
-            Urgency::Writes => clock::now().time.next_multiple_of(mail.slow_beat.period()),
-            Urgency::Awaited => mail.next_quick_beat(clock::now().time),
+            Urgency::Writes => clock::now().time.next_multiple_of(BATCH_INTERVAL),
+            Urgency::Awaited => mail.next_sync_round(clock::now().time),
             Urgency::News => Time::ZERO,
         };
         mail.stirred.push((shard, due));
         self.wake_by(mail, due);
     }
 
-    /// Sets both beats by what a round has found. For `waited`, see [`SlowBeat::observe`].
-    pub(super) fn set_beats(&self, waited: Duration, lanes_in_use: usize, now: Time) {
-        let mut mail = self.mail.lock();
-        mail.slow_beat.observe(waited, now);
-        mail.quick_period = QUICK_BEAT + PER_FURTHER_LANE * (lanes_in_use as u32 - 1);
+    /// Spaces the rounds that somebody waits for by the lane's `load`.
+    pub(super) fn pace(&self, load: Load) {
+        self.mail.lock().sync_interval = load.sync_interval();
     }
 
     /// Passes on tokens that are now on disk.

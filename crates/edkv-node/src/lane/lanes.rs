@@ -7,7 +7,6 @@
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use ed_raft::Time;
 use parking_lot::Mutex;
 
 use super::inbox::Inbox;
@@ -24,8 +23,6 @@ pub(crate) struct Lanes {
     /// How many times a shard has begun to lead here.
     dealt: AtomicUsize,
     pub(super) spread: Mutex<Spread>,
-    /// Until then, the windows of the shards that lead here are narrow, so that a straggler can catch up.
-    pub(super) narrow_until: Mutex<Time>,
 }
 
 /// Aligned so that two lanes' shards never share a cache line.
@@ -48,7 +45,6 @@ impl Lanes {
             assignments: (0..groups).map(|_| Assignment::default()).collect(),
             dealt: AtomicUsize::new(0),
             spread: Mutex::new(Spread::new(count, clock::now().time)),
-            narrow_until: Mutex::new(Time::ZERO),
         })
     }
 

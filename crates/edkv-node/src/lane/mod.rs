@@ -5,9 +5,9 @@
 //! links of the peers' lanes.
 //!
 //! [`lanes`] says which lane has which shard, and [`spread`] how many are in use. A lane hears of work through its
-//! [`inbox`], which also keeps the [`beat`].
+//! [`inbox`].
 
-mod beat;
+pub(crate) mod awake;
 mod inbox;
 mod lanes;
 mod leadership;
@@ -24,15 +24,12 @@ pub(crate) use self::lanes::Lanes;
 use self::leadership::Leadership;
 use self::spread::Spread;
 use crate::clock;
+use crate::flow::Load;
+use crate::flow::tuning::MAX_TRANSFERS;
 use crate::node::Node;
-use crate::peers::{Hearing, Links};
+use crate::peers::Links;
 use crate::shard::{FlushToken, Now, Output, Shard};
 use crate::shard_lock::BRIEF_WAIT;
-
-/// The most snapshots that a lane sends at once. They share its connections with everything else.
-const MAX_TRANSFERS: usize = 2;
-/// How long windows stay narrow after the last straggler. If they opened at once, an overload would soon make another.
-const NARROW_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct Lane {
     node: Arc<Node>,
@@ -51,7 +48,6 @@ pub(crate) struct Lane {
 struct Charge {
     due: Time,
     is_transferring: bool,
-    has_straggler: bool,
     /// It stays for a heartbeat at least. Two lanes that each saw reason to pass it on would otherwise do nothing else.
     arrived_at: Time,
 }
@@ -61,11 +57,9 @@ struct Round {
     now: Now,
     heartbeat: Duration,
     lanes_in_use: usize,
-    is_narrow: bool,
+    load: Load,
     /// How many snapshots it is sending.
     transfers: usize,
-    /// The age of the oldest speculative write that it has met.
-    longest_wait: Duration,
     /// The shards to pass on when the round is over, each with its next lane.
     leaving: Vec<(u32, usize)>,
 }
@@ -89,7 +83,6 @@ impl Lane {
             lane.report_work(began);
             lane.read_inbox();
             let due = lane.round();
-            Hearing::follow_round(clock::now().time - began);
             inbox.sleep_until(&alarm, due).await;
             lane.report_stall(due.max(began));
         }
@@ -121,7 +114,7 @@ impl Lane {
         for (shard, due) in inbox.take_stirred() {
             // One that has gone to another lane since was stirred again there, and collected from in full.
             if self.node.lanes.of(shard) == self.number {
-                let arrival = Charge { due, is_transferring: false, has_straggler: false, arrived_at: now.time };
+                let arrival = Charge { due, is_transferring: false, arrived_at: now.time };
                 let charge = self.shards.entry(shard).or_insert(arrival);
                 charge.due = charge.due.min(due);
             }
@@ -144,10 +137,7 @@ impl Lane {
         self.links.send_queued();
 
         let lanes = &self.node.lanes;
-        if self.shards.values().any(|charge| charge.has_straggler) {
-            *lanes.narrow_until.lock() = now + NARROW_FOR;
-        }
-        lanes.inbox(self.number).set_beats(round.longest_wait, round.lanes_in_use, now);
+        lanes.inbox(self.number).pace(round.load);
         self.node.log.submit(&mut self.batch, &mut self.tokens);
         // Only now, so that a shard's records reach the log in order.
         round.leaving.into_iter().for_each(|(shard, lane)| lanes.pass(shard, lane));
@@ -157,18 +147,15 @@ impl Lane {
     fn begin_round(&self) -> Round {
         let (now, lanes) = (clock::now(), &self.node.lanes);
         let lanes_in_use = lanes.spread.lock().lanes();
-        let is_narrow = now.time < *lanes.narrow_until.lock();
+        let (flush, bytes) = self.node.log.last_flush();
+        let load = Load::new(awake::longest(now.time), flush, bytes);
         let transfers = self.shards.values().filter(|charge| charge.is_transferring).count();
         let heartbeat = self.node.settings().timing.heartbeat_interval();
-        Round { now, heartbeat, lanes_in_use, is_narrow, transfers, longest_wait: Duration::ZERO, leaving: Vec::new() }
+        Round { now, heartbeat, lanes_in_use, load, transfers, leaving: Vec::new() }
     }
 
-    /// Stragglers go first, or the others' new writes would have congested their links in every round.
     fn due_by(&self, now: Time) -> Vec<(u32, Charge)> {
-        let due = self.shards.iter().filter(|(_, charge)| charge.due <= now);
-        let mut due: Vec<_> = due.map(|(&shard, &charge)| (shard, charge)).collect();
-        due.sort_by_key(|(_, charge)| !charge.has_straggler);
-        due
+        self.shards.iter().filter(|(_, charge)| charge.due <= now).map(|(&shard, &charge)| (shard, charge)).collect()
     }
 
     /// Collects from one shard, and returns the lane that should do so next, unless the replica has left the node.
@@ -181,9 +168,7 @@ impl Lane {
         let mut state_size = None;
         let under_lock = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
-            round.longest_wait = round.longest_wait.max(waited);
-            shard.note_links(|peer| self.links.state(peer, now.time));
-            shard.narrow_window(round.is_narrow);
+            shard.set_load(round.load);
             shard.set_shortage(self.node.shortage(number));
             charge.due = shard.collect(now, may_transfer, &mut self.output);
             state_size = Some(shard.state_size());
@@ -191,7 +176,6 @@ impl Lane {
                 // A leader that holds its lease but commits nothing has served only until its oldest speculative write.
                 self.node.availability.note(number, now.time, waited);
             }
-            charge.has_straggler = shard.replica().has_straggler(now.time);
             charge.is_transferring = shard.is_transferring();
             (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
         };

@@ -1,9 +1,5 @@
 //! One thread's connections to its peers. Sending never waits: what a peer cannot take is dropped, as a network would
 //! drop it, and the protocol sends it again.
-//!
-//! A peer that comes back may be one of a whole zone. If all were caught up at once, their backlogs would fill the
-//! network that everybody's heartbeats need. So each *waits its turn*. Turns lie evenly over a span that grows with the
-//! cluster.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{Config, LinkState, NodeId, Time};
+use ed_raft::{Config, NodeId, Time};
 use edkv_secure::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
@@ -26,14 +22,8 @@ use crate::shard::Letter;
 
 /// The most that may wait for one peer, apart from the last frame.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// With this much waiting for a peer, catching it up pauses. Nothing leaves during a round, so this also keeps a round
-/// short: one that encoded every shard's backlog would outlast the leases.
-const CONGESTED_BYTES: usize = 512 << 10;
-/// A link that has taken nothing from its queue for this long gets no more than it takes to congest it.
+/// A link that has taken nothing from its queue for this long gets no more than `KEPT_BYTES`.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
-/// The longest that a peer waits its turn: so much for each node of the cluster, up to a limit.
-const TURN_PER_NODE: Duration = Duration::from_millis(10);
-const LATEST_TURN: Duration = Duration::from_secs(10);
 /// A buffer that has grown beyond this is not kept for use again.
 const KEPT_BYTES: usize = 512 << 10;
 /// How often the links are compared with the placement.
@@ -55,8 +45,6 @@ struct Link {
     /// Whether it has been asked for since the last review.
     is_wanted: Cell<bool>,
     closed: Notify,
-    /// When the peer may be caught up, after the connection was last lost and made again.
-    turn_at: Cell<Time>,
     /// Until when probes may share the last padding.
     padded_until: Cell<Time>,
 }
@@ -73,7 +61,7 @@ impl Links {
         let mut queued = link.queued.borrow_mut();
         // Entries are bounded by the windows, but heartbeats are not. A part of a snapshot is never sent again.
         let is_stuck = || clock::now().time - link.taken_at.get() > STUCK_AFTER;
-        let is_futile = queued.len() >= CONGESTED_BYTES && !matches!(letter, Letter::Part { .. }) && is_stuck();
+        let is_futile = queued.len() >= KEPT_BYTES && !matches!(letter, Letter::Part { .. }) && is_stuck();
         if queued.len() < MAX_QUEUED_BYTES && !is_futile {
             if let Some((now, lease)) = probe.filter(|&(now, _)| now >= link.padded_until.get()) {
                 link.padded_until.set(now + lease);
@@ -81,13 +69,6 @@ impl Links {
             }
             Frame::Letter { shard, letter }.encode(&mut queued);
         }
-    }
-
-    pub(crate) fn state(&self, peer: NodeId, now: Time) -> LinkState {
-        self.links.get(&peer).map_or_else(LinkState::default, |link| LinkState {
-            is_congested: link.queued.borrow().len() >= CONGESTED_BYTES,
-            waits_its_turn: now < link.turn_at.get(),
-        })
     }
 
     pub(crate) fn send_queued(&self) {
@@ -123,12 +104,8 @@ impl Links {
 impl Link {
     async fn run(self: Rc<Self>, node: Arc<Node>, peer: NodeId, lane: usize) {
         let carrying = async {
-            let mut is_back = false;
             loop {
                 let (stream, _) = dial(&node, peer, lane, || self.drop_queued()).await;
-                if std::mem::replace(&mut is_back, true) {
-                    self.turn_at.set(clock::now().time + wait_for_turn(peer, node.placement().nodes.len()));
-                }
                 let Err(error) = self.pump(&node, stream).await;
                 self.drop_queued();
                 tracing::debug!("lost a connection to node {peer}: {error}");
@@ -162,11 +139,4 @@ impl Link {
             }
         }
     }
-}
-
-/// Random turns would clump. Steps of the golden ratio lie evenly for any run of numbers, such as a zone's nodes, and
-/// also for every so many of them, such as a machine's.
-fn wait_for_turn(peer: NodeId, nodes: usize) -> Duration {
-    let place_in_line = (f64::from(peer.0) * std::f64::consts::GOLDEN_RATIO).fract();
-    LATEST_TURN.min(TURN_PER_NODE * nodes as u32).mul_f64(place_in_line)
 }

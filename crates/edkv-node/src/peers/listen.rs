@@ -9,8 +9,8 @@ use ed_raft::NodeId;
 use edkv_secure::Stream;
 use parking_lot::Mutex;
 
+use super::Frame;
 use super::addresses::take_announcement;
-use super::{Frame, Hearing};
 use crate::buffer::ReadBuffer;
 use crate::clock;
 use crate::node::Node;
@@ -32,7 +32,6 @@ pub(crate) async fn listen_to(
 ) -> io::Result<()> {
     stream.move_here()?;
     let mut input = ReadBuffer::new(READ_BYTES);
-    let mut unfinished = None;
     let mut placements = node.placements();
     placements.mark_changed();
     let received = node.received.0.lock().entry(caller).or_default().clone();
@@ -44,8 +43,7 @@ pub(crate) async fn listen_to(
         if placements.has_changed().is_ok_and(|it| it) && placements.borrow_and_update().node(caller.0).is_none() {
             break;
         }
-        let mut now = clock::now();
-        let mut hearing = unfinished.unwrap_or_else(|| Hearing::begin(now.time));
+        let now = clock::now();
         while let Some((frame, size)) = Frame::decode(input.unread()).map_err(io::Error::other)? {
             input.consume(size);
             match frame {
@@ -66,14 +64,11 @@ pub(crate) async fn listen_to(
                 Frame::Served(ages) => node.availability.merge(now.time, ages),
                 Frame::Addresses(entry) => take_announcement(&node, caller, entry),
             }
-            if hearing.ends_with(size, || clock::now().time) {
-                tokio::task::yield_now().await;
-                now = clock::now();
-                hearing = Hearing::begin(now.time);
-            }
         }
-        // After a full buffer, the next read will probably not wait.
-        unfinished = input.is_full().then_some(hearing);
+        // After a full buffer the next read would not wait, and the thread has other peers and its own rounds.
+        if input.is_full() {
+            tokio::task::yield_now().await;
+        }
     }
     Ok(())
 }

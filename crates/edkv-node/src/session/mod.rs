@@ -39,6 +39,7 @@ use self::routing::Batch;
 use self::transaction::Transaction;
 use crate::audit::Who;
 use crate::clock;
+use crate::flow::WriteRate;
 use crate::memory::Account;
 use crate::node::Node;
 use crate::shard::Now;
@@ -67,6 +68,7 @@ pub(crate) struct Session<'a> {
     now: Now,
     batch: Batch,
     hold: Duration,
+    write_rate: WriteRate,
     is_held: bool,
     /// The shard that last held a command.
     held_by: Option<u32>,
@@ -121,6 +123,7 @@ impl<'a> Session<'a> {
             now: clock::now(),
             batch: Batch::default(),
             hold: DEFAULT_HOLD,
+            write_rate: WriteRate::default(),
             is_held: false,
             held_by: None,
             is_yielding: false,

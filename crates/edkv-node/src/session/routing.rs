@@ -8,7 +8,8 @@ use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, shard_of};
 
 use super::{Session, Stop};
-use crate::shard::{Awaited, Now, Shard};
+use crate::flow::tuning::LONGEST_THROTTLE;
+use crate::shard::{Awaited, Now, Shard, Throttled};
 
 /// A client that never pauses between requests still starts a new batch this often.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
@@ -50,14 +51,22 @@ impl Session<'_> {
             return Err(self.explain(slot, refusal).into());
         }
 
-        let hold_until = self.batch.began.unwrap_or(now.time) + self.hold;
-        let outcome = self.node.with_shard(number, |shard| match visit(shard, now, self.replies.tail()) {
-            Err(refusal) if may_pass(refusal) && now.time < hold_until => {
-                shard.wake_for(self.account.id(), Awaited::EndOf(refusal), hold_until, self.bell.for_held());
-                self.held_by = Some(number);
-                Ok(None)
+        let began = self.batch.began.unwrap_or(now.time);
+        let outcome = self.node.with_shard(number, |shard| {
+            let visit = |shard: &mut Shard| visit(shard, now, self.replies.tail());
+            let admitted = if writes { shard.admit(now, &mut self.write_rate, visit) } else { Ok(visit(shard)) };
+            let (refusal, awaited, until) = match admitted {
+                Ok(Err(refusal)) if may_pass(refusal) => (refusal, Awaited::EndOf(refusal), began + self.hold),
+                Ok(outcome) => return outcome.map(Some),
+                // To refuse a flood would take about as long as to serve it, so it waits even after `ED.HOLD 0`.
+                Err(Throttled) => (Refusal::WindowFull, Awaited::Admission, began + self.hold.max(LONGEST_THROTTLE)),
+            };
+            if now.time >= until {
+                return Err(refusal);
             }
-            outcome => outcome.map(Some),
+            shard.wake_for(self.account.id(), awaited, until, self.bell.for_held());
+            self.held_by = Some(number);
+            Ok(None)
         });
         match outcome.unwrap_or(Err(Refusal::NotLeader(None))) {
             Ok(answer) => answer.ok_or(Stop::Held),

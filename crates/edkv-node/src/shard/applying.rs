@@ -26,6 +26,9 @@ impl Shard {
     pub(super) fn level_keys(&mut self, mut work: Work) {
         let leading = self.replica.leading();
         let has_stepped_down = std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading);
+        if has_stepped_down {
+            self.flow = Default::default();
+        }
         self.is_undoing = (self.is_undoing || has_stepped_down) && !self.store.undo(&mut work);
         if !self.is_undoing {
             self.apply(work);

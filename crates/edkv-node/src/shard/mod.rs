@@ -5,6 +5,7 @@
 //! ([`Shard::receive`]) or news from the log ([`Shard::flushed`]). None of these waits for anything. Some time later it
 //! calls [`Shard::collect`], and then, with the shard's lock let go, [`Output::deliver`].
 
+mod admission;
 mod applying;
 mod budget;
 mod checkpoint;
@@ -26,10 +27,12 @@ mod wall_clock;
 use std::mem::take;
 use std::task::Waker;
 
-use ed_raft::{Body, Boot, Entry, History, LinkState, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
+use ed_raft::{Body, Boot, Entry, History, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
 use edkv_store::{Store, Work, validate};
 use serde::{Deserialize, Serialize};
 
+use self::admission::Flow;
+pub use self::admission::Throttled;
 pub use self::budget::{Budget, Usage};
 pub use self::checkpoint::Checkpoint;
 pub use self::disk_space::{DISK_FULL, DiskLimits};
@@ -162,6 +165,7 @@ pub struct Shard {
     search: HistorySearch,
     /// While set, the replica stores and sends nothing.
     is_superseded: bool,
+    flow: Flow,
     /// Why it serves nobody, even when the protocol would let it.
     withholding: Option<Refusal>,
     /// The snapshot being sent to a follower. One at a time is enough.
@@ -176,6 +180,8 @@ pub struct Shard {
     urgency: Urgency,
     /// How many times a write has met a full window.
     backpressure: u64,
+    /// How many times flow control has made a write wait.
+    throttled: u64,
     /// A write was too large for the room that was left. The window counts as full until it has emptied, or smaller
     /// writes could keep that one out for ever.
     is_making_room: bool,
@@ -234,6 +240,7 @@ impl Shard {
             self.limit_backlog(&mut message);
             self.replica.step(now.time, message);
             report.into_iter().for_each(|report| self.hear_report(now, from, report));
+            self.time_answer(now, from);
         }
     }
 
@@ -270,19 +277,9 @@ impl Shard {
         }
     }
 
-    /// See [`Replica::note_links`]. Call it before collecting.
-    pub fn note_links(&mut self, link_to: impl Fn(NodeId) -> LinkState) {
-        self.replica.note_links(link_to);
-    }
-
     /// See [`Replica::note_received`]. Call it before receiving an express letter.
     pub fn note_received(&mut self, bytes: u64) {
         self.replica.note_received(bytes);
-    }
-
-    /// See [`Replica::narrow_window`]. Call it before collecting.
-    pub fn narrow_window(&mut self, is_narrow: bool) {
-        self.replica.narrow_window(is_narrow);
     }
 
     /// The clients whose wait is over, for a host that will wake them before the next collection would.
@@ -298,7 +295,7 @@ impl Shard {
         if !is_routine || !self.is_serving(now) {
             self.stir(Urgency::News);
         } else if !self.replica.is_idle() || !self.output.woken.is_empty() {
-            self.stir(Urgency::Writes);
+            self.stir(self.urgency_after_answer());
         }
     }
 
@@ -335,8 +332,8 @@ impl Shard {
         let expire_at = self.expire(now);
         let next_part_at = self.drive_transfers(now, may_transfer);
         self.gather_writes();
+        self.send_within_limits(now);
         let (mut messages, mut letters) = (take(&mut self.output.messages), take(&mut self.output.letters));
-        self.replica.poll_messages(now.time, &mut messages);
         letters.splice(..0, messages.drain(..).map(|message| self.enclose(message)));
         (self.output.messages, self.output.letters) = (messages, letters);
         let tick_at = if self.is_fenced() { Time::NEVER } else { self.replica.deadline() };

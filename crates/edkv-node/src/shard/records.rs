@@ -237,6 +237,8 @@ impl Shard {
             last_write: WriteId::default(),
             urgency: Urgency::Idle,
             backpressure: 0,
+            throttled: 0,
+            flow: Default::default(),
             is_making_room: false,
             budget: Budget::default(),
             refused_memory_room: None,

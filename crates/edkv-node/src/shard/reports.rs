@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::wall_clock::{ClockBounds, MajorityClock};
 use super::{DiskLimits, Letter, Now, Shard};
+use crate::flow::Load;
 
 /// What a node is short of. Its host tells each replica, with [`Shard::set_shortage`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +27,7 @@ pub struct Shortage {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Report {
     shortage: Shortage,
+    load: Load,
     /// The sender's wall clock.
     unix_ms: u64,
     /// The sender's monotonic clock, for the receiver to echo.
@@ -45,6 +47,7 @@ struct Heard {
 
 pub(super) struct Reports {
     shortage: Shortage,
+    load: Load,
     /// The latest clock reading that the replica has been given. Readings may be given out of order.
     latest: Now,
     /// At most one for each member.
@@ -54,7 +57,13 @@ pub(super) struct Reports {
 
 impl Reports {
     pub(super) fn new(now: Now) -> Self {
-        Self { shortage: Shortage::default(), latest: now, heard: Vec::new(), majority_clock: MajorityClock::OWN }
+        Self {
+            shortage: Shortage::default(),
+            load: Load::default(),
+            latest: now,
+            heard: Vec::new(),
+            majority_clock: MajorityClock::OWN,
+        }
     }
 
     pub(super) fn note_time(&mut self, now: Now) {
@@ -69,11 +78,20 @@ impl Reports {
         Some((bounds, self.latest.time - measured))
     }
 
+    /// This node's load, and the last that `member` reported.
+    pub(super) fn loads(&self, member: NodeId) -> [Load; 2] {
+        let theirs = self.heard.iter().find(|heard| heard.from == member).map(|heard| heard.report.load);
+        [self.load, theirs.unwrap_or_default()]
+    }
+
     /// Adds this node's report to `message`.
     pub(super) fn attach(&self, message: Message) -> (NodeId, Letter) {
         let echo_ms = self.heard.iter().find(|heard| heard.from == message.to).map(|heard| heard.report.sent_ms);
         let (unix_ms, sent_ms) = (self.majority_clock.corrected(self.latest), self.latest.monotonic_ms());
-        (message.to, Letter::Raft(message, Some(Report { shortage: self.shortage, unix_ms, sent_ms, echo_ms })))
+        (
+            message.to,
+            Letter::Raft(message, Some(Report { shortage: self.shortage, load: self.load, unix_ms, sent_ms, echo_ms })),
+        )
     }
 }
 
@@ -84,6 +102,11 @@ impl Shard {
         let DiskLimits { is_short, window, .. } = self.disk_limits;
         let disk_window = (window < self.replica.config().window.bytes).then_some(window);
         self.reports.shortage = Shortage { disk: shortage.disk || is_short, disk_window, ..shortage };
+    }
+
+    /// Sets the load that this replica reports, and that its flow control goes by. Call it before collecting.
+    pub fn set_load(&mut self, load: Load) {
+        self.reports.load = load;
     }
 
     /// What each other member last reported, learners too, and how long ago. A member that is down stays listed.

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use ed_raft::{History, Index, Refusal, Term, Time};
+use ed_raft::{Entry, History, Index, Refusal, Term, Time};
 use edkv_store::{Context, NeedsWindow, Scan, TooMuchWork, Transaction, Watch, Work};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
-use super::{Now, Shard, Urgency, WallTime};
+use super::{Now, Shard, WallTime};
 
 /// The most keys that one collection expires, so that it never holds up a put for long.
 const EXPIRE_AT_ONCE: usize = 128;
@@ -140,9 +140,10 @@ impl Shard {
     }
 
     fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {
+        let bytes = Entry::OVERHEAD + effect.len() as u64;
         let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
         self.steering.last_write = Some(receipt);
-        self.stir(Urgency::Writes);
+        self.note_unsent(now, bytes);
         self.for_client(receipt)
     }
 

@@ -10,6 +10,7 @@ impl Shard {
     pub fn status(&self, now: Now, name_of: impl Fn(NodeId) -> Option<String>) -> ReplicaStatus {
         let (replica, ledger) = (&self.replica, self.replica.ledger());
         let tail = replica.tail(now.time).unwrap_or_default();
+        let (flow_limit, queue) = self.flow_status();
         let lag_of = |member: &Member| replica.lag(member.id).and_then(|lag| Some((name_of(member.id)?, lag)));
         ReplicaStatus {
             shard: self.number,
@@ -37,8 +38,11 @@ impl Shard {
             window_entries: tail.entries,
             window_bytes: tail.bytes,
             window_age_ms: tail.age.as_millis() as u64,
-            window_percent: percent_of(replica.window(), tail),
+            window_percent: percent_of(replica.config().window, tail),
             backpressure: self.backpressure,
+            throttled: self.throttled,
+            flow_limit_bytes: flow_limit.unwrap_or(0),
+            queue_micros: queue.as_micros() as u64,
             lags: replica.roster().members().iter().filter_map(lag_of).collect(),
             is_home: replica.config().favoured,
             suspects_data_loss: replica.suspects_data_loss(),

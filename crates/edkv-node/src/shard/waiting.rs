@@ -47,6 +47,8 @@ pub enum Awaited {
     Verdict(Wait),
     /// The shard no longer refuses for this reason.
     EndOf(Refusal),
+    /// The shard is no longer at the limit that made a write [wait](super::Throttled).
+    Admission,
 }
 
 /// A command that is to be woken.
@@ -111,6 +113,7 @@ impl Shard {
                 barrier.is_some_and(|barrier| self.replica.passage(barrier) != Passage::Waiting)
                     || self.known(now, question).is_some()
             }
+            Awaited::Admission => !self.is_throttling(now),
             Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.has_new_room(now),
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
         }

@@ -130,7 +130,6 @@ impl Host for Bare {
     }
 
     fn work(&mut self, io: &mut Io<Packet>) {
-        self.replica.note_links(|peer| io.link_to(peer));
         self.replica.tick(io.now);
         self.replica.poll_messages(io.now, &mut self.messages);
         io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));

@@ -10,7 +10,7 @@ use std::fmt::Display;
 
 pub(crate) use bare::Bare;
 pub(crate) use commands::{call, chunks_of, values_in};
-use ed_raft::{Body, Change, Config, Entry, LinkState, Message, NodeId, Replica, Time};
+use ed_raft::{Body, Change, Config, Entry, Message, NodeId, Replica, Time};
 use edkv_node::shard::{Now, Target};
 use fastrand::Rng;
 pub(crate) use node::Node;
@@ -140,8 +140,6 @@ pub(crate) struct Io<P> {
     pub(crate) now: Time,
     /// Its wall clock, by which keys expire.
     pub(crate) now_ms: u64,
-    /// A bit for each peer for which much is queued.
-    pub(crate) congested: u32,
     /// With a packet, how many bytes of entries and keys have come from its sender, whole or in part.
     pub(crate) received: u64,
     pub(crate) rng: Rng,
@@ -151,10 +149,6 @@ pub(crate) struct Io<P> {
 }
 
 impl<P> Io<P> {
-    fn link_to(&self, peer: NodeId) -> LinkState {
-        LinkState { is_congested: self.congested >> peer.0 & 1 == 1, ..LinkState::default() }
-    }
-
     /// Both clocks, as a node's shard is given them.
     pub(crate) fn clocks(&self) -> Now {
         Now { time: self.now, unix_ms: self.now_ms }

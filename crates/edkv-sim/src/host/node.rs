@@ -6,12 +6,14 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Wake;
+use std::time::Duration;
 
 use ed_raft::{Boot, Change, Config, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_log::{Batch, Chores, Log, Options, Space};
+use edkv_node::flow::{Load, WriteRate};
 use edkv_node::shard::{
     Awaited, Checkpoint, DiskLimits, FlushToken, Letter, Now, Output, Part, Question, Shard, Shortage, Start, Target,
-    Verdict, Wait,
+    Throttled, Verdict, Wait,
 };
 use edkv_node::stopping::Stopping;
 use fastrand::Rng;
@@ -21,7 +23,7 @@ use super::node_disk::NodeDisk;
 use super::{Exit, Host, Io, Ticket, entry_bytes};
 use crate::Count;
 use crate::dice::Dice;
-use crate::model::{Reply, Request};
+use crate::model::{Reply, Request, Step};
 use crate::scenario::Scenario;
 use crate::world::Words;
 
@@ -32,6 +34,9 @@ pub(crate) struct Node {
     shards: Vec<(Shard, Connection)>,
     boot: Boot,
     log: Log,
+    load: Load,
+    /// All the clients together count as one connection.
+    write_rate: WriteRate,
     output: Output,
     batch: Batch,
     /// The tokens of what is in the batch.
@@ -103,6 +108,8 @@ impl Host for Node {
             shards: (0..scenario.shards as u32).map(recover).collect(),
             boot,
             log,
+            load: Load::default(),
+            write_rate: WriteRate::default(),
             output: Output::default(),
             batch: Batch::new(),
             collected: Vec::new(),
@@ -150,7 +157,13 @@ impl Host for Node {
         let to_wire = |receipt| to_wire(ticket.shard, receipt);
         let question = match request {
             Request::Run(steps) => {
-                return match connection.run(shard, io.clocks(), steps) {
+                let mut run = |shard: &mut Shard| connection.run(shard, io.clocks(), steps);
+                let admitted = match steps.iter().any(Step::writes) {
+                    true => shard.admit(io.clocks(), &mut self.write_rate, run),
+                    false => Ok(run(shard)),
+                };
+                let Ok::<_, Throttled>(outcome) = admitted else { return io.tally.count(Count::ThrottledWrites) };
+                return match outcome {
                     Ok((results, receipt)) => io.replies.push((ticket, Reply::Ran(results, from_wire(receipt)))),
                     Err(Refusal::WindowFull) => io.tally.count(Count::WindowRefusals),
                     Err(_) => {}
@@ -181,6 +194,8 @@ impl Host for Node {
 
     fn terminate(&mut self, io: &mut Io<Packet>) {
         self.stopping = Some(Stopping::new(io.now, self.replica(0).config().lease));
+        // A node begins to stop on its main thread, however far behind its other threads are.
+        self.go_on_stopping(io.now);
     }
 
     fn exit(&self) -> Option<Exit> {
@@ -227,12 +242,11 @@ impl Host for Node {
     fn work(&mut self, io: &mut Io<Packet>) {
         self.deadline = Time::NEVER;
         self.go_on_stopping(io.now);
-        let limits = self.keep_reclaiming(io);
+        let disk_limits = self.keep_reclaiming(io);
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
-            shard.set_disk_limits(limits);
+            shard.set_disk_limits(disk_limits);
+            shard.set_load(self.load);
             shard.set_shortage(Shortage::default());
-            shard.note_links(|peer| io.link_to(peer));
-            shard.narrow_window(shard.replica().has_straggler(io.now));
             self.deadline = self.deadline.min(shard.collect(io.clocks(), true, &mut self.output));
             let send = |to, letter| io.packets.push((to, Packet(number, letter)));
             let token = self.output.deliver(shard.number(), &mut self.batch, send);
@@ -279,7 +293,8 @@ impl Host for Node {
     fn flushed(&mut self, io: &mut Io<Packet>) {
         // A write that found no room is tried again, and confirms nothing until then.
         if self.flushing.is_empty() {
-            self.flushing_since = None;
+            let took = self.flushing_since.take().map_or(Duration::ZERO, |since| io.now - since);
+            self.load = Load::new(Duration::ZERO, took, 0);
             self.on_disk.drain(..).for_each(|(number, token)| self.shards[number].0.flushed(io.clocks(), token));
         }
     }

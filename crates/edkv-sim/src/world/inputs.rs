@@ -147,14 +147,13 @@ impl<H: Host> World<H> {
     }
 
     fn work(&mut self, id: NodeId) {
-        let Machine { process: Some(process), clock, behind_until, uplink, .. } = &mut self.machines[id] else {
+        let Machine { process: Some(process), clock, behind_until, .. } = &mut self.machines[id] else {
             return;
         };
         if self.agenda.now < *behind_until {
             process.host.work_express(&mut self.io);
             return self.wake_by(id, self.agenda.now + self.scenario.config.lease / 4);
         }
-        self.io.congested = self.scenario.hardware.map_or(0, |hardware| uplink.congested(hardware));
         process.host.work(&mut self.io);
         let deadline = clock.reaches(process.host.deadline());
         if process.host.has_writes() && !std::mem::replace(&mut process.is_flushing, true) {

@@ -120,16 +120,7 @@ impl<H: Host> World<H> {
         let (packets, replies) = (Vec::new(), Vec::new());
         Self {
             agenda: Agenda::new(),
-            io: Io {
-                now: Time::ZERO,
-                now_ms: 0,
-                congested: 0,
-                received: 0,
-                rng,
-                tally: Tally::default(),
-                packets,
-                replies,
-            },
+            io: Io { now: Time::ZERO, now_ms: 0, received: 0, rng, tally: Tally::default(), packets, replies },
             machines: PerMachine::new(scenario.machines, Machine::new),
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
             shards: (0..scenario.shards).map(|_| ShardRecord::default()).collect(),

@@ -15,9 +15,8 @@ use crate::host::{Host, Packet};
 
 /// A connection's turn lasts a lease divided by this, at most.
 const TURNS_PER_LEASE: u32 = 64;
-// These are in real bytes. The first two are the node's own.
+// These are in real bytes. The first is the node's own.
 const MAX_QUEUED_BYTES: u64 = 32 << 20;
-const CONGESTED_BYTES: u64 = 512 << 10;
 const HEADER_BYTES: u64 = 64;
 const PACKET_BYTES: u64 = 64 << 10;
 
@@ -61,12 +60,6 @@ impl<P> Uplink<P> {
     /// What has not left goes with the process.
     pub(super) fn clear(&mut self) {
         self.connections.clear();
-    }
-
-    /// A bit for each peer whose entries have a long queue.
-    pub(super) fn congested(&self, hardware: Hardware) -> u32 {
-        let long = self.connections.iter().filter(|(_, it)| it.bytes >= hardware.scaled(CONGESTED_BYTES));
-        long.fold(0, |bits, (&(peer, _), _)| bits | 1 << peer.0)
     }
 
     /// Takes up to `most` bytes from the next connection. Returns its peer, the bytes, and the messages that they finish.

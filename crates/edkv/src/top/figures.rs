@@ -24,6 +24,8 @@ pub(super) struct ShardFigures {
     pub(super) writes: f64,
     /// Writes a second that met a full window.
     pub(super) backpressure: f64,
+    /// Writes a second that flow control held.
+    pub(super) throttled: f64,
 }
 
 pub(super) struct NodeFigures {
@@ -83,6 +85,7 @@ impl ShardFigures {
             state: state.clone(),
             writes: rate(state.commit_index, kin().map(|then| then.state.commit_index).max()),
             backpressure: rate(state.backpressure, itself.map(|then| then.state.backpressure)),
+            throttled: rate(state.throttled, itself.map(|then| then.state.throttled)),
         }
     }
 

@@ -18,16 +18,17 @@ const MAX_SAMPLES: usize = 512;
 const MAX_PROBLEM_LINES: usize = 6;
 const PAGE: usize = 20;
 
-const SHARD_COLUMNS: [(&str, u16); 9] = [
+const SHARD_COLUMNS: [(&str, u16); 10] = [
     ("SHARD", 5),
-    ("LEADER", 10),
+    ("LEADER", 9),
     ("WRITES/S", 8),
     ("WINDOW", 10),
     ("AGE", 6),
+    ("LIMIT", 7),
     ("HELD/S", 6),
-    ("LAG", 11),
+    ("LAG", 9),
     ("CUTS", 4),
-    ("KEYS", 10),
+    ("KEYS", 7),
 ];
 const NODE_COLUMNS: [(&str, u16); 9] = [
     ("NODE", 6),
@@ -139,7 +140,8 @@ fn shard_row(shard: &ShardFigures) -> Row<'static> {
         count(shard.writes),
         format!("{:·<5}{:>4}%", "■".repeat(bars), state.window_percent),
         format!("{} ms", state.window_age_ms),
-        count(shard.backpressure),
+        if state.flow_limit_bytes > 0 { format!("{} KiB", state.flow_limit_bytes >> 10) } else { "none".to_owned() },
+        count(shard.backpressure + shard.throttled),
         shard.laggard().map(|(id, lag)| format!("{} {id}", HumanCount(lag))).unwrap_or_default(),
         state.cuts.to_string(),
         HumanCount(state.keys).to_string(),
@@ -229,7 +231,7 @@ mod tests {
         let lines = screen(&view, 80, 24);
         assert_eq!(lines[0], "1 of 2 shards serve, 1 away from home; 1 of 2 nodes are ready");
         assert_eq!(lines[1], "1,500 writes/s, 30 syncs/s waiting 7.0 ms on average");
-        assert_eq!(lines[7..9], ["1 none", "0 b0 (away) 1,500 ■■··· 40% 0 ms 0 77 a0 0 0"]);
+        assert_eq!(lines[7..9], ["1 none", "0 b0 (away) 1,500 ■■··· 40% 0 ms none 0 77 a0 0 0"]);
 
         view.press(KeyCode::Tab);
         assert_eq!(screen(&view, 80, 24)[7..9], ["a0 a down", "b0 b ready 1/1 30 7.0 ms 0.0 ms 0 B 0 B"]);

@@ -2,13 +2,10 @@
 //!
 //! Where one is rebuilt, every shard is at home on the victim, so that in the end it is the victim's own copy that is read.
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Result, ensure};
-use edkv_cluster::{NodeEntry, Order};
 use edkv_lab::{Cluster, DiskFile, Node};
 
-use crate::support::{Records, Router, led_by_a0, start, wait_until};
+use crate::support::{Records, Router, led_by_a0, start};
 
 /// Far more than it takes a log to reclaim its first segment.
 const MAX_VERSIONS: usize = 32;
@@ -73,29 +70,4 @@ fn a_replica_with_an_old_copy_of_its_disk() -> Result<()> {
 #[test]
 fn a_replica_with_a_damaged_checkpoint() -> Result<()> {
     is_rebuilt(Away::Briefly, |victim| victim.damage_disk(DiskFile::Checkpoint, 0.5))
-}
-
-/// Only the least wait is asserted, since a busy machine can add any amount.
-#[test]
-fn a_node_of_a_large_cluster_waits_its_turn() -> Result<()> {
-    /// With so many nodes, the turn of `b0` comes 0.74 s after it is back.
-    const NODES: u32 = 120;
-    const LEAST_WAIT: Duration = Duration::from_millis(700);
-
-    let cluster = start(led_by_a0())?;
-    // In a zone that is no shard's home, they are given nothing to do, and need never start.
-    for number in 3..NODES {
-        let address = |port| format!("127.1.{}.{}:{port}", number / 256, number % 256);
-        let (id, zone) = (format!("idle{number}"), "idle".to_owned());
-        cluster.order(&Order::Add(NodeEntry { id, zone, client: address(1), peer: address(2), http: None }))?;
-    }
-    let victim = cluster.node("b0");
-    victim.kill();
-    Router::new(&cluster).save(&Records::small(0..100))?;
-
-    let started = Instant::now();
-    victim.start()?;
-    wait_until("b0 to be sent a key", || Ok(victim.status()?.replicas.iter().any(|replica| replica.keys > 0)))?;
-    ensure!(started.elapsed() >= LEAST_WAIT, "it was caught up after {:?}", started.elapsed());
-    Ok(())
 }
