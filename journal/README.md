@@ -8,7 +8,7 @@ A page tells how things stood when it was written, and its figures are of that d
 |---|---|
 | Whether to trust it | [Bugs found](bugs-found.md), then [Independent checks](independent-checks.md) |
 | How it became fast | [The baseline](the-baseline.md), [When to send and flush](when-to-send-and-flush.md), [Keeping client threads awake](keeping-client-threads-awake.md) |
-| What overload does to it | [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md), [Catching up in an overload](catching-up-in-an-overload.md) |
+| What overload does to it | [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md), [One flow control](one-flow-control.md) |
 | Where it falls short | [Waiting out a full link](waiting-out-a-full-link.md), [The core that the disk interrupts](the-core-that-the-disk-interrupts.md#what-is-not-mended) |
 | Whether your idea has been tried | [Three ideas that gained nothing](three-ideas-that-gained-nothing.md), [Recycling a follower's records](recycling-a-followers-records.md) |
 
@@ -78,6 +78,7 @@ Each page begins where the one before fell short.
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put.
 - [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): pulses, which do not wait behind entries.
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put. It no longer [waits for a shard's lock](bounding-the-work-of-a-command.md).
+- [One flow control](one-flow-control.md): excess writes wait at their client. It supersedes the mechanisms of the next three pages.
 - [Catching up in an overload](catching-up-in-an-overload.md): windows narrow while a follower is behind.
 - [Making room on a crowded network](making-room-on-a-crowded-network.md): the beat slows when commits do, and returning nodes take turns.
 - [Taking turns after an outage](taking-turns-after-an-outage.md): a slow leader must not be the one to hurry.

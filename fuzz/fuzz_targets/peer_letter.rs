@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_log::{Batch, Log, MemDisk, Options, Owner, Witness, open};
+use edkv_node::flow::Limits;
 use edkv_node::shard::{FirstReplica, create_replicas, Letter, Now, Output, Question, Shard, Start, Target, Wait};
 use edkv_wire::resp::Writer;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
@@ -52,6 +53,7 @@ enum Edit {
 
 struct Machine {
     shard: Shard,
+    limits: Limits,
     log: Log,
     disk: MemDisk,
     tmpfs: MemDisk,
@@ -110,12 +112,12 @@ impl Machine {
         let mut shard =
             Shard::recover(Start { shard: 0, node, config, boot }, Some(&recovered), || now).unwrap();
         shard.set_home(NodeId(0));
-        Self { shard, log, disk, tmpfs }
+        Self { shard, limits: Limits::default(), log, disk, tmpfs }
     }
 
     fn work(&mut self, now: Now, send: impl FnMut(NodeId, Letter)) {
         let (mut output, mut batch) = (Output::default(), Batch::new());
-        self.shard.collect(now, true, &mut output);
+        self.shard.collect(now, true, &mut self.limits, &mut output);
         if let Some(token) = output.deliver(0, &mut batch, send) {
             self.log.write([&batch]).unwrap();
             self.shard.flushed(now, token);

@@ -24,8 +24,8 @@ pub(crate) use self::lanes::Lanes;
 use self::leadership::Leadership;
 use self::spread::Spread;
 use crate::clock;
-use crate::flow::Load;
 use crate::flow::tuning::MAX_TRANSFERS;
+use crate::flow::{Limits, Load};
 use crate::node::Node;
 use crate::peers::Links;
 use crate::shard::{FlushToken, Now, Output, Shard};
@@ -36,6 +36,7 @@ pub(crate) struct Lane {
     number: usize,
     shards: BTreeMap<u32, Charge>,
     links: Links,
+    limits: Limits,
     output: Output,
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
@@ -68,6 +69,7 @@ impl Lane {
     pub(crate) async fn run(node: Arc<Node>, number: usize) {
         let mut lane = Self {
             links: Links::new(node.clone(), number),
+            limits: Limits::default(),
             node: node.clone(),
             number,
             shards: BTreeMap::new(),
@@ -170,7 +172,7 @@ impl Lane {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
             shard.set_load(round.load);
             shard.set_shortage(self.node.shortage(number));
-            charge.due = shard.collect(now, may_transfer, &mut self.output);
+            charge.due = shard.collect(now, may_transfer, &mut self.limits, &mut self.output);
             state_size = Some(shard.state_size());
             if shard.is_serving(now) {
                 // A leader that holds its lease but commits nothing has served only until its oldest speculative write.

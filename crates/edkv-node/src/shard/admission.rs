@@ -1,4 +1,4 @@
-//! A leader's part of [flow control](crate::flow): it keeps a stream for each follower, and makes writers wait.
+//! A leader's part of [flow control](crate::flow): it times round trips, and makes writers wait.
 
 use std::time::Duration;
 
@@ -7,16 +7,21 @@ use smallvec::SmallVec;
 
 use super::{Now, Shard, Urgency};
 use crate::flow::tuning::PACKET_BYTES;
-use crate::flow::{Stream, WriteRate, Writers};
+use crate::flow::{Limits, Sample, Traffic, WriteRate, Writers};
 
-/// The state of flow control in one term.
+/// A leader's state of flow control, for one term.
 #[derive(Debug, Default)]
 pub(super) struct Flow {
-    streams: Vec<(NodeId, Stream)>,
-    /// The tail at which writers wait: the limit of the streams that make a quorum.
-    limit: Option<u64>,
+    /// For each follower, the append whose round trip is being timed, with its last index.
+    timed: Vec<(NodeId, Index, Sample)>,
+    /// The round trips that have ended since the last collection: at most one for each follower.
+    samples: Vec<(NodeId, Sample)>,
+    /// The tail at which writers wait.
+    pub(super) limit: Option<u64>,
+    /// The longest queue on the way to any follower.
+    pub(super) queue: Duration,
     writers: Writers,
-    /// The bytes appended since the last round.
+    /// The bytes appended since the last collection.
     unsent: u64,
 }
 
@@ -53,11 +58,6 @@ impl Shard {
         self.flow.limit.is_some_and(is_at) && self.writable(now).is_ok()
     }
 
-    /// The limit on the tail if there is one, and the longest queue on the way to any follower.
-    pub(super) fn flow_status(&self) -> (Option<u64>, Duration) {
-        (self.flow.limit, self.flow.streams.iter().map(|(_, stream)| stream.queue()).max().unwrap_or_default())
-    }
-
     /// Counts a write of so many `bytes`, and has it sent when it should be.
     pub(super) fn note_unsent(&mut self, now: Now, bytes: u64) {
         self.flow.unsent += bytes;
@@ -80,69 +80,59 @@ impl Shard {
         if is_worth_a_packet || would_fill_the_window { Urgency::Writes } else { Urgency::Idle }
     }
 
-    /// How soon a leader should send, after an answer that leaves it with entries to send.
+    /// How soon a leader should be collected from, after an answer that leaves it with something to do.
     pub(super) fn urgency_after_answer(&self) -> Urgency {
-        let has_room = |follower: FollowerState| {
-            let limit = self.stream_to(follower.id).and_then(Stream::limit);
-            follower.sent < self.replica.ledger().last().index && limit.is_none_or(|it| follower.in_flight_bytes < it)
-        };
-        match self.replica.followers().any(has_room) {
-            true => Urgency::Awaited,
-            false if self.flow.unsent == 0 || !self.output.woken.is_empty() => Urgency::Writes,
-            false => Urgency::Idle,
+        let can_catch_up = |follower: FollowerState| self.traffic_to(&follower) == Traffic::CatchUp;
+        if !self.flow.samples.is_empty() && self.replica.followers().any(can_catch_up) {
+            Urgency::Awaited
+        } else if self.flow.unsent == 0 || !self.output.woken.is_empty() {
+            Urgency::Writes
+        } else {
+            Urgency::Idle
         }
     }
 
-    /// Gathers the protocol's messages. As a leader, it sends entries only within the streams' limits.
-    pub(super) fn send_within_limits(&mut self, now: Now) {
-        if self.leading.is_none() {
-            return self.replica.poll_messages(now.time, &mut self.output.messages);
+    fn traffic_to(&self, follower: &FollowerState) -> Traffic {
+        if follower.sent < self.replica.ledger().last().index { Traffic::CatchUp } else { Traffic::Live }
+    }
+
+    /// Gathers the protocol's messages. As a leader, it sends entries only within `limits`.
+    pub(super) fn send_within(&mut self, now: Now, limits: &mut Limits) {
+        let most = self.replica.config().in_flight_bytes;
+        self.flow.samples.drain(..).for_each(|(follower, sample)| limits.observe(follower, sample, most));
+        let before: SmallVec<[_; 4]> = self.replica.followers().map(|it| (it, self.traffic_to(&it))).collect();
+        let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
+        for &(FollowerState { id, .. }, traffic) in &before {
+            self.replica.limit_in_flight(id, limits.bytes(id, traffic).map(|limit| limit.max(2 * tail)));
         }
-        let followers: SmallVec<[FollowerState; 4]> = self.replica.followers().collect();
-        let (commit, tail) = (self.replica.ledger().last().index, self.replica.tail(now.time).unwrap_or_default());
-        let streams = &mut self.flow.streams;
-        if !streams.iter().map(|(id, _)| *id).eq(followers.iter().map(|follower| follower.id)) {
-            let mut old = std::mem::take(streams);
-            let mut take = |id| old.extract_if(.., |(other, _)| *other == id).next().unwrap_or((id, Stream::default()));
-            *streams = followers.iter().map(|follower| take(follower.id)).collect();
-        }
-        for ((id, stream), follower) in streams.iter_mut().zip(&followers) {
-            self.replica.limit_in_flight(*id, stream.before_sending(follower, commit, tail.bytes));
-        }
-        let were_sent: SmallVec<[Index; 4]> = followers.iter().map(|follower| follower.sent).collect();
 
         self.replica.poll_messages(now.time, &mut self.output.messages);
-        for (((_, stream), follower), was_sent) in
-            self.flow.streams.iter_mut().zip(self.replica.followers()).zip(were_sent)
-        {
-            stream.after_sending(now.time, &follower, was_sent);
-        }
         self.flow.unsent = 0;
-        self.update_limit();
-    }
-
-    /// Follows an answer from `from`.
-    pub(super) fn time_answer(&mut self, now: Now, from: NodeId) {
-        let (loads, most) = (self.reports.loads(from), self.replica.config().in_flight_bytes);
-        let stream = self.flow.streams.iter_mut().find(|(id, _)| *id == from);
-        let follower = self.replica.followers().find(|it| it.id == from);
-        if let Some(((_, stream), follower)) = stream.zip(follower) {
-            stream.on_answer(now.time, &follower, loads, most);
-            self.update_limit();
+        for (after, &(before, traffic)) in self.replica.followers().zip(&before) {
+            // After a rewind, the answer would be to another append.
+            self.flow.timed.retain(|&(id, last, _)| id != after.id || last <= before.sent);
+            if after.sent > before.sent && self.flow.timed.iter().all(|&(id, ..)| id != after.id) {
+                self.flow.timed.push((after.id, after.sent, Sample::begin(now.time, traffic, after.in_flight_bytes)));
+            }
         }
-    }
 
-    /// The leader's own disk makes one of a quorum, and the voters with the highest limits make the rest.
-    fn update_limit(&mut self) {
+        // The leader's own disk is one of a quorum, and the voters with the highest limits are the rest.
         let roster = self.replica.roster();
-        let live = self.flow.streams.iter().filter(|(id, stream)| roster.is_voter(*id) && !stream.is_behind());
-        let mut limits: SmallVec<[u64; 4]> = live.map(|(_, stream)| stream.limit().unwrap_or(u64::MAX)).collect();
-        limits.sort_unstable_by(|a, b| b.cmp(a));
-        limits.truncate(roster.voters().count() / 2);
-        self.flow.limit = limits.last().copied().filter(|&limit| limit < u64::MAX);
+        let live = before.iter().filter(|(it, traffic)| roster.is_voter(it.id) && *traffic == Traffic::Live);
+        let mut highest: SmallVec<[_; 4]> =
+            live.map(|(it, _)| limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX)).collect();
+        highest.sort_unstable_by(|a, b| b.cmp(a));
+        highest.truncate(roster.voters().count() / 2);
+        self.flow.limit = highest.last().copied().filter(|&limit| limit < u64::MAX);
+        self.flow.queue = before.iter().map(|(it, _)| limits.queue(it.id)).max().unwrap_or_default();
     }
 
-    fn stream_to(&self, follower: NodeId) -> Option<&Stream> {
-        self.flow.streams.iter().find(|(id, _)| *id == follower).map(|(_, stream)| stream)
+    /// Ends the timing of an append, if `from` has just said that it is flushed.
+    pub(super) fn time_answer(&mut self, now: Now, from: NodeId) {
+        let Some(follower) = self.replica.followers().find(|it| it.id == from) else { return };
+        let [own, theirs] = self.reports.loads(from);
+        let ended = self.flow.timed.extract_if(.., |(id, last, _)| *id == from && *last <= follower.flushed);
+        let end = |(id, _, sample): (_, _, Sample)| (id, sample.end(now.time, follower.round_trip, own, theirs));
+        self.flow.samples.extend(ended.map(end));
     }
 }

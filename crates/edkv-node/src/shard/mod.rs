@@ -55,6 +55,7 @@ pub use self::transfer::{Part, TransferId};
 use self::waiting::Sleeper;
 pub use self::waiting::{Awaited, Question, Verdict, Wait};
 pub use self::wall_clock::WallTime;
+use crate::flow::Limits;
 
 /// Both of the host's clocks, read together.
 #[derive(Clone, Copy, Debug)]
@@ -301,10 +302,10 @@ impl Shard {
 
     /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.
     /// Returns the time by which to call again. It starts to send a snapshot only if `may_transfer`.
-    pub fn collect(&mut self, now: Now, may_transfer: bool, output: &mut Output) -> Time {
+    pub fn collect(&mut self, now: Now, may_transfer: bool, limits: &mut Limits, output: &mut Output) -> Time {
         self.reports.note_time(now);
         self.move_on(now);
-        let due = if self.is_halted() { Time::NEVER } else { self.work(now, may_transfer) };
+        let due = if self.is_halted() { Time::NEVER } else { self.work(now, may_transfer, limits) };
         let wake_at = self.wake_sleepers(now);
 
         let parts = self.incoming.as_ref().map(Incoming::progress);
@@ -322,7 +323,7 @@ impl Shard {
     }
 
     /// Returns when more will be due.
-    fn work(&mut self, now: Now, may_transfer: bool) -> Time {
+    fn work(&mut self, now: Now, may_transfer: bool, limits: &mut Limits) -> Time {
         // A fenced replica stands for no election.
         if !self.is_fenced() {
             self.replica.tick(now.time);
@@ -332,7 +333,7 @@ impl Shard {
         let expire_at = self.expire(now);
         let next_part_at = self.drive_transfers(now, may_transfer);
         self.gather_writes();
-        self.send_within_limits(now);
+        self.send_within(now, limits);
         let (mut messages, mut letters) = (take(&mut self.output.messages), take(&mut self.output.letters));
         letters.splice(..0, messages.drain(..).map(|message| self.enclose(message)));
         (self.output.messages, self.output.letters) = (messages, letters);

@@ -10,7 +10,6 @@ impl Shard {
     pub fn status(&self, now: Now, name_of: impl Fn(NodeId) -> Option<String>) -> ReplicaStatus {
         let (replica, ledger) = (&self.replica, self.replica.ledger());
         let tail = replica.tail(now.time).unwrap_or_default();
-        let (flow_limit, queue) = self.flow_status();
         let lag_of = |member: &Member| replica.lag(member.id).and_then(|lag| Some((name_of(member.id)?, lag)));
         ReplicaStatus {
             shard: self.number,
@@ -41,8 +40,8 @@ impl Shard {
             window_percent: percent_of(replica.config().window, tail),
             backpressure: self.backpressure,
             throttled: self.throttled,
-            flow_limit_bytes: flow_limit.unwrap_or(0),
-            queue_micros: queue.as_micros() as u64,
+            flow_limit_bytes: self.flow.limit.unwrap_or(0),
+            queue_micros: self.flow.queue.as_micros() as u64,
             lags: replica.roster().members().iter().filter_map(lag_of).collect(),
             is_home: replica.config().favoured,
             suspects_data_loss: replica.suspects_data_loss(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Config, History, NodeId, Refusal, Time};
 use edkv_log::{Batch, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_node::flow::Limits;
 use edkv_node::shard::{FirstReplica, FlushToken, Letter, Now, Output, Shard, Start, Target, create_replicas};
 use edkv_wire::resp::Writer;
 
@@ -13,6 +14,7 @@ use edkv_wire::resp::Writer;
 /// unless they are made slow.
 pub(crate) struct Group {
     pub(crate) shards: Vec<Shard>,
+    pub(crate) limits: [Limits; 4],
     pub(crate) now: Now,
     pub(crate) cut_off: BTreeSet<u32>,
     /// If set, dismissals are kept here instead of being delivered.
@@ -22,6 +24,8 @@ pub(crate) struct Group {
     pub(crate) rate: Option<u64>,
     /// How long a flush takes, on the nodes where it takes any time.
     pub(crate) slow_disks: BTreeMap<u32, Duration>,
+    /// The bytes that a disk stores in a second, on the nodes where that is limited.
+    pub(crate) disk_rates: BTreeMap<u32, u64>,
     /// The flushes under way: on which node, and when each will end.
     pub(crate) flushes: Vec<(u32, Time, FlushToken)>,
 }
@@ -44,12 +48,14 @@ impl Group {
         };
         let mut group = Self {
             shards: (0..4).map(start).collect(),
+            limits: Default::default(),
             now,
             cut_off: BTreeSet::new(),
             held: None,
             skews: BTreeMap::new(),
             rate: None,
             slow_disks: BTreeMap::new(),
+            disk_rates: BTreeMap::new(),
             flushes: Vec::new(),
         };
         group.wait();
@@ -82,9 +88,16 @@ impl Group {
     pub(crate) fn turn(&mut self, node: u32) {
         let now = self.clocks_of(node);
         let (shard, mut output, mut letters) = (&mut self.shards[node as usize], Output::default(), Vec::new());
-        shard.collect(now, true, &mut output);
-        if let Some(token) = output.deliver(0, &mut Batch::new(), |to, letter| letters.push((to, letter))) {
-            self.flushes.push((node, self.now.time + self.slow_disks.get(&node).copied().unwrap_or_default(), token));
+        shard.collect(now, true, &mut self.limits[node as usize], &mut output);
+        let mut batch = Batch::new();
+        if let Some(token) = output.deliver(0, &mut batch, |to, letter| letters.push((to, letter))) {
+            let mut end = self.now.time + self.slow_disks.get(&node).copied().unwrap_or_default();
+            let earlier = self.flushes.iter().filter(|flush| flush.0 == node).map(|flush| flush.1);
+            end = earlier.fold(end, Time::max);
+            if let Some(rate) = self.disk_rates.get(&node) {
+                end = end + Duration::from_nanos(batch.len() as u64 * 1_000_000_000 / rate);
+            }
+            self.flushes.push((node, end, token));
         }
         for (_, _, token) in self.flushes.extract_if(.., |&mut (on, end, _)| on == node && end <= self.now.time) {
             shard.flushed(now, token);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_log::Batch;
+use edkv_node::flow::Limits;
 use edkv_node::shard::{Letter, Now, Output};
 
 use crate::group::Group;
@@ -24,7 +25,7 @@ impl Group {
     /// What the lane of `node` would send, if it took the time to be `now`.
     fn collect(&mut self, node: u32, now: Now) -> Vec<(NodeId, Letter)> {
         let (mut output, mut letters) = (Output::default(), Vec::new());
-        self.shards[node as usize].collect(now, true, &mut output);
+        self.shards[node as usize].collect(now, true, &mut Limits::default(), &mut output);
         output.deliver(0, &mut Batch::new(), |to, letter| letters.push((to, letter)));
         letters
     }

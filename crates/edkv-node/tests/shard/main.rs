@@ -3,6 +3,7 @@
 mod applying;
 mod budget;
 mod clocks;
+mod flow;
 mod group;
 mod impossible;
 mod late;

@@ -6,6 +6,7 @@ use std::task::Wake;
 
 use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_log::Batch;
+use edkv_node::flow::Limits;
 use edkv_node::shard::{Awaited, Now, Output, Question, Shard, Start, Wait};
 
 #[derive(Default)]
@@ -25,7 +26,7 @@ fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
     let mut shard = Shard::recover(start, Some(&crate::group::first_log(ed_raft::History(1), &[0])), || now).unwrap();
     let collect = |shard: &mut Shard, now| {
         let mut output = Output::default();
-        shard.collect(now, false, &mut output);
+        shard.collect(now, false, &mut Limits::default(), &mut output);
         output.deliver(0, &mut Batch::new(), |_, _| {})
     };
 

@@ -8,6 +8,7 @@ use ed_raft::{Boot, NodeId, Time};
 use edkv_cluster::{ClusterId, Placement};
 use edkv_log::{Batch, Chores, Log, MemDisk, Recovered};
 use edkv_node::bootstrap::save_placement;
+use edkv_node::flow::Limits;
 use edkv_node::peers::Frame;
 use edkv_node::placing::{self, Host, Leaders, Planning, Reign};
 use edkv_node::shard::{FlushToken, Now, Output, Shard};
@@ -21,6 +22,7 @@ pub(super) struct Process {
     log: Log,
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
+    limits: Limits,
     planning: Planning,
 }
 
@@ -63,6 +65,7 @@ impl Process {
             saved: placement.version,
             log,
             batch: Batch::new(),
+            limits: Limits::default(),
             tokens: Vec::new(),
             planning: Planning::default(),
         }
@@ -86,7 +89,7 @@ impl Process {
     pub(super) fn round(&mut self) -> Vec<(NodeId, Frame)> {
         let (mut frames, mut output) = (Vec::new(), Output::default());
         for (&shard, replica) in self.node.shards.borrow_mut().iter_mut() {
-            replica.collect(self.node.now(), true, &mut output);
+            replica.collect(self.node.now(), true, &mut self.limits, &mut output);
             Reign::of(replica).into_iter().for_each(|reign| self.node.leaders.learn(reign));
             let send = |to, letter| frames.push((to, Frame::Letter { shard, letter }));
             self.tokens.extend(output.deliver(shard, &mut self.batch, send).map(|token| (shard, token)));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Change, Config, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_log::{Batch, Chores, Log, Options, Space};
-use edkv_node::flow::{Load, WriteRate};
+use edkv_node::flow::{Limits, Load, WriteRate};
 use edkv_node::shard::{
     Awaited, Checkpoint, DiskLimits, FlushToken, Letter, Now, Output, Part, Question, Shard, Shortage, Start, Target,
     Throttled, Verdict, Wait,
@@ -34,6 +34,7 @@ pub(crate) struct Node {
     shards: Vec<(Shard, Connection)>,
     boot: Boot,
     log: Log,
+    limits: Limits,
     load: Load,
     /// All the clients together count as one connection.
     write_rate: WriteRate,
@@ -108,6 +109,7 @@ impl Host for Node {
             shards: (0..scenario.shards as u32).map(recover).collect(),
             boot,
             log,
+            limits: Limits::default(),
             load: Load::default(),
             write_rate: WriteRate::default(),
             output: Output::default(),
@@ -247,7 +249,7 @@ impl Host for Node {
             shard.set_disk_limits(disk_limits);
             shard.set_load(self.load);
             shard.set_shortage(Shortage::default());
-            self.deadline = self.deadline.min(shard.collect(io.clocks(), true, &mut self.output));
+            self.deadline = self.deadline.min(shard.collect(io.clocks(), true, &mut self.limits, &mut self.output));
             let send = |to, letter| io.packets.push((to, Packet(number, letter)));
             let token = self.output.deliver(shard.number(), &mut self.batch, send);
             self.collected.extend(token.map(|token| (number, token)));

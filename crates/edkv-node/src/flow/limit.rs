@@ -1,0 +1,67 @@
+//! The controller: a limit on bytes in flight, scaled once in each round trip so that queues stay at the target.
+
+use std::time::Duration;
+
+use ed_raft::Time;
+
+use super::load::Sample;
+use super::tuning::{FAIR_STEP_BYTES, INTERVAL, PACKET_BYTES, TARGET_QUEUE};
+
+/// The most bytes that any one shard may have in flight. All shards have the same limit, so a busy shard cannot take
+/// the part of a quiet one.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Limit {
+    /// `None` while there is no limit.
+    pub(super) bytes: Option<u64>,
+    /// The queue that the last round trip met.
+    pub(super) queue: Duration,
+    /// Since when every sample has met a queue.
+    queued_since: Option<Time>,
+    adjusted_at: Time,
+    /// The samples since then.
+    sum: Sum,
+}
+
+/// Samples added up, with each time weighted by its bytes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Sum {
+    bytes: f64,
+    round_trip: f64,
+    queue: f64,
+    most_in_flight: u64,
+}
+
+impl Limit {
+    /// Takes in one round trip. A limit that has grown to `most` is lifted.
+    pub(super) fn observe(&mut self, sample: Sample, most: u64) {
+        let (bytes, answered_at) = (sample.in_flight as f64, sample.sent_at + sample.round_trip);
+        self.queued_since = (sample.queue > 2 * TARGET_QUEUE).then(|| self.queued_since.unwrap_or(answered_at));
+        self.sum = Sum {
+            bytes: self.sum.bytes + bytes,
+            round_trip: self.sum.round_trip + bytes * sample.round_trip.as_secs_f64(),
+            queue: self.sum.queue + bytes * sample.queue.as_secs_f64(),
+            most_in_flight: self.sum.most_in_flight.max(sample.in_flight),
+        };
+        // Only what was sent after the last adjustment shows its effect.
+        if sample.sent_at >= self.adjusted_at {
+            self.adjust(answered_at, most);
+        }
+    }
+
+    fn adjust(&mut self, now: Time, most: u64) {
+        let Sum { bytes, round_trip, queue, most_in_flight } = std::mem::take(&mut self.sum);
+        (self.adjusted_at, self.queue) = (now, Duration::from_secs_f64(queue / bytes.max(1.0)));
+        // By Little's law, this part of the bytes in flight would have met just the target.
+        let ratio = ((round_trip - queue + bytes * TARGET_QUEUE.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
+        // The samples are noisy, so a limit goes only half of the way there.
+        let is_standing = self.queued_since.is_some_and(|since| now - since >= INTERVAL);
+        let next = match self.bytes {
+            None if is_standing => most_in_flight as f64 * ratio,
+            None => return,
+            // A limit that nobody came near caused no queue.
+            Some(limit) if ratio < 1.0 => limit.min(2 * most_in_flight) as f64 * ratio.sqrt(),
+            Some(limit) => limit as f64 * ratio.sqrt(),
+        };
+        self.bytes = Some(PACKET_BYTES.max(next as u64 + FAIR_STEP_BYTES)).filter(|&limit| limit < most);
+    }
+}

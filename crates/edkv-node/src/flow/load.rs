@@ -1,0 +1,78 @@
+//! Estimating how much of a round trip was spent in queues.
+//!
+//! A longer round trip does not prove a queue: the network may jitter, or a disk may be slow, and holding writers back
+//! would then shorten nothing. So a delay counts only as far as a busy node accounts for it, or as far as it exceeds what
+//! jitter could.
+
+use std::time::Duration;
+
+use ed_raft::Time;
+use serde::{Deserialize, Serialize};
+
+use super::tuning::{FLUSH_BYTES, INTERVAL, SYNC_INTERVAL, TARGET_QUEUE};
+
+/// How busy a node is. It is part of each replica's report to its leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// The longest that work can have queued in the node.
+    busy: Duration,
+    /// How long a flush takes, apart from any queue.
+    flush: Duration,
+}
+
+impl Load {
+    /// The load of a node whose replication thread has had no rest for `awake`, and whose last flush, of `bytes`, took
+    /// `flush`.
+    pub fn new(awake: Duration, flush: Duration, bytes: u64) -> Self {
+        let latency = flush.mul_f64(FLUSH_BYTES as f64 / bytes.max(FLUSH_BYTES) as f64);
+        // An entry may wait for one flush to end, and then for its own.
+        Self { busy: awake + 2 * (flush - latency), flush: latency }
+    }
+
+    /// The least time between two rounds that somebody waits for. A busy node cannot spare the time for many small ones.
+    pub fn sync_interval(self) -> Duration {
+        self.busy.clamp(SYNC_INTERVAL, TARGET_QUEUE / 2)
+    }
+}
+
+/// What kind of entries a follower is being sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Traffic {
+    /// Entries that have yet to commit.
+    #[default]
+    Live,
+    /// Entries that have committed without it, or a snapshot.
+    CatchUp,
+}
+
+/// One round trip, from sending an append until the follower's word that it is flushed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sample {
+    pub(super) traffic: Traffic,
+    pub(super) sent_at: Time,
+    /// The shard's bytes in flight to that follower, the append's included. All of them arrived within the round trip.
+    pub(super) in_flight: u64,
+    pub(super) round_trip: Duration,
+    pub(super) queue: Duration,
+}
+
+impl Sample {
+    /// Begins to time an append.
+    pub(crate) fn begin(now: Time, traffic: Traffic, in_flight: u64) -> Self {
+        Self { traffic, sent_at: now, in_flight, round_trip: Duration::ZERO, queue: Duration::ZERO }
+    }
+
+    /// Ends it. `shortest` is the least time that the follower has ever taken to answer.
+    pub(crate) fn end(self, now: Time, shortest: Duration, leader: Load, follower: Load) -> Self {
+        let round_trip = (now - self.sent_at).max(Duration::from_nanos(1));
+        let delay = round_trip.saturating_sub(shortest);
+        // Catching up overestimates its queue, and so yields to live entries.
+        let (jitter, margin) = match self.traffic {
+            Traffic::Live => (INTERVAL, Duration::ZERO),
+            Traffic::CatchUp => (INTERVAL / 4, TARGET_QUEUE / 2),
+        };
+        let in_network = delay.saturating_sub(2 * follower.flush + jitter);
+        let queue = delay.min(leader.busy + follower.busy).max(in_network) + margin;
+        Self { round_trip, queue, ..self }
+    }
+}
