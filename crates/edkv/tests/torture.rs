@@ -87,6 +87,7 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
 
     let mut load = light_load(&cluster, &record).spawn()?;
     start_all()?;
+    cluster.init(&[])?;
     wait_for_keys(&cluster)?;
 
     cluster.kill_all();
