@@ -6,7 +6,7 @@ the connections to one under 70%. With 768 plain connections, three threads and 
 with no time to spare shows 83 to 94%. It could stay saturated and never pass the mark. And nothing ever evened out two
 threads that were both under it.
 
-So one [`Rota`](../crates/edkv-node/src/crew/rota.rs) now sees every thread's load. How many are on duty follows the
+So one `Rota` now sees every thread's load. How many are on duty follows the
 total, and the busier shed connections to the idlest, by each connection's measured share. It is plain arithmetic, so a
 model of it runs in the unit tests. That model found a hole at once: a saturated thread beside one at 69% looked even
 enough. Now the fuller a thread is, the less difference it tolerates.

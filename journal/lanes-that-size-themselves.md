@@ -19,7 +19,7 @@ And at 1,000,000 puts a second a node's lanes take about two cores.
 - **By the traffic**, such as a lane for every so many entries a second. Both ends would come to the same number, but the
   constant would be one machine's. Not built.
 - **By the processor time that the lanes use.** It suits any machine, TLS and large values. Built in `9a990a0`:
-  [`spread.rs`](../crates/edkv-node/src/lane/spread.rs) adds lanes within 50 ms, and takes one away every 2 s.
+  `spread.rs` adds lanes within 50 ms, and takes one away every 2 s.
 
 Nodes may then disagree, so only a leader chooses. A follower goes to whichever lane reads its letters. That also pairs the
 lanes of nodes that hold different shards, which the old dealing did not. It replaces [resting](resting-on-one-lane.md),

@@ -54,3 +54,7 @@ A longer queue carries little more, and costs syncs their budget. So the target 
 - So did moving the limit all the way to Little's estimate in one step.
 - We expected short queues to cost no throughput. They do on one core: rounds are smaller, and each has a fixed cost in wakings,
   packets and flushes.
+- We took "the replication thread has had no rest" to mean "this node's own work fills its core". On a machine with a load average of
+  108, the thread had no rest because other programs had the processor. The limits fell to their least, and torture's `greedy` profile
+  failed six runs of six, with up to 19,000 ordinary calls refused. The old mechanisms failed two of six there. A node that uses
+  under 75% of a core now reports that time as latency and not as a queue. `greedy` then passed both runs at a load average of 125.

@@ -23,6 +23,11 @@ pub(crate) fn worked() -> Duration {
     Duration::from_nanos(nanos(ClockId::ThreadCPUTime))
 }
 
+/// The processor time that the whole process has used.
+pub(crate) fn process_worked() -> Duration {
+    Duration::from_nanos(nanos(ClockId::ProcessCPUTime))
+}
+
 fn nanos(clock: ClockId) -> u64 {
     let reading = clock_gettime(clock);
     reading.tv_sec.max(0) as u64 * 1_000_000_000 + reading.tv_nsec as u64

@@ -3,14 +3,8 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-/// A thread takes stock this often, while it has work.
-pub(super) const PERIOD: Duration = Duration::from_millis(10);
-/// A stint counts as work for this long at most. One that took longer was probably kept off its core.
-const LONGEST_STINT: Duration = Duration::from_millis(1);
-/// A connection whose stints come more often than this could as well have fewer, with larger batches in them.
-const AMPLE_GAP: Duration = Duration::from_micros(250);
-/// But no batching makes the commands themselves cheaper, and a thread should spend at most this share on them.
-const MOST_RUNNING: f32 = 0.5;
+use crate::flow::Scaler;
+use crate::flow::tuning::{AMPLE_GAP, LONGEST_POLL, MOST_RUNNING};
 
 thread_local! {
     /// The time that the stint under way has spent on commands.
@@ -35,7 +29,7 @@ impl Stint {
     /// The one that has just ended on this thread, of a connection whose last stint ended at `previous`.
     pub(super) fn new(previous: Instant, began: Instant) -> Self {
         let ended = Instant::now();
-        let [worked, running] = [ended - began, RUNNING.take()].map(|time| time.min(LONGEST_STINT));
+        let [worked, running] = [ended - began, RUNNING.take()].map(|time| time.min(LONGEST_POLL));
         let if_batched = worked.mul_f32((ended - previous).div_duration_f32(AMPLE_GAP).min(1.0));
         Self { ended, worked, needed: if_batched.max(running.div_f32(MOST_RUNNING)) }
     }
@@ -63,41 +57,14 @@ impl Meter {
         Self { since, worked: Duration::ZERO, needed: Duration::ZERO }
     }
 
-    /// Once a [`PERIOD`] or more has passed, gives a reading and starts again.
+    /// Once a [period](Scaler::REPORT_EVERY) or more has passed, gives a reading and starts again.
     pub(super) fn count(&mut self, stint: Stint) -> Option<Reading> {
         self.worked += stint.worked;
         self.needed += stint.needed;
         let span = stint.ended - self.since;
-        let Self { worked, needed, .. } = (span >= PERIOD).then(|| std::mem::replace(self, Self::new(stint.ended)))?;
+        let Self { worked, needed, .. } =
+            (span >= Scaler::REPORT_EVERY).then(|| std::mem::replace(self, Self::new(stint.ended)))?;
         let [share, need] = [worked, needed.min(worked)].map(|time| time.div_duration_f32(span));
         Some(Reading { share, need })
-    }
-}
-
-/// A share of one thread, smoothed.
-#[derive(Clone, Copy)]
-pub(super) struct Load {
-    /// Over the last few periods or so: to notice a rush by.
-    pub(super) latest: f32,
-    /// Over the last twenty: to notice a lull by.
-    pub(super) usual: f32,
-    at: Instant,
-}
-
-impl Load {
-    pub(super) fn none(at: Instant) -> Self {
-        Self { latest: 0.0, usual: 0.0, at }
-    }
-
-    /// This load after a span, ending `now`, of which `share` was work.
-    pub(super) fn followed_by(self, share: f32, now: Instant) -> Self {
-        let periods = now.saturating_duration_since(self.at).div_duration_f32(PERIOD);
-        let blend = |old: f32, memory: f32| share + (old - share) * (-periods / memory).exp();
-        Self { latest: blend(self.latest, 1.5), usual: blend(self.usual, 20.0), at: now }
-    }
-
-    /// A thread reports only when it has stints, so one that is overdue has been idle.
-    pub(super) fn as_of(self, now: Instant) -> Self {
-        if now > self.at + 3 * PERIOD { self.followed_by(0.0, now) } else { self }
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! Waking a thread costs more than a put does, and now and then takes a millisecond. A load that is spread thinly over
 //! many threads has them all sleeping between requests. So every connection starts on the first thread, and others
-//! come on duty only as the [`rota`] calls for them. A thread whose requests are coming thick and fast polls briefly
+//! come into use only as a [`Scaler`] calls for them. A thread whose requests are coming thick and fast polls briefly
 //! for the next before it sleeps.
 
+mod balance;
 mod load;
-mod rota;
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -22,29 +22,30 @@ use edkv_timer::Linger;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use self::balance::Plan;
 pub(crate) use self::load::count_running;
-use self::load::{Load, Meter, Stint};
-use self::rota::{Plan, Rota};
+use self::load::{Meter, Stint};
+use crate::clock;
+use crate::flow::tuning::POLL_ABOVE;
+use crate::flow::{Scaler, Utilization};
 use crate::threads::{self, Slice};
 
 /// How many connections may wait for the thread that will serve them.
 const MAX_WAITING: usize = 256;
-/// A thread polls only while it works for this share of the time anyway, which bounds the waste.
-const DENSE: f32 = 0.3;
 
 /// All that there is to do for one client. It may be polled on one thread and then on another.
 pub(crate) type Connection = Pin<Box<dyn Future<Output = io::Result<()>> + Send>>;
 
 pub(crate) struct Crew {
     threads: Vec<mpsc::Sender<Connection>>,
-    rota: Mutex<Rota>,
+    scaler: Mutex<Scaler>,
 }
 
 impl Crew {
     /// Starts `count` threads, each of which polls for up to `linger` before it sleeps.
     pub(crate) fn start(count: NonZeroUsize, linger: Duration) -> io::Result<Arc<Self>> {
         let (threads, receivers): (Vec<_>, Vec<_>) = (0..count.get()).map(|_| mpsc::channel(MAX_WAITING)).unzip();
-        let crew = Arc::new(Self { threads, rota: Mutex::new(Rota::new(count.get(), Instant::now())) });
+        let crew = Arc::new(Self { threads, scaler: Mutex::new(Scaler::new(count.get())) });
         for (number, connections) in receivers.into_iter().enumerate() {
             let crew = crew.clone();
             threads::spawn_event_loop(format!("client-{number}"), Slice::URGENT, connections, move || {
@@ -70,19 +71,21 @@ struct Thread {
     number: usize,
     meter: RefCell<Meter>,
     /// The share of its time that goes on stints, needed or not.
-    busy: Cell<Load>,
+    busy: Cell<Utilization>,
+    /// Whether it polls before it sleeps.
+    is_dense: Cell<bool>,
     plan: RefCell<Plan>,
     linger: Rc<Linger>,
 }
 
 impl Thread {
     fn new(crew: Arc<Crew>, number: usize, linger: Rc<Linger>) -> Self {
-        let now = Instant::now();
         Self {
             crew,
             number,
-            meter: RefCell::new(Meter::new(now)),
-            busy: Cell::new(Load::none(now)),
+            meter: RefCell::new(Meter::new(Instant::now())),
+            busy: Cell::default(),
+            is_dense: Cell::new(false),
             plan: RefCell::new(Plan::Keep),
             linger,
         }
@@ -111,15 +114,12 @@ impl Thread {
 
     fn count(&self, stint @ Stint { ended, .. }: Stint) {
         if let Some(reading) = self.meter.borrow_mut().count(stint) {
-            self.busy.update(|busy| busy.followed_by(reading.share, ended));
-            self.plan.replace(self.crew.rota.lock().report(self.number, reading.need, ended));
+            let (now, mut scaler) = (clock::now().time, self.crew.scaler.lock());
+            self.busy.update(|busy| busy.followed_by(reading.share, now));
+            self.is_dense.set(self.busy.get().as_of(now).max(reading.share) > POLL_ABOVE);
+            scaler.report(self.number, reading.need, now);
+            self.plan.replace(Plan::new(&scaler, self.number, now));
         }
-        if self.is_dense() { self.linger.after(ended) } else { self.linger.stop() }
-    }
-
-    fn is_dense(&self) -> bool {
-        // One that has just come on duty has no usual load yet.
-        let Load { latest, usual, .. } = self.busy.get();
-        latest.max(usual) > DENSE
+        if self.is_dense.get() { self.linger.after(ended) } else { self.linger.stop() }
     }
 }

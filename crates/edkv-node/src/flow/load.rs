@@ -1,8 +1,8 @@
 //! Estimating how much of a round trip was spent in queues.
 //!
-//! A longer round trip does not prove a queue: the network may jitter, or a disk may be slow, and holding writers back
-//! would then shorten nothing. So a delay counts only as far as a busy node accounts for it, or as far as it exceeds what
-//! jitter could.
+//! A longer round trip does not prove a queue: the network may jitter, a disk may be slow, or other programs may have
+//! the processor. Holding writers back would then shorten nothing. So a delay counts only as far as a busy node accounts
+//! for it, or as far as it exceeds what jitter could.
 
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use super::tuning::{FLUSH_BYTES, INTERVAL, SYNC_INTERVAL, TARGET_QUEUE};
 pub struct Load {
     /// The longest that work can have queued in the node.
     busy: Duration,
-    /// How long a flush takes, apart from any queue.
-    flush: Duration,
+    /// The delay in the node that fewer writes would not shorten.
+    latency: Duration,
 }
 
 impl Load {
@@ -26,7 +26,13 @@ impl Load {
     pub fn new(awake: Duration, flush: Duration, bytes: u64) -> Self {
         let latency = flush.mul_f64(FLUSH_BYTES as f64 / bytes.max(FLUSH_BYTES) as f64);
         // An entry may wait for one flush to end, and then for its own.
-        Self { busy: awake + 2 * (flush - latency), flush: latency }
+        Self { busy: awake + 2 * (flush - latency), latency: 2 * latency }
+    }
+
+    /// The same for a node that is using less than a core. If its thread has had no rest, other programs kept it waiting.
+    pub fn starved(awake: Duration, flush: Duration, bytes: u64) -> Self {
+        let disk = Self::new(Duration::ZERO, flush, bytes);
+        Self { latency: disk.latency + awake, ..disk }
     }
 
     /// The least time between two rounds that somebody waits for. A busy node cannot spare the time for many small ones.
@@ -71,7 +77,7 @@ impl Sample {
             Traffic::Live => (INTERVAL, Duration::ZERO),
             Traffic::CatchUp => (INTERVAL / 4, TARGET_QUEUE / 2),
         };
-        let in_network = delay.saturating_sub(2 * follower.flush + jitter);
+        let in_network = delay.saturating_sub(leader.latency + follower.latency + jitter);
         let queue = delay.min(leader.busy + follower.busy).max(in_network) + margin;
         Self { round_trip, queue, ..self }
     }

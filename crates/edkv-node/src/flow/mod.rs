@@ -18,6 +18,7 @@
 mod fairness;
 mod limit;
 mod load;
+mod scaler;
 pub mod tuning;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ pub(crate) use self::fairness::Writers;
 use self::limit::Limit;
 pub use self::load::Load;
 pub(crate) use self::load::{Sample, Traffic};
+pub(crate) use self::scaler::{Scaler, Utilization};
 use self::tuning::PACKET_BYTES;
 #[cfg(doc)]
 use self::tuning::{INTERVAL, TARGET_QUEUE};

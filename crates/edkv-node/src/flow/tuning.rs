@@ -33,3 +33,24 @@ pub const SYNC_INTERVAL: Duration = Duration::from_micros(250);
 
 /// The most snapshots that one replication thread sends at once.
 pub const MAX_TRANSFERS: usize = 2;
+
+/// How busy the threads in use may be, on average, before another joins them. The rest is room for a surge, and for the
+/// event loop's own work, which is not counted.
+pub const TARGET_UTILIZATION: f32 = 0.75;
+
+/// A thread goes out of use after so long without being needed. Rushes tend to come again, and a connection or a shard
+/// that changes threads may lose a round trip.
+pub const SCALE_DOWN_AFTER: Duration = Duration::from_secs(2);
+
+/// A client thread polls before it sleeps only while it works for this share of the time anyway, which bounds the waste.
+pub const POLL_ABOVE: f32 = 0.3;
+
+/// A connection that is served more often than this could as well be served less often, with larger batches. So its
+/// thread needs no help, however busy it looks.
+pub const AMPLE_GAP: Duration = Duration::from_micros(250);
+
+/// But no batching makes commands cheaper. A client thread should spend at most this share on running them.
+pub const MOST_RUNNING: f32 = 0.5;
+
+/// One poll of a connection counts as work for this long at most. One that took longer was probably kept off its core.
+pub const LONGEST_POLL: Duration = Duration::from_millis(1);

@@ -1,7 +1,7 @@
 //! Which lane has which shard.
 //!
 //! One lane at a time collects from a shard, which keeps its records and letters in order. The shards that lead here are
-//! *dealt* round as many lanes as their [`Spread`] calls for. One that follows goes to the lane that reads its leader's
+//! *dealt* round as many lanes as their [`Scaler`] calls for. One that follows goes to the lane that reads its leader's
 //! letters, so that they need no second thread.
 
 use std::io;
@@ -11,8 +11,7 @@ use parking_lot::Mutex;
 
 use super::inbox::Inbox;
 use super::leadership::Leadership;
-use super::spread::Spread;
-use crate::clock;
+use crate::flow::Scaler;
 use crate::shard::Urgency;
 
 /// What a node's lanes share, and how its other threads reach them.
@@ -22,7 +21,7 @@ pub(crate) struct Lanes {
     assignments: Vec<Assignment>,
     /// How many times a shard has begun to lead here.
     dealt: AtomicUsize,
-    pub(super) spread: Mutex<Spread>,
+    pub(super) scaler: Mutex<Scaler>,
 }
 
 /// Aligned so that two lanes' shards never share a cache line.
@@ -44,7 +43,7 @@ impl Lanes {
             inboxes: (0..count).map(|_| Inbox::new()).collect::<io::Result<_>>()?,
             assignments: (0..groups).map(|_| Assignment::default()).collect(),
             dealt: AtomicUsize::new(0),
-            spread: Mutex::new(Spread::new(count, clock::now().time)),
+            scaler: Mutex::new(Scaler::new(count)),
         })
     }
 

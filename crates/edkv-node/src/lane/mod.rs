@@ -4,14 +4,13 @@
 //! packet, and all that they have for the disk in one batch. It has its own links to each peer, and reads the
 //! links of the peers' lanes.
 //!
-//! [`lanes`] says which lane has which shard, and [`spread`] how many are in use. A lane hears of work through its
+//! [`lanes`] says which lane has which shard, and a [`Scaler`] how many are in use. A lane hears of work through its
 //! [`inbox`].
 
 pub(crate) mod awake;
 mod inbox;
 mod lanes;
 mod leadership;
-mod spread;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,10 +21,9 @@ use edkv_log::Batch;
 
 pub(crate) use self::lanes::Lanes;
 use self::leadership::Leadership;
-use self::spread::Spread;
 use crate::clock;
-use crate::flow::tuning::MAX_TRANSFERS;
-use crate::flow::{Limits, Load};
+use crate::flow::tuning::{MAX_TRANSFERS, TARGET_UTILIZATION};
+use crate::flow::{Limits, Load, Scaler, Utilization};
 use crate::node::Node;
 use crate::peers::Links;
 use crate::shard::{FlushToken, Now, Output, Shard};
@@ -40,8 +38,10 @@ pub(crate) struct Lane {
     output: Output,
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
-    /// When it last reported to the [`Spread`], and its processor time then.
-    reported: (Time, Duration),
+    /// When it last reported to the [`Scaler`], with its processor time then, and the process's.
+    reported: (Time, [Duration; 2]),
+    /// How many cores the process has been using.
+    cores: Utilization,
 }
 
 /// A shard in a lane's charge, as the lane remembers it between rounds.
@@ -77,6 +77,7 @@ impl Lane {
             batch: Batch::new(),
             tokens: Vec::new(),
             reported: Default::default(),
+            cores: Utilization::default(),
         };
         let inbox = node.lanes.inbox(number);
         let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
@@ -91,9 +92,12 @@ impl Lane {
     }
 
     fn report_work(&mut self, now: Time) {
-        if now - self.reported.0 >= Spread::REPORT_EVERY {
-            let (_, before) = std::mem::replace(&mut self.reported, (now, clock::worked()));
-            self.node.lanes.spread.lock().report(self.reported.1 - before, now);
+        if now - self.reported.0 >= Scaler::REPORT_EVERY {
+            let worked = [clock::worked(), clock::process_worked()];
+            let (then, before) = std::mem::replace(&mut self.reported, (now, worked));
+            let [share, cores] = [0, 1].map(|which| (worked[which] - before[which]).div_duration_f32(now - then));
+            self.node.lanes.scaler.lock().report(self.number, share, now);
+            self.cores = self.cores.followed_by(cores, now);
         }
     }
 
@@ -148,9 +152,10 @@ impl Lane {
 
     fn begin_round(&self) -> Round {
         let (now, lanes) = (clock::now(), &self.node.lanes);
-        let lanes_in_use = lanes.spread.lock().lanes();
+        let lanes_in_use = lanes.scaler.lock().in_use();
         let (flush, bytes) = self.node.log.last_flush();
-        let load = Load::new(awake::longest(now.time), flush, bytes);
+        let load = if self.cores.as_of(now.time) > TARGET_UTILIZATION { Load::new } else { Load::starved };
+        let load = load(awake::longest(now.time), flush, bytes);
         let transfers = self.shards.values().filter(|charge| charge.is_transferring).count();
         let heartbeat = self.node.settings().timing.heartbeat_interval();
         Round { now, heartbeat, lanes_in_use, load, transfers, leaving: Vec::new() }
