@@ -70,7 +70,7 @@ Found by the simulator, after 14 seeds. Held by `data_loss/a_replica_is_proved_o
 A leader that was closed while it was still settling refused a sync for one reason, and then woke it at once because
 it now refused puts for another. The two went round until the leader settled or stepped down.
 
-Found by the simulator, after 11 seeds of the node's code. Held by `crates/edkv-node/tests/shard/waiting.rs`.
+Found by the simulator, after 11 seeds of the node's code. Held by `crates/edkv-core/tests/replica/waiting.rs`.
 
 ## Node: catching up a restarted node cost its leaders their leases
 
@@ -212,7 +212,7 @@ shard on no known node, which is saved before it is used. A second leader in a l
 since frames have checksums. Now all are dropped, along with entries and snapshots that no log can hold, and answers to rounds that were never sent.
 
 Found by the fuzzers `peer_letter` and `peer_frame`, within two minutes of acting on what they decode. Held by
-`crates/edkv-node/tests/shard/impossible.rs` and `news_that_would_leave_a_shard_on_an_unknown_node_is_refused`.
+`crates/edkv-core/tests/replica/impossible.rs` and `news_that_would_leave_a_shard_on_an_unknown_node_is_refused`.
 
 ## Benchmark: a wrong value in the preload was overwritten in silence
 

@@ -62,7 +62,7 @@ node whose version differs in those bits is sent the placement whole.
 ## What went
 
 `edkv restore` and `ED.RESTORE`, the term taken from a clock, the exchange of ranks at every foreign message, and the command's own rules for a lone replica and for
-choosing where a backup goes. The command's steps moved into `edkv_node::recovery`, free of I/O. More was added than deleted: a fence, a cancellation and two sources are new.
+choosing where a backup goes. The command's steps moved into `edkv_core::recovery`, free of I/O. More was added than deleted: a fence, a cancellation and two sources are new.
 
 ## What it still cannot do
 

@@ -147,7 +147,7 @@ The time of day, by which keys expire, is still never stale, and `cluster` has n
 ## A second world, for the placement
 
 The first world gives every machine every shard, and hands out placements from nowhere. To run the real registry, planner and gossip there would
-have changed what every seed means, and diluted the faults that find protocol bugs. So they were freed from I/O (`edkv_node::placing`), and got a
+have changed what every seed means, and diluted the faults that find protocol bugs. So they were freed from I/O (`edkv_core::rebalance`), and got a
 world of their own, `cluster`, which is wider and gentler.
 
 At `bcc7c81`, 30,000 seeds passed (10,000 each from 1,100,000, 2,300,000 and 3,500,000). They reached 642,272 orders, 483,171 moves, 119,915

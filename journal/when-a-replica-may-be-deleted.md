@@ -20,7 +20,7 @@ We found the hole by thinking about what an *empty* replica can do:
 4. `b` campaigns. Nobody in its roster has a better log, so all agree; and only one of the three is *known* to have lost data.
 
 We have not played those four steps. We closed the first two: the leader now waits until every voter has flushed the removal, and
-`crates/edkv-node/tests/shard/moving.rs` holds that. The price is that an old replica keeps its memory and disk while any voter of its shard is down.
+`crates/edkv-core/tests/replica/moving.rs` holds that. The price is that an old replica keeps its memory and disk while any voter of its shard is down.
 
 **An empty replica goes at once.** It has nothing to lose, and it may be a founder on a blank disk that has just heard that the shard has moved.
 

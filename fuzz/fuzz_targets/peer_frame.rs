@@ -7,9 +7,9 @@ use std::sync::{Arc, LazyLock};
 
 use ed_raft::NodeId;
 use edkv_cluster::{ClusterFile, Placement};
-use edkv_node::peers::Frame;
-use edkv_node::placing::{Host, Leaders};
-use edkv_node::shard::{Now, Shard};
+use edkv_core::Frame;
+use edkv_core::rebalance::{Host, Leaders};
+use edkv_core::replica::{Now, Shard};
 use libfuzzer_sys::fuzz_target;
 
 static FILE: LazyLock<ClusterFile> = LazyLock::new(|| {

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::{Boot, Config, NodeId, Time};
+use edkv_core::flow::Limits;
+use edkv_core::replica::{FirstReplica, Letter, Now, Output, Question, Shard, Start, Target, Wait, create_replicas};
 use edkv_log::{Batch, Log, MemDisk, Options, Owner, Witness, open};
-use edkv_node::flow::Limits;
-use edkv_node::shard::{FirstReplica, create_replicas, Letter, Now, Output, Question, Shard, Start, Target, Wait};
 use edkv_wire::resp::Writer;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
@@ -109,8 +109,7 @@ impl Machine {
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed };
         // With no buffer, a follower that misses anything needs a snapshot.
         let config = Config { buffer_bytes: 0, ..Config::default() };
-        let mut shard =
-            Shard::recover(Start { shard: 0, node, config, boot }, Some(&recovered), || now).unwrap();
+        let mut shard = Shard::recover(Start { shard: 0, node, config, boot }, Some(&recovered), || now).unwrap();
         shard.set_home(NodeId(0));
         Self { shard, limits: Limits::default(), log, disk, tmpfs }
     }

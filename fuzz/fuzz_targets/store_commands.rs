@@ -18,7 +18,17 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let args: Vec<_> = std::iter::once(spec.name.as_bytes()).chain(words.split(|&byte| byte == b' ')).collect();
         now_ms += u64::from(flags >> 2);
         let room = if flags & 1 == 0 { usize::MAX } else { usize::from(flags >> 2) };
-        let (context, mut out) = (Context { now_ms, uncertainty_ms: 0, index, room, memory_room: usize::MAX, growth: if flags & 2 == 0 { Growth::ANY } else { Growth::Refused("OOM") } }, Writer::default());
+        let (context, mut out) = (
+            Context {
+                now_ms,
+                uncertainty_ms: 0,
+                index,
+                room,
+                memory_room: usize::MAX,
+                growth: if flags & 2 == 0 { Growth::ANY } else { Growth::Refused("OOM") },
+            },
+            Writer::default(),
+        );
         match leader.execute(spec, &args, context, &mut out) {
             Ok(outcome) => {
                 assert_eq!(Reply::parse(out.as_bytes()).unwrap().unwrap().1, out.len(), "exactly one reply");

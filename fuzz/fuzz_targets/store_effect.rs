@@ -10,7 +10,17 @@ use edkv_wire::resp::Writer;
 fn follower() -> Store {
     let commands: [&[&[u8]]; 3] =
         [&[b"SET", b"a", b"v", b"EX", b"9"], &[b"HSET", b"b", b"f", b"v"], &[b"HSET", b"c", b"f", &[0; 9000]]];
-    let (context, mut store) = (Context { now_ms: 0, uncertainty_ms: 0, index: 1, room: usize::MAX, memory_room: usize::MAX, growth: Growth::ANY }, Store::new(1));
+    let (context, mut store) = (
+        Context {
+            now_ms: 0,
+            uncertainty_ms: 0,
+            index: 1,
+            room: usize::MAX,
+            memory_room: usize::MAX,
+            growth: Growth::ANY,
+        },
+        Store::new(1),
+    );
     let outcome = store.execute_all(context, &mut Writer::default(), |transaction, out| {
         commands.into_iter().for_each(|args| transaction.run(lookup(args[0]).unwrap(), args, out));
     });

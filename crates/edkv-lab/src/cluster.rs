@@ -12,8 +12,8 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::{ClusterFile, Placement};
-use edkv_node::MAX_LANES;
 use edkv_secure::Credentials;
+use edkv_server::MAX_LANES;
 use rustix::process::Signal;
 
 use crate::rig::Rig;

@@ -11,7 +11,7 @@ use std::cell::Cell;
 use std::ffi::c_long;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use edkv_node::Allocator;
+use edkv_server::Allocator;
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use edkv_node::Inspection;
+use edkv_server::Inspection;
 use edkv_wire::status::ReplicaStatus;
 use indicatif::HumanBytes;
 
@@ -28,7 +28,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     if let Some(export) = &args.export {
         std::fs::create_dir(export).with_context(|| format!("cannot make the new directory {}", export.display()))?;
     }
-    let found = edkv_node::inspect(&args.data, args.export.as_deref())?;
+    let found = edkv_server::inspect(&args.data, args.export.as_deref())?;
     let is_unused = found.files.owner.is_none() && found.files.damage.is_empty();
     ensure!(!is_unused, "{} holds no node's data: name the directory that was its --data", args.data.display());
     print(&line(if args.json { serde_json::to_string(&found)? } else { describe(&found) }))?;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use edkv_node::Security;
 use edkv_secure::{Acceptor, Authorities, Connector, Credentials, Identity, Password, PeerTls};
+use edkv_server::Security;
 
 const PASSWORD: &str = "EDKV_PASSWORD";
 const ADMIN_PASSWORD: &str = "EDKV_ADMIN_PASSWORD";

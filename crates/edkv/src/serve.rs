@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use edkv_cluster::ClusterFile;
-use edkv_node::Origin;
+use edkv_server::Origin;
 use rustix::process::geteuid;
 use tracing_subscriber::EnvFilter;
 
@@ -81,7 +81,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         None => Origin::Join(args.join),
     };
     let cores = std::thread::available_parallelism()?.get();
-    let options = edkv_node::Options {
+    let options = edkv_server::Options {
         origin,
         allocator,
         security: args.security.load(&args.node)?,
@@ -94,7 +94,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         linger: args.linger.unwrap_or(if cores >= 4 { Duration::from_micros(200) } else { Duration::ZERO }),
         threads: args.threads.or(NonZeroUsize::new(cores * 3 / 4)).unwrap_or(NonZeroUsize::MIN),
     };
-    Ok(edkv_node::serve(options, executor)?)
+    Ok(edkv_server::serve(options, executor)?)
 }
 
 fn executor_for(args: &Args) -> Command {
@@ -106,5 +106,5 @@ fn executor_for(args: &Args) -> Command {
 }
 
 pub(crate) fn run_executor(args: &ExecutorArgs) -> Result<()> {
-    Ok(edkv_node::peers::execute_will(args.peer.load(&args.node)?)?)
+    Ok(edkv_server::peers::execute_will(args.peer.load(&args.node)?)?)
 }

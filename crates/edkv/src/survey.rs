@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edkv_client::{Client, NodeInfo};
-use edkv_node::recovery::{Outlook, is_pending};
+use edkv_core::recovery::{Outlook, is_pending};
 use edkv_wire::status::{DiskStatus, NodeStatus, ReplicaStatus};
 use serde::Serialize;
 use tokio::sync::Semaphore;

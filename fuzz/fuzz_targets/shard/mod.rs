@@ -19,7 +19,10 @@ pub fn checked_contents(store: &mut Store) -> Contents {
 
 fn contents(store: &mut Store) -> Contents {
     let (scan, mut keys) = (Scan { pattern: None, type_name: None, count: 100 }, Vec::new());
-    let mut step = |cursor| Some(store.scan(cursor, &scan, &mut Default::default(), |key| keys.push(key.to_vec())).unwrap()).filter(|&next| next != 0);
+    let mut step = |cursor| {
+        Some(store.scan(cursor, &scan, &mut Default::default(), |key| keys.push(key.to_vec())).unwrap())
+            .filter(|&next| next != 0)
+    };
     std::iter::successors(step(0), |&cursor| step(cursor)).for_each(drop);
     assert_eq!(keys.len(), store.len());
     keys.sort();
@@ -35,7 +38,10 @@ fn contents(store: &mut Store) -> Contents {
 
 /// Reads at time zero, when nothing has expired.
 fn read(store: &mut Store, command: &[u8], key: &[u8]) -> Reply {
-    let (context, mut out) = (Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, memory_room: 0, growth: Growth::ANY }, Writer::default());
+    let (context, mut out) = (
+        Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, memory_room: 0, growth: Growth::ANY },
+        Writer::default(),
+    );
     store.execute(lookup(command).unwrap(), &[command, key], context, &mut out).unwrap();
     Reply::parse(out.as_bytes()).unwrap().unwrap().0
 }

@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use ed_raft::{Index, Position, Term};
 use edkv_cluster::{ClusterId, Placement};
-use edkv_node::bootstrap::Outcome;
-use edkv_node::placing::Host;
-use edkv_node::recovery::{Failure, Planned, Source};
-use edkv_node::shard::{Shard, Wait};
+use edkv_core::bootstrap::Outcome;
+use edkv_core::rebalance::Host;
+use edkv_core::recovery::{Failure, Planned, Source};
+use edkv_core::replica::{Shard, Wait};
 use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Receipt, shard_of, slot};
 

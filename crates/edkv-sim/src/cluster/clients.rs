@@ -1,7 +1,7 @@
 //! The clients. They put a new key, sync it, and read back what the [audit](super::audit) says must be there.
 
-use edkv_node::placing::Host;
-use edkv_node::shard::{Question, Verdict, Wait};
+use edkv_core::rebalance::Host;
+use edkv_core::replica::{Question, Verdict, Wait};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 

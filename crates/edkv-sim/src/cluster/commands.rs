@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use ed_raft::Time;
 use edkv_cluster::{Node, Placement};
-use edkv_node::bootstrap::{self, Init, Stage, Step};
-use edkv_node::recovery::{self, Chunks, Command, Environment, Failure, Options, Planned, Recovered};
+use edkv_core::bootstrap::{self, Init, Stage, Step};
+use edkv_core::recovery::{self, Chunks, Command, Environment, Failure, Options, Planned, Recovered};
 use fastrand::Rng;
 
 use super::audit::Held;

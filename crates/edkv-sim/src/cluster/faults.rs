@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use ed_raft::Time;
+use edkv_core::rebalance::Host;
 use edkv_log::MemDisk;
-use edkv_node::placing::Host;
 use fastrand::Rng;
 
 use super::machine::State;

@@ -3,7 +3,7 @@
 
 use ed_raft::NodeId;
 use edkv_cluster::{Order, Placement};
-use edkv_node::placing::Host;
+use edkv_core::rebalance::Host;
 use std::collections::BTreeSet;
 
 use super::machine::Machine;
@@ -72,7 +72,7 @@ impl Cluster {
 
     fn cluster_of(&self, id: MachineId) -> Option<edkv_cluster::ClusterId> {
         let Machine { name, disks, .. } = &self.machines[id];
-        edkv_node::bootstrap::Newcomer::new(name, None, 0).stage(disks).ok()?.cluster_id()
+        edkv_core::bootstrap::Newcomer::new(name, None, 0).stage(disks).ok()?.cluster_id()
     }
 
     /// Why the cluster has not yet come to rest, if it has not.

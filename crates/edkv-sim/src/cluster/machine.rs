@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use ed_raft::Time;
 use edkv_cluster::{ClusterId, Placement};
+use edkv_core::bootstrap::{self, Answer, Newcomer, Request, Stage, Volume};
+use edkv_core::rebalance::Host;
 use edkv_log::{Disk, Log, MemDisk, Options, Owner, Recovered, Witness};
-use edkv_node::bootstrap::{self, Answer, Newcomer, Request, Stage, Volume};
-use edkv_node::placing::Host;
 
 use super::faults::Loss;
 use super::process::Process;

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use ed_raft::Time;
 use edkv_cluster::{ClusterFile, ClusterId, NodeEntry, Order, Placement};
-use edkv_node::placing::Host;
+use edkv_core::rebalance::Host;
 use fastrand::Rng;
 
 use self::audit::Audit;

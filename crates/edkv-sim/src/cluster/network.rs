@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use ed_raft::{NodeId, Time};
 use edkv_cluster::Placement;
-use edkv_node::bootstrap::{Admission, admit, is_in_touch};
-use edkv_node::peers::Frame;
-use edkv_node::placing::{Briefing, Host, neighbours};
+use edkv_core::Frame;
+use edkv_core::bootstrap::{Admission, admit, is_in_touch};
+use edkv_core::rebalance::{Briefing, Host, neighbours};
 
 use super::process::Node;
 use super::{Cluster, MachineId, TICK};

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use edkv_cluster::{Order, Placement};
-use edkv_node::placing::{Host, Outcome, take_order};
-use edkv_node::recovery::{Options, Outlook, Source, is_pending};
+use edkv_core::rebalance::{Host, Outcome, take_order};
+use edkv_core::recovery::{Options, Outlook, Source, is_pending};
 use edkv_wire::status::ReplicaStatus;
 
 use super::commands::Backup;

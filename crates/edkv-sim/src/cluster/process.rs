@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use ed_raft::{Boot, NodeId, Time};
 use edkv_cluster::{ClusterId, Placement};
+use edkv_core::Frame;
+use edkv_core::bootstrap::save_placement;
+use edkv_core::flow::Limits;
+use edkv_core::rebalance::{self, Host, Leaders, Planning, Reign};
+use edkv_core::replica::{FlushToken, Now, Output, Shard};
 use edkv_log::{Batch, Chores, Log, MemDisk, Recovered};
-use edkv_node::bootstrap::save_placement;
-use edkv_node::flow::Limits;
-use edkv_node::peers::Frame;
-use edkv_node::placing::{self, Host, Leaders, Planning, Reign};
-use edkv_node::shard::{FlushToken, Now, Output, Shard};
 use fastrand::Rng;
 
 pub(super) struct Process {
@@ -56,8 +56,8 @@ impl Process {
             placement: placement.clone().into(),
             shards: RefCell::default(),
         };
-        for group in placing::groups_to_start(&node, &placement, &recovered) {
-            placing::start_replica(&node, group, &placement, boot, Some(&recovered)).expect("a shard recovers");
+        for group in rebalance::groups_to_start(&node, &placement, &recovered) {
+            rebalance::start_replica(&node, group, &placement, boot, Some(&recovered)).expect("a shard recovers");
         }
         Self {
             node,
@@ -113,7 +113,7 @@ impl Process {
     /// The steward's round. Returns how many replicas gave way to another history.
     pub(super) fn tend(&mut self, disk: &MemDisk, is_quiet: bool) -> usize {
         let (placement, mut superseded) = (self.node.placement(), 0);
-        if placement.version > self.saved && (is_quiet || placing::concerns(&self.node, &placement, self.saved)) {
+        if placement.version > self.saved && (is_quiet || rebalance::concerns(&self.node, &placement, self.saved)) {
             save_placement(disk, &placement).expect("it works");
             self.saved = placement.version;
         }
@@ -122,7 +122,7 @@ impl Process {
             shard.give_way(self.node.now());
             superseded += 1;
         }
-        placing::tend_replicas(&self.node, &placement, self.boot);
+        rebalance::tend_replicas(&self.node, &placement, self.boot);
         superseded
     }
 

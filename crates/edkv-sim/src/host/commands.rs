@@ -1,7 +1,7 @@
 //! The model's steps as real commands, and their replies as the model's results.
 
 use ed_raft::Refusal;
-use edkv_node::shard::{Now, Shard};
+use edkv_core::replica::{Now, Shard};
 use edkv_store::{Context, Growth, Scan, Snapshot, Store, Transaction, Watch, lookup};
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};

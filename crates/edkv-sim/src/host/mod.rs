@@ -11,7 +11,7 @@ use std::fmt::Display;
 pub(crate) use bare::Bare;
 pub(crate) use commands::{call, chunks_of, values_in};
 use ed_raft::{Body, Change, Config, Entry, Message, NodeId, Replica, Time};
-use edkv_node::shard::{Now, Target};
+use edkv_core::replica::{Now, Target};
 use fastrand::Rng;
 pub(crate) use node::Node;
 

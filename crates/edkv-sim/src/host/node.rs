@@ -9,13 +9,13 @@ use std::task::Wake;
 use std::time::Duration;
 
 use ed_raft::{Boot, Change, Config, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
-use edkv_log::{Batch, Chores, Log, Options, Space};
-use edkv_node::flow::{Limits, Load, WriteRate};
-use edkv_node::shard::{
+use edkv_core::flow::{Limits, Load, WriteRate};
+use edkv_core::replica::{
     Awaited, Checkpoint, DiskLimits, FlushToken, Letter, Now, Output, Part, Question, Shard, Shortage, Start, Target,
     Throttled, Verdict, Wait,
 };
-use edkv_node::stopping::Stopping;
+use edkv_core::stopping::Stopping;
+use edkv_log::{Batch, Chores, Log, Options, Space};
 use fastrand::Rng;
 
 use super::commands::{self, Connection};

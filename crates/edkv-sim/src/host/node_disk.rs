@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ed_raft::{History, NodeId};
+use edkv_core::replica::{FirstReplica, create_replicas};
 use edkv_log::{Log, MemDisk, Options, Owner, Recovered, Witness};
-use edkv_node::shard::{FirstReplica, create_replicas};
 use fastrand::Rng;
 
 use super::Disk;

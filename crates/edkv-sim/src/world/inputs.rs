@@ -4,7 +4,7 @@
 //! *taken*, with a reading of the clock, and then *handed in*. Now and then others overtake it in between.
 
 use ed_raft::{Change, Config, NodeId, Time};
-use edkv_node::shard::Now;
+use edkv_core::replica::Now;
 
 use super::machine::Machine;
 use super::{Event, World, trace};

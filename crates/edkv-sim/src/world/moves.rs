@@ -4,7 +4,7 @@
 //! turn back; and a machine hears of them late, skips some, and forgets them with its disk.
 
 use ed_raft::NodeId;
-use edkv_node::shard::Target;
+use edkv_core::replica::Target;
 
 use super::inputs::Input;
 use super::per_machine::PerMachine;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ed_raft::{History, Index, NodeId, Position, Term};
-use edkv_node::shard::{Now, Shard};
+use edkv_core::replica::{Now, Shard};
 use edkv_wire::status::ReplicaStatus;
 
 use super::{Event, World, trace};

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use edkv_client::{Client, Options};
 use edkv_cluster::{ClusterFile, ClusterId};
-use edkv_node::bootstrap::{Init, Outcome, Resharder, Stage, Step};
+use edkv_core::bootstrap::{Init, Outcome, Resharder, Stage, Step};
 use edkv_secure::Credentials;
 use serde_json::json;
 use tokio::time::{sleep, timeout};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use edkv_client::Connection;
-use edkv_node::bootstrap::{Request, Stage};
+use edkv_core::bootstrap::{Request, Stage};
 use edkv_secure::Credentials;
 use edkv_wire::resp::Reply;
 use tokio::task::JoinSet;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use edkv_node::backup::{self, Label, Reader};
+use edkv_server::backup::{self, Label, Reader};
 
 /// One file for each shard of one cluster.
 pub(super) struct Backup {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use edkv_client::Client;
-use edkv_node::backup::{EXTENSION, Label, Writer, draft_of, publish};
+use edkv_server::backup::{EXTENSION, Label, Writer, draft_of, publish};
 use edkv_wire::Receipt;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;

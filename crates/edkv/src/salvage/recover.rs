@@ -1,4 +1,4 @@
-//! `edkv recover`: the flags, the sockets and the words. The steps are in [`edkv_node::recovery`].
+//! `edkv recover`: the flags, the sockets and the words. The steps are in [`edkv_core::recovery`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -11,9 +11,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use edkv_client::{Client, Connection};
 use edkv_cluster::{Node, Placement};
-use edkv_node::backup::{self, Label, Reader};
-use edkv_node::bootstrap;
-use edkv_node::recovery::{self, Chunks, Command, Environment, Options, Planned, Problem, Reply, Request, Source};
+use edkv_core::bootstrap;
+use edkv_core::recovery::{self, Chunks, Command, Environment, Options, Planned, Problem, Reply, Request, Source};
+use edkv_server::backup::{self, Label, Reader};
 use edkv_wire::resp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use edkv_cluster::Order;
+use edkv_core::bootstrap::{Request, Stage};
 use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
-use edkv_node::bootstrap::{Request, Stage};
 use edkv_wire::key_for_shard;
 
 use crate::init::{edkv, is_empty, start_empty, wait_for_status};

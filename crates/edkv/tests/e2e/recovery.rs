@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::Order;
 use edkv_lab::{Cluster, Flushes, Node, Options, wait_for, wait_until};
-use edkv_node::backup;
+use edkv_server::backup;
 use edkv_wire::resp::Reply;
 use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Receipt, key_for_shard};

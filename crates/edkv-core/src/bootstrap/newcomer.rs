@@ -1,0 +1,197 @@
+//! A node that is not sealed yet.
+//!
+//! It reads its stage from the data directory at every step, and remembers none. A volume that is mounted while the node
+//! waits is therefore noticed, and never written over.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use ed_raft::{History, NodeId};
+use edkv_cluster::{ClusterId, Placement};
+use serde_bytes::ByteBuf;
+
+use super::files::{Identity, load_placement};
+use super::members::{agree, find_stranded_group};
+use super::{Answer, Error, Request, Shortfall, Stage, Volume, owner};
+use crate::replica::{FirstReplica, create_replicas};
+
+/// Takes one node from an empty disk to a seal. After any error of the disk, treat the node as having crashed.
+pub struct Newcomer {
+    node: String,
+    cluster_name: Option<String>,
+    token: u64,
+    loaded: Loaded,
+}
+
+/// The keys that have been sent for one claim.
+#[derive(Default)]
+struct Loaded {
+    id: ClusterId,
+    requests: u64,
+    chunks: BTreeMap<u32, Vec<Vec<u8>>>,
+}
+
+impl Newcomer {
+    /// For `node`, which will belong only to a cluster of this name, if one is given. `entropy` must be fresh.
+    pub fn new(node: &str, cluster_name: Option<&str>, entropy: u64) -> Self {
+        let cluster_name = cluster_name.map(str::to_owned);
+        Self { node: node.to_owned(), cluster_name, token: entropy, loaded: Loaded::default() }
+    }
+
+    /// How far the node has got. Once it is sealed, it starts with what [`load_placement`] gives.
+    pub fn stage(&self, volume: &impl Volume) -> Result<Stage, Error> {
+        Ok(self.read(volume)?.0)
+    }
+
+    /// Does what `request` asks if that fits the node's stage, durably, and returns the stage afterwards.
+    pub fn handle(&mut self, volume: &impl Volume, request: Request) -> Result<Stage, Error> {
+        let (stage, own) = self.read(volume)?;
+        let is_claimable = stage.claim().is_some() || matches!(stage, Stage::Empty { .. });
+        match (request, stage, own) {
+            (Request::Claim { seen, claim, placement }, ..)
+                if seen == stage && is_claimable && stage.cluster_id() != Some(claim.id) =>
+            {
+                self.check(&placement)?;
+                self.save(volume, Stage::Claimed(claim), placement)
+            }
+            (Request::Keys { id, number, chunks }, Stage::Claimed(claim), _) if id == claim.id => {
+                self.loaded_for(id).add(number, chunks).map(|()| stage)
+            }
+            (Request::Create { id, keys }, Stage::Claimed(claim), Some(placement)) if id == claim.id => {
+                if self.loaded_for(id).requests != keys {
+                    return Ok(stage);
+                }
+                self.create(volume, &placement)?;
+                self.save(volume, Stage::Created(claim), placement)
+            }
+            (Request::Seal(id), Stage::Created(claim), Some(placement)) if id == claim.id => {
+                self.save(volume, Stage::Sealed(id), placement)
+            }
+            (Request::Release(id), Stage::Claimed(claim) | Stage::Created(claim), Some(placement))
+                if id == claim.id =>
+            {
+                self.save(volume, Stage::Claimed(claim), placement)?;
+                let disk = volume.disk(false)?;
+                edkv_log::erase(&*disk)?;
+                Identity::remove(&*disk)?;
+                (self.token, self.loaded) = (self.token.wrapping_add(1), Loaded::default());
+                self.stage(volume)
+            }
+            (Request::Join { seen, placement }, Stage::Empty { .. } | Stage::Unidentified, _) if seen == stage => {
+                self.join(volume, stage, placement)
+            }
+            _ => Ok(stage),
+        }
+    }
+
+    /// Seals the node if enough members of one cluster have given these answers. If too few have, it says how many.
+    pub fn hear(&mut self, volume: &impl Volume, answers: &[Answer]) -> Result<Option<Shortfall>, Error> {
+        let stage = self.stage(volume)?;
+        match agree(&self.node, stage.cluster_id(), answers) {
+            _ if matches!(stage, Stage::Sealed(_)) => Ok(None),
+            Ok(placement) => match find_stranded_group(placement, &self.node, answers) {
+                Some(shortfall) if matches!(stage, Stage::Empty { .. }) => Ok(Some(shortfall)),
+                _ => self.join(volume, stage, Arc::new(placement.clone())).map(|_| None),
+            },
+            Err(shortfall) => Ok(shortfall),
+        }
+    }
+
+    /// The stage, and the placement of a claim.
+    fn read(&self, volume: &impl Volume) -> Result<(Stage, Option<Arc<Placement>>), Error> {
+        let disk = match volume.disk(false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((self.empty(), None)),
+            found => found?,
+        };
+        let identity = Identity::load(&*disk)?;
+        if let Some(Identity { node, placement, .. }) = identity.as_ref().filter(|it| it.node != self.node) {
+            return Err(Error::WrongOwner(format!("node {node} of cluster {:?}", placement.name)));
+        }
+        Ok(match (load_placement(&*disk)?, identity) {
+            (Some(placement), _) if !self.accepts_name(&placement) => {
+                return Err(Error::WrongOwner(format!("cluster {:?}", placement.name)));
+            }
+            (Some(placement), _) => (Stage::Sealed(placement.cluster_id), None),
+            (None, Some(identity)) => (identity.stage, Some(identity.placement)),
+            (None, None) if edkv_log::is_blank(&*disk)? => (self.empty(), None),
+            (None, None) => (Stage::Unidentified, None),
+        })
+    }
+
+    fn empty(&self) -> Stage {
+        Stage::Empty { token: self.token }
+    }
+
+    fn accepts_name(&self, placement: &Placement) -> bool {
+        self.cluster_name.as_ref().is_none_or(|name| *name == placement.name)
+    }
+
+    /// The node's number in a placement that it has been offered, unless it cannot run with that placement.
+    fn check(&self, placement: &Placement) -> Result<u32, Error> {
+        let Self { node, cluster_name, .. } = self;
+        match placement.node_named(node) {
+            _ if !self.accepts_name(placement) => Err(Error::BadRequest(format!(
+                "node {node} was started for the cluster {:?}, not {:?}",
+                cluster_name.as_deref().unwrap_or_default(),
+                placement.name
+            ))),
+            Some(me) if placement.is_possible() => Ok(me.number),
+            _ if placement.has_removed(node) => Err(Error::Removed(node.clone())),
+            _ => Err(Error::BadRequest(format!("node {node} cannot run with that placement"))),
+        }
+    }
+
+    fn loaded_for(&mut self, id: ClusterId) -> &mut Loaded {
+        if self.loaded.id != id {
+            self.loaded = Loaded { id, ..Loaded::default() };
+        }
+        &mut self.loaded
+    }
+
+    /// Any log that a claimed node has is from a creation that was interrupted or given up, and has never voted.
+    fn create(&mut self, volume: &impl Volume, placement: &Placement) -> Result<(), Error> {
+        let (number, mut chunks) = (self.check(placement)?, std::mem::take(&mut self.loaded).chunks);
+        edkv_log::erase(&*volume.disk(false)?)?;
+        let (mut log, _) = volume.open_log(&owner(placement, number))?;
+        let replicas = placement.groups_on(number).map(|shard| FirstReplica {
+            shard,
+            voters: placement.group(shard).replicas.iter().copied().map(NodeId).collect(),
+            chunks: chunks.remove(&shard).unwrap_or_default(),
+        });
+        Ok(create_replicas(&mut log, History(placement.cluster_id.0), replicas)?)
+    }
+
+    /// Seals the node in a cluster that has been sealed elsewhere. It creates no replica, since that cluster may have served.
+    fn join(&self, volume: &impl Volume, stage: Stage, placement: Arc<Placement>) -> Result<Stage, Error> {
+        let expected = owner(&placement, self.check(&placement)?);
+        match stage {
+            Stage::Claimed(_) => edkv_log::erase(&*volume.disk(false)?)?,
+            Stage::Unidentified => {
+                if let Some(found) = edkv_log::inspect(&*volume.disk(false)?)?.owner.filter(|it| *it != expected) {
+                    return Err(Error::WrongOwner(found.to_string()));
+                }
+            }
+            Stage::Empty { .. } | Stage::Created(_) | Stage::Sealed(_) => {}
+        }
+        self.save(volume, Stage::Sealed(placement.cluster_id), placement)
+    }
+
+    fn save(&self, volume: &impl Volume, stage: Stage, placement: Arc<Placement>) -> Result<Stage, Error> {
+        Identity { node: self.node.clone(), stage, placement }.save(&*volume.disk(true)?)?;
+        Ok(stage)
+    }
+}
+
+impl Loaded {
+    /// Every run of one init sends the same requests in the same order, so one that is out of turn can be dropped.
+    fn add(&mut self, number: u64, chunks: Vec<(u32, ByteBuf)>) -> Result<(), Error> {
+        let checked = chunks.iter().try_for_each(|(_, chunk)| edkv_store::validate(chunk));
+        checked.map_err(|error| Error::BadRequest(error.to_string()))?;
+        if number == self.requests {
+            self.requests += 1;
+            chunks.into_iter().for_each(|(shard, chunk)| self.chunks.entry(shard).or_default().push(chunk.into_vec()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! Flow control: how fast a leader takes writes, and how fast it sends them. There is no I/O here.
+//!
+//! A sync waits for every write that its shard took before it. So syncs are quick only while queues are short, and
+//! a write that replication cannot keep up with must wait at its client.
+//!
+//! 1. A replication thread keeps a *limit* for each peer, on the bytes that one shard may have in flight. Once in each
+//!    round trip it estimates for how long those bytes queued, and scales the limit so that the next bytes will queue for
+//!    [`TARGET_QUEUE`].
+//! 2. There is no limit until a queue has stood for an [`INTERVAL`]. A hiccup delays no write.
+//! 3. While a shard's uncommitted tail is at the limit of a quorum, its writers wait. One slow follower delays nobody.
+//! 4. A connection that writes less than the others does not wait: see [`WriteRate`].
+//! 5. Catching up has a limit of its own, which starts at the least, and falls at a shorter queue. But a follower may
+//!    always have twice the tail in flight, so it gains on its leader.
+//! 6. Heartbeats and votes have a connection of their own, and none of this delays them.
+//!
+//! All the numbers are in [`tuning`].
+
+mod fairness;
+mod limit;
+mod load;
+mod scaler;
+pub mod tuning;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ed_raft::NodeId;
+
+pub use self::fairness::WriteRate;
+pub(crate) use self::fairness::Writers;
+use self::limit::Limit;
+pub use self::load::Load;
+pub(crate) use self::load::{Sample, Traffic};
+pub use self::scaler::{Scaler, Utilization};
+use self::tuning::PACKET_BYTES;
+#[cfg(doc)]
+use self::tuning::{INTERVAL, TARGET_QUEUE};
+
+/// The limits on one replication thread's traffic to each peer. All the thread's shards share them.
+#[derive(Debug, Default)]
+pub struct Limits(BTreeMap<(NodeId, Traffic), Limit>);
+
+impl Limits {
+    /// Takes in a round trip to `peer`. No shard ever has more than `most` bytes in flight.
+    pub(crate) fn observe(&mut self, peer: NodeId, sample: Sample, most: u64) {
+        let limit = self.0.entry((peer, sample.traffic)).or_default();
+        if sample.traffic == Traffic::CatchUp {
+            limit.bytes.get_or_insert(PACKET_BYTES);
+            limit.observe(sample, u64::MAX);
+            limit.bytes = limit.bytes.min(Some(most));
+        } else {
+            limit.observe(sample, most);
+        }
+    }
+
+    /// The bytes that each shard may have in flight to `peer`, if there is a limit.
+    pub(crate) fn bytes(&self, peer: NodeId, traffic: Traffic) -> Option<u64> {
+        let limit = self.0.get(&(peer, traffic)).and_then(|limit| limit.bytes);
+        limit.or((traffic == Traffic::CatchUp).then_some(PACKET_BYTES))
+    }
+
+    /// The queue that live entries last met on the way to `peer`.
+    pub(crate) fn queue(&self, peer: NodeId) -> Duration {
+        self.0.get(&(peer, Traffic::Live)).map_or(Duration::ZERO, |limit| limit.queue)
+    }
+}

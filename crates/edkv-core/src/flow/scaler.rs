@@ -1,0 +1,96 @@
+//! How many of a pool's threads are in use. Client threads and replication threads each have a pool.
+//!
+//! Waking a thread costs more than a put does, and each replication thread sends packets of its own. So a pool uses as
+//! few threads as will do, always the first ones, and the others sleep.
+
+use std::time::Duration;
+
+use ed_raft::Time;
+
+use super::tuning::{BATCH_INTERVAL, SCALE_DOWN_AFTER, TARGET_UTILIZATION};
+
+/// The share of its time that a thread has worked, over about its last three reports.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Utilization {
+    share: f32,
+    at: Time,
+}
+
+impl Utilization {
+    const MEMORY: Duration = Scaler::REPORT_EVERY.saturating_mul(3);
+
+    /// This after a span, ending `now`, of which `share` was work.
+    pub fn followed_by(self, share: f32, now: Time) -> Self {
+        let kept = (-(now - self.at).div_duration_f32(Self::MEMORY)).exp();
+        Self { share: share + (self.share - share) * kept, at: now }
+    }
+
+    /// A thread reports only when it has work, so one that is overdue has been idle.
+    pub fn as_of(self, now: Time) -> f32 {
+        if now - self.at > Self::MEMORY { self.followed_by(0.0, now).share } else { self.share }
+    }
+}
+
+/// Decides how many threads of one pool are in use.
+pub struct Scaler {
+    threads: Vec<Utilization>,
+    in_use: usize,
+    /// When the load last needed all of those in use.
+    needed_at: Time,
+}
+
+impl Scaler {
+    /// How often a thread that has work should [report](Self::report) it.
+    pub const REPORT_EVERY: Duration = BATCH_INTERVAL;
+
+    /// For a pool of so many threads, with one in use.
+    pub fn new(threads: usize) -> Self {
+        Self { threads: vec![Utilization::default(); threads], in_use: 1, needed_at: Time::ZERO }
+    }
+
+    /// Takes in that `thread` has worked for a `share` of the time since its last report.
+    pub fn report(&mut self, thread: usize, share: f32, now: Time) {
+        self.threads[thread] = self.threads[thread].followed_by(share, now);
+        let needed = self.threads.len().min(1 + (self.utilizations(now).sum::<f32>() / TARGET_UTILIZATION) as usize);
+        if needed >= self.in_use || now - self.needed_at >= SCALE_DOWN_AFTER {
+            (self.in_use, self.needed_at) = (needed.max(self.in_use - 1), now);
+        }
+    }
+
+    /// How many threads are in use.
+    pub fn in_use(&self) -> usize {
+        self.in_use
+    }
+
+    /// Of every thread, in use or not.
+    pub fn utilizations(&self, now: Time) -> impl Iterator<Item = f32> {
+        self.threads.iter().map(move |thread| thread.as_of(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The threads in use after `span`, if the work would take so many `cores` and no thread can have more than one.
+    fn after(scaler: &mut Scaler, now: &mut Time, span: Duration, cores: f32) -> usize {
+        let end = *now + span;
+        while *now < end {
+            *now = *now + Scaler::REPORT_EVERY;
+            let in_use = scaler.in_use();
+            (0..in_use).for_each(|thread| scaler.report(thread, (cores / in_use as f32).min(1.0), *now));
+        }
+        scaler.in_use()
+    }
+
+    #[test]
+    fn a_pool_grows_at_once_as_far_as_it_may_and_shrinks_slowly() {
+        let (mut scaler, mut now) = (Scaler::new(4), Time::ZERO);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 0.6), 1);
+        assert_eq!(after(&mut scaler, &mut now, Duration::from_millis(150), 1.7), 3);
+        assert_eq!(after(&mut scaler, &mut now, Duration::from_millis(150), 9.0), 4);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER / 2, 0.1), 4);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 0.1), 3);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER * 2, 0.1), 1);
+    }
+}

@@ -1,0 +1,49 @@
+//! What each node does to keep the cluster's replicas where they should be. Like a [shard](crate::replica), it does no
+//! I/O, so the simulator runs it too.
+//!
+//! ```text
+//!  an order ──▶ registry ──▶ news ──▶ replicas ──▶ a shard moves ──▶ leaders ──▶ news ──▶ registry
+//!               begins a     of the   are started                    hears that           ends the
+//!               move         placement  and aimed                    it has arrived       move
+//! ```
+
+mod availability;
+mod leaders;
+mod news;
+mod registry;
+mod replicas;
+
+use std::sync::Arc;
+
+use ed_raft::NodeId;
+use edkv_cluster::Placement;
+
+pub use self::availability::Ages;
+pub use self::availability::Availability;
+pub use self::leaders::{Leaders, Reign};
+pub use self::news::{Briefing, News, neighbours};
+pub use self::registry::{Outcome, Planning, take_order};
+pub use self::replicas::{concerns, groups_to_start, start_replica, tend_replicas};
+use crate::replica::{Now, Shard};
+
+/// A node, as this module needs it. Other threads may use it between any two calls.
+pub trait Host {
+    /// Its number in the placement.
+    fn id(&self) -> NodeId;
+    /// Its clocks.
+    fn now(&self) -> Now;
+    /// A fresh seed.
+    fn entropy(&self) -> u64;
+    /// The latest placement that it has heard of.
+    fn placement(&self) -> Arc<Placement>;
+    /// Takes up a durable placement, unless it has a later one.
+    fn learn(&self, placement: Placement);
+    /// Who leads each group, as far as it has heard.
+    fn leaders(&self) -> &Leaders;
+    /// Runs `visit` on its replica of `group`, if it has one.
+    fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T>;
+    /// Takes on a replica.
+    fn adopt(&self, shard: Shard);
+    /// Drops a replica that [is gone](Shard::is_gone).
+    fn disown(&self, group: u32);
+}

@@ -1,0 +1,118 @@
+//! The registry: the group that keeps the placement. It is a [`Shard`] like any other, but owns no slot, and has one
+//! key.
+//!
+//! Its leader takes operators' orders, runs the planner, and tells the gossip of each version once that is durable.
+//! Nothing else reads it. While it is down the placement stands still, and nothing worse happens.
+
+use ed_raft::Refusal;
+use edkv_cluster::{BadOrder, Order, Placement};
+use edkv_wire::Receipt;
+use edkv_wire::resp::{Reply, Writer};
+
+use super::Host;
+use crate::replica::{Now, Shard};
+
+const KEY: &[u8] = b"placement";
+
+/// What the registry held at one moment.
+struct Reading {
+    placement: Placement,
+    is_durable: bool,
+    mark: Receipt,
+}
+
+/// What has come of an order.
+pub enum Outcome {
+    /// This durable version says what the order does.
+    InForce(u64),
+    /// Give it again in a moment.
+    Pending,
+    /// It cannot be obeyed.
+    Refused(BadOrder),
+}
+
+/// Takes an order, if this node leads the registry.
+pub fn take_order(host: &impl Host, order: &Order) -> Result<Outcome, Refusal> {
+    let reading = read(host)?;
+    Ok(match reading.placement.obey(order) {
+        Ok(Some(next)) => write(host, reading.mark, &next).map(|()| Outcome::Pending)?,
+        _ if !reading.is_durable => Outcome::Pending,
+        Ok(None) => {
+            // Whoever is told of this version may ask this node for the placement next.
+            let version = reading.placement.version;
+            host.learn(reading.placement);
+            Outcome::InForce(version)
+        }
+        Err(why) => Outcome::Refused(why),
+    })
+}
+
+/// Runs the planner, on the registry's leader.
+#[derive(Default)]
+pub struct Planning {
+    /// A mark of the registry at which there was nothing left to do.
+    idle_at: Option<Receipt>,
+}
+
+impl Planning {
+    /// Ends the moves that are over and begins the next. Call it every so often, and sooner if it returns true.
+    pub fn review(&mut self, host: &impl Host) -> bool {
+        let has_work = visit(host, |registry| registry.mark(host.now())).is_ok_and(|mark| Some(mark) != self.idle_at);
+        if has_work {
+            self.idle_at = plan(host).ok().flatten();
+        }
+        has_work
+    }
+}
+
+/// Returns a mark if there will be nothing to do until the registry has moved on from it.
+fn plan(host: &impl Host) -> Result<Option<Receipt>, Refusal> {
+    let Reading { placement, is_durable, mark } = read(host)?;
+    if !is_durable {
+        return Ok(None);
+    }
+    host.learn(placement.clone());
+    let arrival = |group| host.leaders().of(group).and_then(|reign| reign.arrival);
+    match placement.advance(|group, placed| arrival(group) == Some(placed.revision)) {
+        Some(next) => write(host, mark, &next).map(|()| None),
+        None => Ok(placement.groups().all(|(_, placed)| !placed.is_moving()).then_some(mark)),
+    }
+}
+
+fn read(host: &impl Host) -> Result<Reading, Refusal> {
+    let mut reply = Writer::default();
+    let (is_durable, mark, generation) = visit(host, |registry| {
+        let (now, receipt) = (host.now(), run(registry, host.now(), &[b"get", KEY], &mut reply)?);
+        let generation = registry.replica().ledger().refounded_in().unwrap_or_default();
+        Ok((receipt.index <= registry.serving(now)?.index, registry.mark(now)?, generation))
+    })?;
+    let decode = |bytes: &[u8]| postcard::from_bytes::<Placement>(bytes).expect("only `write` sets the key");
+    let stored = Reply::parse(reply.as_bytes()).ok().flatten().and_then(|(reply, _)| reply.as_bytes().map(decode));
+    // The registry starts empty, and one that was recovered by force may have gone back.
+    let known = host.placement();
+    let placement = stored.filter(|stored| stored.version > known.version).unwrap_or_else(|| Placement::clone(&known));
+    if let Some(recovered) = placement.recovered_in(generation.0, mark.history) {
+        return write(host, mark, &recovered).and(Err(Refusal::Settling));
+    }
+    Ok(Reading { placement, is_durable, mark })
+}
+
+/// Does nothing if the registry has moved on from `mark`: whoever wants the change reads again and finds it undone.
+fn write(host: &impl Host, mark: Receipt, placement: &Placement) -> Result<(), Refusal> {
+    let bytes = postcard::to_stdvec(placement).expect("plain data can be written to memory");
+    visit(host, |registry| {
+        if registry.mark(host.now())? == mark {
+            run(registry, host.now(), &[b"set", KEY, &bytes], &mut Writer::default())?;
+        }
+        Ok(())
+    })
+}
+
+fn visit<T>(host: &impl Host, visit: impl FnOnce(&mut Shard) -> Result<T, Refusal>) -> Result<T, Refusal> {
+    host.with_shard(host.placement().registry_number(), visit).unwrap_or(Err(Refusal::NotLeader(None)))
+}
+
+fn run(registry: &mut Shard, now: Now, args: &[&[u8]], out: &mut Writer) -> Result<Receipt, Refusal> {
+    let spec = edkv_store::lookup(args[0]).expect("the store has it");
+    registry.execute(now, out, |transaction, out| transaction.run(spec, args, out))
+}

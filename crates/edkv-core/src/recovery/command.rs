@@ -1,0 +1,453 @@
+//! The command's steps. They reach nodes, time and the operator only through an [`Environment`], and may be abandoned
+//! at any `await`: what they leave behind is a pending recovery, which another run finishes or cancels.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed_raft::{History, Term};
+use edkv_cluster::{Node, Placement};
+
+use super::outlook::recency;
+use super::view::View;
+use super::{Answer, Body, Options, Outlook, Planned, Problem, Reply, Request, Source, Step, is_pending};
+use crate::bootstrap::{self, Stage};
+use crate::replica::StepError;
+
+/// The pause between two looks at the whole cluster.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// The pause before a step is sent again.
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
+
+/// A shard's keys in a backup, or why they cannot be read.
+pub type Chunks = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
+
+/// The command's surroundings.
+#[expect(async_fn_in_trait, reason = "the command stays on one thread")]
+pub trait Environment {
+    /// Sends the requests all at once, and returns the replies that come in time. A request that gets no reply may
+    /// still be carried out, however much later.
+    async fn call(&mut self, requests: Vec<(Node, Request)>) -> Vec<Option<Reply>>;
+    /// The same, for nodes that may not belong to any cluster.
+    async fn call_newcomers(&mut self, requests: Vec<(Node, bootstrap::Request)>) -> Vec<Option<Stage>>;
+    /// Lets time pass.
+    async fn pause(&mut self, span: Duration);
+    /// The time since any fixed moment. It only limits waits.
+    fn elapsed(&self) -> Duration;
+    /// A random number.
+    fn entropy(&mut self) -> u64;
+    /// Tells the operator what may be lost, and returns whether to go on. A plan with no group only admits empty nodes.
+    async fn confirm(&mut self, placement: &Placement, plan: &[Planned]) -> bool;
+    /// Opens the operator's backup of `shard`.
+    fn backup(&mut self, shard: u32) -> Result<Chunks, String>;
+}
+
+/// The new history of each group that was recovered.
+pub type Recovered = BTreeMap<u32, History>;
+
+/// How far a run got. It has no effect, now or later, on any group that is not listed here.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// What stopped it.
+    pub problem: Problem,
+    /// The groups whose new histories serve.
+    pub recovered: Recovered,
+    /// The groups whose recovery may or may not take effect, until it is finished or cancelled.
+    pub pending: BTreeSet<u32>,
+}
+
+/// One run of `edkv recover`.
+pub struct Command<E> {
+    environment: E,
+    options: Options,
+    /// How long a node may take over one step.
+    patience: Duration,
+    /// How long a leader may take to step down, and a new history to serve.
+    wait: Duration,
+    view: View,
+    recovered: Recovered,
+    pending: BTreeSet<u32>,
+}
+
+/// The recovery of one group, once it is under way.
+struct Attempt<'a> {
+    planned: &'a Planned,
+    generation: Term,
+    history: History,
+    /// The nodes that were asked for a fence, and those that confirmed one.
+    asked: BTreeSet<u32>,
+    fenced: BTreeSet<u32>,
+    /// Whether it has gone too far for the lifting of its fences to undo it.
+    is_committed: bool,
+}
+
+/// By node and group. `None` if the node did not answer.
+type Outcomes = BTreeMap<(u32, u32), Option<Result<(), StepError>>>;
+
+impl<E: Environment> Command<E> {
+    /// `placement` may be out of date.
+    pub fn new(environment: E, placement: Placement, options: Options, patience: Duration, wait: Duration) -> Self {
+        // A replica that has just started refuses a fence for a lease.
+        let patience = patience + 2 * placement.settings.timing.lease;
+        let view = View { placement, nodes: BTreeMap::new(), empty: BTreeMap::new() };
+        Self { environment, options, patience, wait, view, recovered: Recovered::new(), pending: BTreeSet::new() }
+    }
+
+    /// Recovers the groups that have no quorum, if the operator agrees.
+    pub async fn recover(mut self) -> Result<Recovered, Failure> {
+        match self.try_recover().await {
+            Ok(()) => Ok(self.recovered),
+            Err(problem) => Err(Failure { problem, recovered: self.recovered, pending: self.pending }),
+        }
+    }
+
+    /// Cancels the pending recoveries, and returns their groups.
+    pub async fn cancel(mut self) -> Result<BTreeSet<u32>, Failure> {
+        self.try_cancel().await.map_err(|problem| Failure { problem, recovered: self.recovered, pending: self.pending })
+    }
+
+    async fn try_recover(&mut self) -> Result<(), Problem> {
+        self.outwait_leaders().await?;
+        self.find_empty_nodes().await;
+        let plan = self.options.plan(&self.view)?;
+        for planned in plan.iter().filter(|planned| planned.source == Source::Backup) {
+            self.environment.backup(planned.group).map(drop).map_err(Problem::Backup)?;
+        }
+        if !self.environment.confirm(&self.view.placement, &plan).await {
+            return Err(Problem::NotConfirmed);
+        }
+        let admitted = self.admit_empty_nodes().await;
+        // In a recovery, a node that has not started counts as down.
+        if plan.is_empty() {
+            return admitted;
+        }
+        let (registry, shards): (Vec<_>, Vec<_>) = plan.iter().partition(|it| it.group == self.registry());
+        let mut begun = self.begin_histories(&registry).await?;
+        if !shards.is_empty() {
+            self.await_registry(&begun).await?;
+            begun.extend(self.begin_histories(&shards).await?);
+        }
+        self.await_histories(&begun).await
+    }
+
+    async fn try_cancel(&mut self) -> Result<BTreeSet<u32>, Problem> {
+        self.look().await?;
+        let is_meant = |&group: &u32| self.options.covers(&self.view, group);
+        let has_pending = |&group: &u32| self.view.replicas(group).any(|(_, replica)| is_pending(replica));
+        let groups: BTreeSet<u32> = (0..=self.registry()).filter(is_meant).filter(has_pending).collect();
+        self.pending.clone_from(&groups);
+
+        let lift = |view: &View, group| {
+            let generation = view.promised(group);
+            view.nodes_of(group).into_iter().map(move |node| (node, (group, generation, Step::LiftFence)))
+        };
+        // A history that begins before its replica's fence is lifted shows in the second look.
+        let cancellable = groups.iter().filter(|&&group| !self.has_begun(group));
+        let outcomes = self.take_steps(cancellable.flat_map(|&group| lift(&self.view, group)).collect()).await;
+        self.look().await?;
+        let mut first_problem = None;
+        for &group in &groups {
+            let (mut lifted, needed) = (succeeded(&outcomes, group), self.view.needed(group));
+            lifted.retain(|&node| self.view.replicas(group).any(|(number, it)| number == node && !it.fenced));
+            let found = self.view.holders_among(group, &lifted);
+            if self.has_begun(group) || self.view.leader(group).is_some_and(|it| it.refounded_in == Some(it.promised)) {
+                first_problem.get_or_insert(Problem::TooLateToCancel(group));
+            } else if found < needed {
+                first_problem.get_or_insert(Problem::TooFewNodes { group, needed, found });
+            } else {
+                self.pending.remove(&group);
+            }
+        }
+        first_problem.map_or(Ok(groups), Err)
+    }
+
+    /// Whether a recovery's history has begun, and no other has a leader that will supersede it.
+    fn has_begun(&self, group: u32) -> bool {
+        self.view.leader(group).is_none() && self.view.replicas(group).any(|(_, replica)| replica.recovering)
+    }
+
+    fn registry(&self) -> u32 {
+        self.view.placement.registry_number()
+    }
+
+    /// Asks every node about itself, and again if a later placement names more nodes.
+    async fn look(&mut self) -> Result<(), Problem> {
+        loop {
+            let (version, placement) = (self.view.placement.version, &self.view.placement);
+            let asked: Vec<u32> = placement.nodes.iter().map(|node| node.number).collect();
+            let answers = self.call(asked.iter().map(|&node| (node, Body::Describe(version))).collect()).await;
+            self.view.nodes.clear();
+            for (&node, answer) in asked.iter().zip(answers) {
+                let Some(Answer::Description(mut description)) = answer else { continue };
+                let later = description.placement.take().filter(|it| it.version > self.view.placement.version);
+                later.into_iter().for_each(|later| self.view.placement = *later);
+                self.view.nodes.insert(node, description);
+            }
+            let View { placement, nodes, .. } = &mut self.view;
+            nodes.retain(|&node, _| placement.node(node).is_some());
+            if placement.nodes.iter().all(|node| asked.contains(&node.number)) {
+                return if nodes.is_empty() { Err(Problem::NoAnswer) } else { Ok(()) };
+            }
+        }
+    }
+
+    /// Looks until `obstacle` finds none, or `limit` has passed.
+    async fn look_until(
+        &mut self,
+        limit: Duration,
+        obstacle: impl Fn(&Self) -> Option<Problem>,
+    ) -> Result<(), Problem> {
+        let deadline = self.environment.elapsed() + limit;
+        loop {
+            self.look().await?;
+            match obstacle(self) {
+                None => return Ok(()),
+                Some(problem) if self.environment.elapsed() >= deadline => return Err(problem),
+                Some(_) => self.environment.pause(LOOK_EVERY).await,
+            }
+        }
+    }
+
+    /// A leader may stay for ten leases after it has lost its quorum. To pass its group over would leave that stuck.
+    async fn outwait_leaders(&mut self) -> Result<(), Problem> {
+        self.look_until(self.wait, |Self { view, options, .. }| {
+            let is_lapsing = |&group: &u32| {
+                let has_leader = view.replicas(group).any(|(_, it)| it.leader.is_some() && !is_pending(it));
+                let outlook = view.outlook(group);
+                options.covers(view, group) && has_leader && (outlook == Outlook::Lapsing || outlook.is_stuck())
+            };
+            (0..=view.placement.registry_number()).find(is_lapsing).map(Problem::HasQuorum)
+        })
+        .await
+    }
+
+    async fn find_empty_nodes(&mut self) {
+        let silent = self.view.placement.nodes.iter().filter(|node| !self.view.nodes.contains_key(&node.number));
+        let (numbers, requests): (Vec<_>, _) =
+            silent.map(|node| (node.number, (node.clone(), bootstrap::Request::Describe))).unzip();
+        let stages = numbers.into_iter().zip(self.environment.call_newcomers(requests).await);
+        let is_empty = |stage: &Stage| matches!(stage, Stage::Empty { .. } | Stage::Unidentified);
+        self.view.empty = stages.filter_map(|(node, stage)| Some((node, stage.filter(is_empty)?))).collect();
+    }
+
+    /// Gives the empty nodes the cluster's id, which too few members may be left to do, and waits for them to start.
+    async fn admit_empty_nodes(&mut self) -> Result<(), Problem> {
+        let (empty, placement) = (std::mem::take(&mut self.view.empty), Arc::new(self.view.placement.clone()));
+        let join = |(&node, &seen): (&u32, &Stage)| {
+            Some((placement.node(node)?.clone(), bootstrap::Request::Join { seen, placement: placement.clone() }))
+        };
+        self.environment.call_newcomers(empty.iter().filter_map(join).collect()).await;
+        let obstacle = |Self { view, .. }: &Self| {
+            empty
+                .keys()
+                .find(|it| !view.nodes.contains_key(it))
+                .map(|&it| Problem::NotStarted(view.name(it).to_owned()))
+        };
+        if empty.is_empty() { Ok(()) } else { self.look_until(self.patience, obstacle).await }
+    }
+
+    async fn await_registry(&mut self, begun: &Recovered) -> Result<(), Problem> {
+        let registry = self.registry();
+        if !begun.is_empty() {
+            return self.await_serving(begun).await;
+        }
+        let obstacle = |command: &Self| command.view.leader(registry).is_none().then_some(Problem::RegistryUnsettled);
+        self.look_until(self.patience, obstacle).await
+    }
+
+    /// Gives each group of `plan` a new history on one replica. A group that has found a quorum meanwhile is left alone.
+    async fn begin_histories(&mut self, plan: &[&Planned]) -> Result<Recovered, Problem> {
+        if plan.is_empty() {
+            return Ok(Recovered::new());
+        }
+        self.look().await?;
+        let mut attempts = Vec::new();
+        for &planned in plan {
+            let group = planned.group;
+            let was_finishing = planned.source == Source::Replica && planned.best.iter().any(|(_, it)| it.recovering);
+            if !self.view.outlook(group).is_stuck() && was_finishing {
+                continue;
+            } else if !self.view.outlook(group).is_stuck() || self.view.best_recency(group) != planned.recency() {
+                return Err(Problem::Changed(group));
+            }
+            let (generation, history) = (self.view.next_generation(group), History(self.environment.entropy()));
+            let (asked, fenced) = (self.view.nodes_of(group), BTreeSet::new());
+            attempts.push(Attempt { planned, generation, history, asked, fenced, is_committed: false });
+        }
+        self.pending.extend(attempts.iter().map(|attempt| attempt.planned.group));
+        if let Err(problem) = self.fence_and_begin(&mut attempts).await {
+            self.roll_back(&attempts).await;
+            return Err(problem);
+        }
+        Ok(attempts.iter().map(|attempt| (attempt.planned.group, attempt.history)).collect())
+    }
+
+    async fn fence_and_begin(&mut self, attempts: &mut [Attempt<'_>]) -> Result<(), Problem> {
+        // A node that has not heard of a move would start no replica, or count the wrong nodes.
+        let placement = &self.view.placement;
+        let behind = self.view.nodes.iter().filter(|(_, node)| node.version < placement.version);
+        self.call(behind.map(|(&node, _)| (node, Body::Learn(Box::new(placement.clone())))).collect()).await;
+
+        let outcomes =
+            self.take_steps(attempts.iter().flat_map(|it| it.for_all(Step::Fence(it.history))).collect()).await;
+        // The fenced logs can no longer change, and a move that began meanwhile shows now.
+        self.look().await?;
+        let mut sources = Vec::new();
+        for attempt in attempts.iter_mut() {
+            attempt.fenced = succeeded(&outcomes, attempt.planned.group);
+            sources.push(attempt.choose_source(&self.view)?);
+        }
+        for (attempt, node) in attempts.iter_mut().zip(sources) {
+            self.begin_history(attempt, node).await?;
+        }
+        Ok(())
+    }
+
+    async fn begin_history(&mut self, attempt: &mut Attempt<'_>, node: u32) -> Result<(), Problem> {
+        let Planned { group, source, .. } = *attempt.planned;
+        let last_step = if source == Source::Replica {
+            Step::BeginFromReplica
+        } else {
+            let empty = || Ok(Box::new(std::iter::empty()) as Chunks);
+            let keys = if source == Source::Backup { self.environment.backup(group) } else { empty() };
+            let (keys, mut chunks) = (keys.map_err(Problem::Backup)?, 0);
+            // A replica that holds keys gives them up at the first step.
+            attempt.is_committed = self.view.replicas(group).any(|(number, it)| number == node && it.history.is_some());
+            self.take_step(attempt, node, Step::BeginRestore).await?;
+            for chunk in keys {
+                let chunk = chunk.map_err(Problem::Backup)?;
+                self.take_step(attempt, node, Step::RestoreKeys { before: chunks, chunk }).await?;
+                chunks += 1;
+            }
+            Step::FinishRestore { chunks }
+        };
+        attempt.is_committed = true;
+        self.take_step(attempt, node, last_step).await
+    }
+
+    /// Lifts the fences of the attempts that can still be undone. A fence that was never confirmed may yet arrive, so an
+    /// attempt stays pending unless every node that was asked confirms.
+    async fn roll_back(&mut self, attempts: &[Attempt<'_>]) {
+        let undoable = || attempts.iter().filter(|attempt| !attempt.is_committed);
+        let outcomes = self.take_steps(undoable().flat_map(|it| it.for_all(Step::LiftFence)).collect()).await;
+        for attempt in undoable().filter(|it| succeeded(&outcomes, it.planned.group) == it.asked) {
+            self.pending.remove(&attempt.planned.group);
+        }
+    }
+
+    async fn await_serving(&mut self, begun: &Recovered) -> Result<(), Problem> {
+        let (mut progressed_at, deadline) = (self.environment.elapsed(), self.environment.elapsed() + self.wait);
+        loop {
+            self.look().await?;
+            for (&group, &history) in begun {
+                if self.view.leader(group).is_some_and(|leader| holds(leader, history)) {
+                    self.pending.remove(&group);
+                    self.recovered.insert(group, history);
+                }
+            }
+            let mut waiting = begun.iter().filter(|(group, _)| !self.recovered.contains_key(group)).peekable();
+            let Some(&(&first, _)) = waiting.peek() else { return Ok(()) };
+            // Copying may take long, but not if the only replica of the history has stopped.
+            let now = self.environment.elapsed();
+            if waiting.all(|(&group, &history)| self.view.replicas(group).any(|(_, it)| holds(it, history))) {
+                progressed_at = now;
+            }
+            if now >= deadline || now > progressed_at + self.patience {
+                return Err(Problem::NotServing(first));
+            }
+            self.environment.pause(LOOK_EVERY).await;
+        }
+    }
+
+    /// Waits until the histories serve, and then until their running nodes vote: before that they can spare none.
+    async fn await_histories(&mut self, begun: &Recovered) -> Result<(), Problem> {
+        let began = self.environment.elapsed();
+        self.await_serving(begun).await?;
+        let obstacle = |Self { view, .. }: &Self| {
+            let has_all_voters = |group| {
+                let mut running = view.placement.replicas(group).filter(|node| view.nodes.contains_key(&node.number));
+                view.leader(group).is_some_and(|leader| running.all(|node| leader.voters.contains(&node.id)))
+            };
+            begun.keys().copied().find(|&group| !has_all_voters(group)).map(Problem::NotServing)
+        };
+        // The recovery has succeeded, however this ends.
+        _ = self.look_until(self.wait.saturating_sub(self.environment.elapsed() - began), obstacle).await;
+        Ok(())
+    }
+
+    async fn take_step(&mut self, attempt: &Attempt<'_>, node: u32, step: Step) -> Result<(), Problem> {
+        let group = attempt.planned.group;
+        match self.take_steps(vec![(node, (group, attempt.generation, step))]).await[&(node, group)] {
+            Some(Ok(())) => Ok(()),
+            outcome => Err(Problem::Step(group, self.view.name(node).to_owned(), outcome.and_then(Result::err))),
+        }
+    }
+
+    /// Sends each step to its node until the node takes it or refuses it, or patience runs out.
+    async fn take_steps(&mut self, steps: Vec<(u32, (u32, Term, Step))>) -> Outcomes {
+        let (mut left, mut outcomes) = (BTreeMap::<u32, Vec<_>>::new(), Outcomes::new());
+        steps.into_iter().for_each(|(node, step)| left.entry(node).or_default().push(step));
+        let deadline = self.environment.elapsed() + self.patience;
+        loop {
+            let answers = self.call(left.iter().map(|(&node, it)| (node, Body::Steps(it.clone()))).collect()).await;
+            for ((&node, steps), answer) in left.iter_mut().zip(answers) {
+                let mut results = if let Some(Answer::Steps(it)) = answer { it } else { Vec::new() }.into_iter();
+                steps.retain(|&(group, ..)| {
+                    let outcome = results.next();
+                    outcomes.insert((node, group), outcome);
+                    matches!(outcome, None | Some(Err(StepError::Busy)))
+                });
+            }
+            left.retain(|_, steps| !steps.is_empty());
+            if left.is_empty() || self.environment.elapsed() >= deadline {
+                return outcomes;
+            }
+            self.environment.pause(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn call(&mut self, bodies: Vec<(u32, Body)>) -> Vec<Option<Answer>> {
+        let placement = &self.view.placement;
+        let is_known: Vec<bool> = bodies.iter().map(|&(node, _)| placement.node(node).is_some()).collect();
+        let address =
+            |(node, body)| Some((placement.node(node)?.clone(), Request { to: (placement.cluster_id, node), body }));
+        let mut replies = self.environment.call(bodies.into_iter().filter_map(address).collect()).await.into_iter();
+        is_known.into_iter().map(|is_known| Some(is_known.then(|| replies.next())???.0)).collect()
+    }
+}
+
+impl Attempt<'_> {
+    fn for_all(&self, step: Step) -> impl Iterator<Item = (u32, (u32, Term, Step))> {
+        self.asked.iter().map(move |&node| (node, (self.planned.group, self.generation, step.clone())))
+    }
+
+    /// The node on which to begin the history, if enough are fenced and the operator was shown the truth.
+    fn choose_source(&self, view: &View) -> Result<u32, Problem> {
+        let group = self.planned.group;
+        let (needed, found) = (view.needed(group), view.holders_among(group, &self.fenced));
+        if found < needed {
+            return Err(Problem::TooFewNodes { group, needed, found });
+        }
+        let is_member = |node| view.placement.group(group).replicas.contains(&node);
+        let fenced = view.replicas(group).filter(|(node, _)| self.fenced.contains(node));
+        let chosen = match self.planned.source {
+            Source::Replica => fenced
+                .filter(|(_, replica)| recency(replica) == self.planned.recency())
+                .max_by_key(|&(node, replica)| (is_member(node), replica.is_home)),
+            // The one with the least to set aside.
+            _ => fenced.min_by_key(|&(node, replica)| (!is_member(node), recency(replica), !replica.is_home)),
+        };
+        let is_as_shown = view.best_recency(group) == self.planned.recency();
+        chosen.filter(|_| is_as_shown).map(|(node, _)| node).ok_or(Problem::Changed(group))
+    }
+}
+
+/// The nodes that took the step for `group`.
+fn succeeded(outcomes: &Outcomes, group: u32) -> BTreeSet<u32> {
+    let of_group = outcomes.iter().filter(|&(&(_, of), &outcome)| of == group && outcome == Some(Ok(())));
+    of_group.map(|(&(node, _), _)| node).collect()
+}
+
+fn holds(replica: &edkv_wire::status::ReplicaStatus, History(history): History) -> bool {
+    replica.history == Some(format!("{history:016x}"))
+}

@@ -1,0 +1,154 @@
+//! `edkv recover`: starting a group that has no quorum from its best replica, from a backup, or from nothing. Both the
+//! command's steps and the nodes' answers are here. Neither does any I/O, so the simulator runs both.
+//!
+//! ```text
+//!  describe ──▶ plan ──▶ the operator ──▶ fence a ──▶ describe ──▶ one replica begins ──▶ wait until
+//!  every node            confirms         majority    again        the new history        it serves
+//!                                            │           │                  ▲
+//!                                            └─ failure ─┴─▶ lift the fences └─ no way back from here
+//! ```
+//!
+//! The registry goes first, since only the registry knows for certain which nodes a shard is on.
+
+mod command;
+mod outlook;
+mod plan;
+mod view;
+
+use ed_raft::{History, NodeId, Term};
+use edkv_cluster::{ClusterId, Placement};
+use edkv_wire::status::ReplicaStatus;
+use serde::{Deserialize, Serialize};
+
+pub use self::command::{Chunks, Command, Environment, Failure, Recovered};
+pub use self::outlook::{Outlook, is_pending};
+pub use self::plan::{Options, Planned, Problem, Source};
+use crate::rebalance::Host;
+use crate::replica::{Now, Shard, StepError};
+
+/// What the command sends to a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// The cluster and the node that it is meant for. Another may have taken over the address.
+    to: (ClusterId, u32),
+    body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Body {
+    /// With the version of the placement that the command has.
+    Describe(u64),
+    /// A later placement than the node's.
+    Learn(Box<Placement>),
+    /// Each for a group, in the recovery of a generation.
+    Steps(Vec<(u32, Term, Step)>),
+}
+
+/// One step at one replica. Any may be repeated, or arrive late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Step {
+    Fence(History),
+    LiftFence,
+    BeginFromReplica,
+    BeginRestore,
+    RestoreKeys {
+        before: u64,
+        #[serde(with = "serde_bytes")]
+        chunk: Vec<u8>,
+    },
+    FinishRestore {
+        chunks: u64,
+    },
+}
+
+/// What a node answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply(Answer);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Answer {
+    WrongNode,
+    Description(Description),
+    Steps(Vec<Result<(), StepError>>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Description {
+    version: u64,
+    /// If it is later than the command's.
+    placement: Option<Box<Placement>>,
+    replicas: Vec<ReplicaStatus>,
+    /// For each group, the latest epoch that gossip has told of.
+    epochs: Vec<Term>,
+}
+
+impl Request {
+    /// What it changes and in which group, for a node's log. Chunks of keys and questions are left out.
+    pub fn actions(&self) -> impl Iterator<Item = (u32, &'static str)> {
+        let steps = if let Body::Steps(steps) = &self.body { &steps[..] } else { &[] };
+        steps.iter().filter_map(|(group, _, step)| match step {
+            Step::Fence(_) => Some((*group, "fenced the replica for a recovery")),
+            Step::LiftFence => Some((*group, "cancelled any recovery of the replica")),
+            Step::BeginFromReplica => Some((*group, "began a new history from this node's replica")),
+            Step::FinishRestore { chunks: 0 } => Some((*group, "began a new history with no keys")),
+            Step::FinishRestore { .. } => Some((*group, "began a new history from a backup")),
+            Step::BeginRestore | Step::RestoreKeys { .. } => None,
+        })
+    }
+
+    /// Has `host` carry it out.
+    pub fn handle(&self, host: &impl Host) -> Reply {
+        let placement = host.placement();
+        Reply(match &self.body {
+            _ if self.to != (placement.cluster_id, host.id().0) => Answer::WrongNode,
+            Body::Describe(known) => Answer::Description(describe(host, &placement, *known)),
+            Body::Learn(later) => {
+                placement.replaced_by(Placement::clone(later)).into_iter().for_each(|later| host.learn(later));
+                Answer::Steps(Vec::new())
+            }
+            Body::Steps(steps) => {
+                // A node that has just learnt of a group starts its replica in a moment.
+                let take = |(group, generation, step): &(u32, Term, Step)| {
+                    let outcome = host.with_shard(*group, |shard| step.take(shard, host.now(), *generation));
+                    outcome.unwrap_or(Err(StepError::Busy))
+                };
+                Answer::Steps(steps.iter().map(take).collect())
+            }
+        })
+    }
+}
+
+impl Reply {
+    /// Whether it reports steps, all of which were taken.
+    pub fn is_success(&self) -> bool {
+        matches!(&self.0, Answer::Steps(outcomes) if outcomes.iter().all(Result::is_ok))
+    }
+}
+
+/// No group gets this far by elections. The bound leaves room for a generation in a placement's version.
+const UNREACHABLE_GENERATION: Term = Term(Placement::GENERATIONS);
+
+impl Step {
+    fn take(&self, shard: &mut Shard, now: Now, generation: Term) -> Result<(), StepError> {
+        match self {
+            _ if generation >= UNREACHABLE_GENERATION => Err(StepError::Outdated),
+            Self::Fence(history) => shard.fence(now, generation, *history),
+            Self::LiftFence => shard.lift_fence(now, generation),
+            Self::BeginFromReplica => shard.refound(now, generation),
+            Self::BeginRestore => shard.begin_restore(now, generation),
+            Self::RestoreKeys { before, chunk } => shard.restore_keys(now, generation, *before, chunk),
+            Self::FinishRestore { chunks } => shard.finish_restore(now, generation, *chunks),
+        }
+    }
+}
+
+fn describe(host: &impl Host, placement: &Placement, known: u64) -> Description {
+    let name_of = |id: NodeId| placement.node(id.0).map(|node| node.id.clone());
+    let groups = || placement.groups().map(|(group, _)| group);
+    Description {
+        version: placement.version,
+        placement: (placement.version > known).then(|| Box::new(placement.clone())),
+        replicas: groups().filter_map(|group| host.with_shard(group, |it| it.status(host.now(), name_of))).collect(),
+        epochs: groups().map(|group| host.leaders().of(group).map_or(Term(0), |reign| reign.epoch)).collect(),
+    }
+}

@@ -1,0 +1,160 @@
+//! A command's way through a shard: check the lease, change the keys, append the effect, return a receipt.
+
+use std::time::Duration;
+
+use ed_raft::{Entry, History, Index, Refusal, Term, Time};
+use edkv_store::{Context, NeedsWindow, Scan, TooMuchWork, Transaction, Watch, Work};
+use edkv_wire::Receipt;
+use edkv_wire::resp::Writer;
+
+use super::{Now, Shard, WallTime};
+
+/// The most keys that one collection expires, so that it never holds up a put for long.
+const EXPIRE_AT_ONCE: usize = 128;
+/// How soon it goes on, if there were more.
+const EXPIRE_PAUSE: Duration = Duration::from_millis(1);
+
+impl Shard {
+    /// Whether clients may be answered at `now`, which must have been read after their requests were. If so, a receipt
+    /// for the committed state.
+    pub fn serving(&self, now: Now) -> Result<Receipt, Refusal> {
+        // The protocol's refusal comes first. A sync meets only those, and waits here for the one that it met to end.
+        let receipt = self.replica.serving(now.time)?;
+        self.withholding.map_or(Ok(self.for_client(receipt)), Err)
+    }
+
+    /// Whether it leads, has settled, and holds a lease.
+    pub fn is_serving(&self, now: Now) -> bool {
+        self.serving(now).is_ok()
+    }
+
+    /// A receipt for all that the shard has acknowledged so far.
+    pub fn mark(&self, now: Now) -> Result<Receipt, Refusal> {
+        Ok(Receipt { index: self.replica.last().index.0, ..self.serving(now)? })
+    }
+
+    /// Runs `commands` as one log entry, and returns the receipt for their replies, which are in `out` and may be sent
+    /// at once. On a refusal nothing was changed or written.
+    pub fn execute(
+        &mut self,
+        now: Now,
+        out: &mut Writer,
+        commands: impl FnOnce(&mut Transaction, &mut Writer),
+    ) -> Result<Receipt, Refusal> {
+        let committed = self.serving(now)?;
+        let context = self.context(now);
+        let outcome = self.store.execute_all(context, out, commands).map_err(|NeedsWindow| self.push_back(context))?;
+        Ok(match outcome.effect {
+            Some(effect) => self.propose(now, effect),
+            None => Receipt { index: committed.index.max(outcome.depends_on), ..committed },
+        })
+    }
+
+    /// One step of a scan. Returns the next cursor, and a receipt that covers all that the step saw or missed.
+    pub fn scan(
+        &self,
+        now: Now,
+        cursor: u64,
+        scan: &Scan,
+        work: &mut Work,
+        found: impl FnMut(&[u8]),
+    ) -> Result<(Result<u64, TooMuchWork>, Receipt), Refusal> {
+        let receipt = self.mark(now)?;
+        Ok((self.store.scan(cursor, scan, work, found), receipt))
+    }
+
+    /// How many keys there are.
+    pub fn count(&self, now: Now) -> Result<usize, Refusal> {
+        self.serving(now).map(|_| self.store.len())
+    }
+
+    /// Whether a write would be taken at `now`.
+    pub fn writable(&self, now: Now) -> Result<(), Refusal> {
+        self.serving(now)?;
+        if self.room(now) > 0 { Ok(()) } else { Err(Refusal::WindowFull) }
+    }
+
+    /// Deletes every key, as one log entry.
+    pub fn clear(&mut self, now: Now) -> Result<(), Refusal> {
+        self.serving(now)?;
+        let context = self.context(now);
+        let outcome = self.store.clear(context).map_err(|NeedsWindow| self.push_back(context))?;
+        if let Some(effect) = outcome.effect {
+            self.propose(now, effect);
+        }
+        Ok(())
+    }
+
+    /// Starts to watch a key. The watch breaks if this replica stops leading.
+    pub fn watch_key(&mut self, now: Now, key: &[u8]) -> Result<Watch, Refusal> {
+        self.serving(now)?;
+        Ok(self.store.watch(key, self.wall_time(now).earliest_ms))
+    }
+
+    /// Ends a watch.
+    pub fn unwatch_key(&mut self, watch: Watch) {
+        self.store.unwatch(watch);
+    }
+
+    /// Logs the deletion of some keys that have expired. Returns when to come back for more, if that is soon.
+    pub(super) fn expire(&mut self, now: Now) -> Time {
+        let now_ms = self.wall_time(now).earliest_ms;
+        let is_due = |shard: &Self| shard.store.next_expiry().is_some_and(|expiry| expiry <= now_ms);
+        if !is_due(self) || self.writable(now).is_err() {
+            return Time::NEVER;
+        }
+        if let Some(effect) = self.store.expire(self.context(now), EXPIRE_AT_ONCE) {
+            self.propose(now, effect);
+        }
+        if is_due(self) { now.time + EXPIRE_PAUSE } else { Time::NEVER }
+    }
+
+    /// The largest effect that would be taken at `now`.
+    pub(super) fn room(&self, now: Now) -> usize {
+        if self.is_making_room || self.must_wait_for_disk(now) { 0 } else { self.replica.room(now.time) }
+    }
+
+    /// Whether a write that was held may be taken now.
+    pub(super) fn has_new_room(&self, now: Now) -> bool {
+        self.room(now) > 0 && Some(self.memory_room()) > self.refused_memory_room
+    }
+
+    fn push_back(&mut self, refused: Context) -> Refusal {
+        self.backpressure += 1;
+        // Memory comes from other shards too, so it would not help to empty this window.
+        self.refused_memory_room = Some(refused.memory_room).filter(|&room| room < usize::MAX && refused.room > 0);
+        self.is_making_room |= refused.room > 0 && self.refused_memory_room.is_none();
+        Refusal::WindowFull
+    }
+
+    fn context(&self, now: Now) -> Context {
+        let index = self.replica.last().index + 1;
+        let WallTime { earliest_ms, latest_ms } = self.wall_time(now);
+        Context {
+            now_ms: earliest_ms,
+            uncertainty_ms: latest_ms.saturating_sub(earliest_ms),
+            index: index.0,
+            room: self.room(now),
+            memory_room: self.memory_room(),
+            growth: self.growth(now),
+        }
+    }
+
+    fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {
+        let bytes = Entry::OVERHEAD + effect.len() as u64;
+        let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
+        self.steering.last_write = Some(receipt);
+        self.note_unsent(now, bytes);
+        self.for_client(receipt)
+    }
+
+    /// The protocol's receipt, as clients see it.
+    pub(super) fn for_client(&self, receipt: ed_raft::Receipt) -> Receipt {
+        Receipt { history: receipt.history.0, shard: self.number, epoch: receipt.epoch.0, index: receipt.index.0 }
+    }
+}
+
+/// A client's receipt, as the protocol sees it.
+pub(super) fn for_protocol(receipt: Receipt) -> ed_raft::Receipt {
+    ed_raft::Receipt { history: History(receipt.history), epoch: Term(receipt.epoch), index: Index(receipt.index) }
+}

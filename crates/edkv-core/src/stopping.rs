@@ -1,0 +1,74 @@
+//! Stopping in good order, so that no put is lost and no sync fails.
+//!
+//! Every replica [retires](crate::replica::Shard::retire), and the node stays until no group needs it. There is one limit: the node
+//! gives up when the groups that it waits for have made no progress for a long time.
+
+use std::time::Duration;
+
+use ed_raft::Time;
+
+use crate::replica::StopStatus;
+
+/// A stop gives up after this long without progress, kept within these numbers of leases.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
+const STALL_LIMIT_IN_LEASES: [u32; 2] = [10, 50];
+
+/// Decides when a node whose replicas are retiring may exit.
+pub struct Stopping {
+    lease: Duration,
+    /// The sum of [`StopStatus::progress`] over the groups that still need the node, and when that last changed.
+    progress: u64,
+    progressed_at: Time,
+    /// Since when no group has needed the node. A new term, won with its vote, may need it again.
+    retired_at: Option<Time>,
+}
+
+impl Stopping {
+    /// For a node that was told to stop at `now`.
+    pub fn new(now: Time, lease: Duration) -> Self {
+        Self { lease, progress: 0, progressed_at: now, retired_at: None }
+    }
+
+    /// Whether to exit now. `log_backlog` is the age of the oldest write that the node has yet to flush.
+    pub fn may_exit(&mut self, now: Time, groups: &[StopStatus], log_backlog: Option<Duration>) -> bool {
+        let mut waiting = groups.iter().filter(|group| !group.has_retired).peekable();
+        self.retired_at = waiting.peek().is_none().then(|| self.retired_at.unwrap_or(now));
+        let progress = waiting.fold(0, |sum: u64, group| sum.wrapping_add(group.progress));
+        if std::mem::replace(&mut self.progress, progress) != progress {
+            self.progressed_at = now;
+        }
+        // In that half lease, requests on their way get a redirection, and the last records are given to the log.
+        let done_at = self.retired_at.map(|since| since + self.lease / 2).filter(|&done_at| now >= done_at);
+        let [least, most] = STALL_LIMIT_IN_LEASES.map(|leases| self.lease * leases);
+        done_at.is_some_and(|done_at| log_backlog.is_none_or(|age| age < now - done_at))
+            || now - self.progressed_at >= STALL_LIMIT.clamp(least, most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second in which a node exits, given its one group's progress in each second, or `None` once that has retired.
+    fn exits_in(progress: impl Fn(u64) -> Option<u64>, log_backlog: impl Fn(u64) -> Option<u64>) -> Option<u64> {
+        let mut stopping = Stopping::new(Time::ZERO, Duration::from_millis(200));
+        (0..1000).find(|&second| {
+            let progress = progress(second);
+            let group = StopStatus { has_retired: progress.is_none(), progress: progress.unwrap_or(0), unconfirmed: 0 };
+            let now = Time::ZERO + Duration::from_secs(second);
+            stopping.may_exit(now, &[group], log_backlog(second).map(Duration::from_secs))
+        })
+    }
+
+    #[test]
+    fn a_stop_waits_for_as_long_as_there_is_progress() {
+        assert_eq!(exits_in(|second| (second < 500).then_some(second / 9), |_| None), Some(501));
+        assert_eq!(exits_in(|second| Some(second.min(30)), |_| None), Some(40));
+    }
+
+    #[test]
+    fn a_stop_waits_for_its_own_records_and_not_for_later_ones() {
+        assert_eq!(exits_in(|_| None, |_| Some(3)), Some(4));
+        assert_eq!(exits_in(|_| None, Some), Some(10));
+    }
+}

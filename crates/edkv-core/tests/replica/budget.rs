@@ -1,0 +1,92 @@
+//! What a replica does when its node is short of memory.
+
+use std::time::Duration;
+
+use ed_raft::Refusal;
+use edkv_core::replica::{Budget, Shortage};
+
+use crate::group::Group;
+
+static LARGE: [u8; 100_000] = [0; 100_000];
+
+#[test]
+fn a_full_follower_stops_growth_for_as_long_as_it_is_heard_from() {
+    let mut group = Group::new();
+    group.shards[1].set_shortage(Shortage { free_for_keys: Some(0), ..Shortage::default() });
+    group.wait();
+    group.set(0, b"k", b"v").unwrap();
+    assert_eq!(group.shards[0].store().len(), 0);
+
+    group.cut_off.insert(1);
+    group.wait();
+    group.set(0, b"k", b"v").unwrap();
+    assert_eq!(group.shards[0].store().len(), 1);
+}
+
+#[test]
+fn a_write_beyond_the_shards_part_is_held_and_smaller_ones_pass_it() {
+    let mut group = Group::new();
+    group.shards[0].set_budget(Budget { window: Some(10_000), ..Budget::default() });
+    assert_eq!(group.set(0, b"large", &LARGE), Err(Refusal::WindowFull));
+    assert_eq!(group.set(0, b"small", b"v"), Ok(()));
+}
+
+#[test]
+fn past_the_budget_writes_wait_for_a_snapshot_to_be_read() {
+    let mut group = Group::new();
+    let mut snapshot = group.shards[0].store().snapshot();
+    assert_eq!(group.set(0, b"k", b"1"), Ok(()));
+    group.shards[0].set_budget(Budget { snapshot: Some(10_000), ..Budget::default() });
+    assert_eq!(group.set(0, b"k", b"1"), Ok(()), "a small shard keeps little alive");
+    group.shards[0].set_budget(Budget { snapshot: Some(10), ..Budget::default() });
+    assert_eq!(group.set(0, b"k", b"2"), Err(Refusal::WindowFull));
+    while snapshot.next_chunk(&mut Vec::new()) {}
+    assert_eq!(group.set(0, b"k", b"2"), Ok(()));
+}
+
+#[test]
+fn a_follower_with_no_memory_for_entries_gets_them_later() {
+    let mut group = Group::new();
+    group.shards[1].set_budget(Budget { unflushed: Some(10_000), ..Budget::default() });
+    group.set(0, b"large", &LARGE).unwrap();
+    group.wait();
+    assert_eq!([1, 2].map(|node| group.shards[node].store().len()), [0, 1]);
+    assert_eq!(group.shards[1].replica().leader(), group.shards[0].replica().leader());
+
+    group.shards[1].set_budget(Budget::default());
+    group.wait();
+    assert_eq!(group.shards[1].store().len(), 1);
+}
+
+#[test]
+fn entries_kept_for_a_follower_are_given_up_and_it_gets_a_snapshot() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    (0..10).for_each(|key| group.set(0, &[key], &LARGE).unwrap());
+    group.wait();
+    for shard in &mut group.shards[..2] {
+        assert!(shard.usage().retained > 1_000_000);
+        shard.set_budget(Budget { retained: Some(250_000), ..Budget::default() });
+        assert!((200_000..250_000).contains(&shard.usage().retained));
+    }
+
+    group.cut_off.clear();
+    group.slow_disks.insert(2, Duration::from_millis(5));
+    group.wait();
+    assert_eq!(group.shards[2].store().len(), 10);
+}
+
+#[test]
+fn no_write_waits_for_the_snapshot_of_a_follower_whose_disk_has_hung() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.fill(8);
+    group.shards[0].set_budget(Budget { retained: Some(0), snapshot: Some(0), ..Budget::default() });
+    group.cut_off.clear();
+    group.slow_disks.insert(2, Duration::from_secs(3600));
+    for _ in 0..3 {
+        group.wait();
+        assert!(group.shards[0].is_transferring());
+        assert_eq!(group.set(0, b"k", b"v"), Ok(()));
+    }
+}

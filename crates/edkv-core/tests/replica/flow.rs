@@ -1,0 +1,120 @@
+//! Flow control, in a group whose followers' disks store only so many bytes a second.
+
+use std::time::Duration;
+
+use ed_raft::{Refusal, Time};
+use edkv_core::flow::tuning::INTERVAL;
+use edkv_core::flow::{Load, WriteRate};
+use edkv_wire::resp::Writer;
+
+use crate::group::Group;
+
+const VALUE: [u8; 1000] = [0; 1000];
+/// About twenty puts in each millisecond.
+const DISK_BYTES_PER_SECOND: u64 = 20 << 20;
+
+/// A connection, and what became of its puts.
+#[derive(Default)]
+struct Client {
+    rate: WriteRate,
+    taken: u32,
+    throttled: u32,
+    refused: u32,
+}
+
+impl Client {
+    /// Sends so many puts, unless one of them has to wait.
+    fn send(&mut self, group: &mut Group, puts: u32) {
+        let (set, args, now) = (edkv_store::lookup(b"set").unwrap(), [b"set", &b"k"[..], &VALUE], group.now);
+        for _ in 0..puts {
+            let admitted = group.shards[0].admit(now, &mut self.rate, |shard| {
+                shard.execute(now, &mut Writer::default(), |keys, out| keys.run(set, &args, out))
+            });
+            match admitted {
+                Ok(Ok(_)) => self.taken += 1,
+                Ok(Err(Refusal::WindowFull)) => return self.refused += 1,
+                Ok(Err(refusal)) => panic!("{refusal}"),
+                Err(_) => return self.throttled += 1,
+            }
+        }
+    }
+}
+
+fn with_narrow_disks(nodes: &[u32]) -> Group {
+    let mut group = Group::new();
+    group.disk_rates.extend(nodes.iter().map(|&node| (node, DISK_BYTES_PER_SECOND)));
+    group
+}
+
+/// Runs for so many milliseconds, with each client sending so many puts in each. Returns the tail's greatest age.
+fn run(group: &mut Group, millis: u32, clients: &mut [(&mut Client, u32)]) -> Duration {
+    let tick = |_| {
+        clients.iter_mut().for_each(|(client, puts)| client.send(group, *puts));
+        // A node whose disk is the bottleneck is busy for as long as that disk's queue lasts.
+        for &node in group.disk_rates.keys() {
+            let ends = group.flushes.iter().filter(|flush| flush.0 == node).map(|flush| flush.1);
+            let queue = ends.max().unwrap_or(Time::ZERO) - group.now.time;
+            group.shards[node as usize].set_load(Load::new(queue, Duration::ZERO, 0));
+        }
+        group.tick();
+        group.shards[0].replica().tail(group.now.time).expect("the leader stays").age
+    };
+    (0..millis).map(tick).max().unwrap_or_default()
+}
+
+#[test]
+fn a_flood_waits_at_its_client_and_a_quiet_client_does_not() {
+    let (mut group, mut flood) = (with_narrow_disks(&[1, 2]), Client::default());
+    run(&mut group, 1000, &mut [(&mut flood, 200)]);
+
+    let (taken, mut quiet) = (flood.taken, Client::default());
+    let longest_commit = run(&mut group, 1000, &mut [(&mut flood, 200), (&mut quiet, 1)]);
+    assert_eq!((quiet.taken, quiet.throttled, quiet.refused), (1000, 0, 0));
+    assert!(longest_commit < Duration::from_millis(15), "a sync would take {longest_commit:?}");
+    let carried = u64::from(flood.taken - taken + quiet.taken) * VALUE.len() as u64;
+    assert!(carried > DISK_BYTES_PER_SECOND * 85 / 100, "only {carried} bytes were carried");
+}
+
+#[test]
+fn floods_share_what_is_carried_whichever_comes_first() {
+    let (mut group, mut first, mut second) = (with_narrow_disks(&[1, 2]), Client::default(), Client::default());
+    run(&mut group, 1000, &mut [(&mut first, 200), (&mut second, 200)]);
+    (first.taken, second.taken) = (0, 0);
+    run(&mut group, 1000, &mut [(&mut first, 200), (&mut second, 200)]);
+    assert!(3 * second.taken > first.taken, "{} against {}", second.taken, first.taken);
+}
+
+#[test]
+fn the_limit_is_lifted_once_a_flood_has_ended() {
+    let (mut group, mut client) = (with_narrow_disks(&[1, 2]), Client::default());
+    run(&mut group, 1000, &mut [(&mut client, 200)]);
+    assert!(client.throttled > 0);
+
+    run(&mut group, 1000, &mut [(&mut client, 5)]);
+    client.throttled = 0;
+    run(&mut group, 1, &mut [(&mut client, 1000)]);
+    assert_eq!(client.throttled, 0);
+}
+
+#[test]
+fn one_slow_follower_and_a_hiccup_of_the_other_hold_no_put() {
+    let (mut group, mut client) = (with_narrow_disks(&[2]), Client::default());
+    run(&mut group, 1000, &mut [(&mut client, 40)]);
+    group.slow_disks.insert(1, INTERVAL / 2);
+    run(&mut group, 1, &mut [(&mut client, 40)]);
+    group.slow_disks.clear();
+    run(&mut group, 1000, &mut [(&mut client, 40)]);
+    assert_eq!((client.throttled, client.refused), (0, 0));
+}
+
+#[test]
+fn a_follower_catches_up_under_a_flood() {
+    let (mut group, mut flood) = (with_narrow_disks(&[1]), Client::default());
+    group.cut_off.insert(2);
+    run(&mut group, 500, &mut [(&mut flood, 200)]);
+    group.cut_off.clear();
+    group.disk_rates.insert(2, 2 * DISK_BYTES_PER_SECOND);
+    run(&mut group, 2000, &mut [(&mut flood, 200)]);
+    let lag = group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap();
+    assert!(lag < 1000, "the follower lacks {lag} entries");
+}

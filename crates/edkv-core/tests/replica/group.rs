@@ -1,0 +1,152 @@
+//! A few real shards, joined by hand.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed_raft::{Boot, Config, History, NodeId, Refusal, Time};
+use edkv_core::flow::Limits;
+use edkv_core::replica::{FirstReplica, FlushToken, Letter, Now, Output, Shard, Start, Target, create_replicas};
+use edkv_log::{Batch, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_wire::resp::Writer;
+
+/// Nodes 0 to 2 are the first members of a shard, which 0 leads, and 3 waits to be added. Networks take no time, and nor do disks
+/// unless they are made slow.
+pub(crate) struct Group {
+    pub(crate) shards: Vec<Shard>,
+    pub(crate) limits: [Limits; 4],
+    pub(crate) now: Now,
+    pub(crate) cut_off: BTreeSet<u32>,
+    /// If set, dismissals are kept here instead of being delivered.
+    pub(crate) held: Option<Vec<Letter>>,
+    /// How many milliseconds ahead a wall clock is, on the nodes where it is wrong.
+    pub(crate) skews: BTreeMap<u32, i64>,
+    pub(crate) rate: Option<u64>,
+    /// How long a flush takes, on the nodes where it takes any time.
+    pub(crate) slow_disks: BTreeMap<u32, Duration>,
+    /// The bytes that a disk stores in a second, on the nodes where that is limited.
+    pub(crate) disk_rates: BTreeMap<u32, u64>,
+    /// The flushes under way: on which node, and when each will end.
+    pub(crate) flushes: Vec<(u32, Time, FlushToken)>,
+}
+
+impl Group {
+    pub(crate) fn new() -> Self {
+        Self::with_seed(0)
+    }
+
+    /// The seed decides the history.
+    pub(crate) fn with_seed(seed: u64) -> Self {
+        let now = Now { time: Time::ZERO, unix_ms: 1 << 40 };
+        let start = |node: u32| {
+            let boot = Boot { disk_incarnation: 1, loss: None, seed: seed + u64::from(node) };
+            let start = Start { shard: 0, node: NodeId(node), config: Config::default(), boot };
+            let log = (node < 3).then(|| first_log(History(seed), &[0, 1, 2]));
+            let mut shard = Shard::recover(start, log.as_ref(), || now).unwrap();
+            shard.set_home(NodeId(0));
+            shard
+        };
+        let mut group = Self {
+            shards: (0..4).map(start).collect(),
+            limits: Default::default(),
+            now,
+            cut_off: BTreeSet::new(),
+            held: None,
+            skews: BTreeMap::new(),
+            rate: None,
+            slow_disks: BTreeMap::new(),
+            disk_rates: BTreeMap::new(),
+            flushes: Vec::new(),
+        };
+        group.wait();
+        group
+    }
+
+    pub(crate) fn aim(&mut self, members: &[u32], leaving: &[u32]) {
+        let target = Target { members: ids(members), leaving: ids(leaving), revision: 1, rate: self.rate };
+        self.shards.iter_mut().for_each(|shard| shard.aim(target.clone()));
+        self.wait();
+    }
+
+    /// Lets ten leases pass.
+    pub(crate) fn wait(&mut self) {
+        (0..2_000).for_each(|_| self.tick());
+    }
+
+    /// Lets a millisecond pass.
+    pub(crate) fn tick(&mut self) {
+        self.now.time = self.now.time + Duration::from_millis(1);
+        self.now.unix_ms += 1;
+        (0..4).for_each(|node| self.turn(node));
+    }
+
+    pub(crate) fn clocks_of(&self, node: u32) -> Now {
+        let skew = self.skews.get(&node).copied().unwrap_or(0);
+        Now { unix_ms: self.now.unix_ms.saturating_add_signed(skew), ..self.now }
+    }
+
+    pub(crate) fn turn(&mut self, node: u32) {
+        let now = self.clocks_of(node);
+        let (shard, mut output, mut letters) = (&mut self.shards[node as usize], Output::default(), Vec::new());
+        shard.collect(now, true, &mut self.limits[node as usize], &mut output);
+        let mut batch = Batch::new();
+        if let Some(token) = output.deliver(0, &mut batch, |to, letter| letters.push((to, letter))) {
+            let mut end = self.now.time + self.slow_disks.get(&node).copied().unwrap_or_default();
+            let earlier = self.flushes.iter().filter(|flush| flush.0 == node).map(|flush| flush.1);
+            end = earlier.fold(end, Time::max);
+            if let Some(rate) = self.disk_rates.get(&node) {
+                end = end + Duration::from_nanos(batch.len() as u64 * 1_000_000_000 / rate);
+            }
+            self.flushes.push((node, end, token));
+        }
+        for (_, _, token) in self.flushes.extract_if(.., |&mut (on, end, _)| on == node && end <= self.now.time) {
+            shard.flushed(now, token);
+        }
+        for (to, letter) in letters {
+            let now = self.clocks_of(to.0);
+            match &mut self.held {
+                _ if self.cut_off.contains(&node) || self.cut_off.contains(&to.0) => {}
+                Some(held) if matches!(letter, Letter::Dismissed(_)) => held.push(letter),
+                _ => self.shards[to.0 as usize].receive(now, NodeId(node), letter),
+            }
+        }
+    }
+
+    /// Writes so many values of 1 MiB.
+    pub(crate) fn fill(&mut self, mib: u32) {
+        let value = vec![0; 1 << 20];
+        (0..mib).for_each(|key| self.set(0, &key.to_le_bytes(), &value).unwrap());
+        self.wait();
+    }
+
+    pub(crate) fn set(&mut self, node: u32, key: &[u8], value: &[u8]) -> Result<(), Refusal> {
+        let (set, args) = (edkv_store::lookup(b"set").unwrap(), [b"set", key, value]);
+        let shard = &mut self.shards[node as usize];
+        shard.execute(self.now, &mut Writer::default(), |keys, out| keys.run(set, &args, out)).map(drop)
+    }
+
+    /// How many [waits](Self::wait) it takes to move the replica on node 2 to node 3.
+    pub(crate) fn waits_for_a_move(&mut self) -> Option<u32> {
+        (1..20).find(|_| {
+            self.aim(&[0, 1, 3], &[2]);
+            self.shards[0].arrival().is_some()
+        })
+    }
+
+    pub(crate) fn voters(&self) -> Vec<u32> {
+        self.shards[0].replica().ledger().roster().voters().map(|member| member.id.0).collect()
+    }
+}
+
+pub(crate) fn ids(numbers: &[u32]) -> Vec<NodeId> {
+    numbers.iter().copied().map(NodeId).collect()
+}
+
+/// What an init leaves on the disk of one of `voters`.
+pub(crate) fn first_log(history: History, voters: &[u32]) -> Recovered {
+    let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "test".into(), node: 0 });
+    let open = || edkv_log::open(disk.clone(), Witness::on(&MemDisk::new()), &owner, Options::default(), 1).unwrap();
+    let replica = FirstReplica { shard: 0, voters: ids(voters), chunks: Vec::new() };
+    create_replicas(&mut open().0, history, [replica]).unwrap();
+    open().1
+}

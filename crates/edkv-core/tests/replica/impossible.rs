@@ -1,0 +1,50 @@
+//! Letters that no replica can have sent are dropped. The fuzzer `peer_letter` looks for more of them.
+
+use ed_raft::{Append, Body, Entry, Header, Message, NodeId, Payload, Stamp, Term};
+use edkv_core::replica::Letter;
+
+use crate::group::Group;
+
+/// What `from` would send `to` if it led, and had appended and committed `entry`.
+fn append(group: &Group, from: usize, to: u32, entry: Entry) -> Letter {
+    let sender = group.shards[from].replica();
+    let (term, standing, history) = (sender.term(), sender.standing(), sender.ledger().history());
+    let (previous, commit) = (sender.last(), sender.last().index + 1);
+    let append = Append { stamp: Stamp::default(), previous, entries: vec![entry], commit, floor: commit };
+    let header = Header { from: sender.id(), term, standing, history };
+    Letter::Raft(Message { to: NodeId(to), header, body: Body::Append(append) }, None)
+}
+
+/// Whether the addressee takes the entry that `make` makes of the current term.
+fn is_taken(from: usize, to: u32, make: impl FnOnce(Term) -> Entry) -> bool {
+    let mut group = Group::new();
+    let before = group.shards[0].replica().last();
+    let letter = append(&group, from, to, make(before.term));
+    let addressee = &mut group.shards[to as usize];
+    addressee.receive(group.now, NodeId(from as u32), letter);
+    addressee.replica().last() != before
+}
+
+fn data(term: Term, effect: &[u8]) -> Entry {
+    Entry { term, payload: Payload::Data(effect.into()) }
+}
+
+#[test]
+fn an_entry_that_a_leader_could_have_made_is_taken() {
+    assert!(is_taken(0, 1, |term| data(term, b"")));
+}
+
+#[test]
+fn an_effect_that_no_store_can_read_is_kept_out_of_the_log() {
+    assert!(!is_taken(0, 1, |term| data(term, b"\xff")));
+}
+
+#[test]
+fn an_entry_of_a_term_that_has_not_begun_is_dropped() {
+    assert!(!is_taken(0, 1, |term| data(term.next(), b"")));
+}
+
+#[test]
+fn a_leader_ignores_another_of_its_own_term() {
+    assert!(!is_taken(1, 0, |term| data(term, b"")));
+}

@@ -1,0 +1,45 @@
+//! A client that waits on a shard is woken only when asking again would get further.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Wake;
+
+use ed_raft::{Boot, Config, NodeId, Time};
+use edkv_core::flow::Limits;
+use edkv_core::replica::{Awaited, Now, Output, Question, Shard, Start, Wait};
+use edkv_log::Batch;
+
+#[derive(Default)]
+struct Alarm(AtomicBool);
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[test]
+fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
+    let (node, boot) = (NodeId(0), Boot { disk_incarnation: 1, loss: None, seed: 1 });
+    let start = Start { shard: 0, node, config: Config::default(), boot };
+    let mut now = Now { time: Time::ZERO, unix_ms: 0 };
+    let mut shard = Shard::recover(start, Some(&crate::group::first_log(ed_raft::History(1), &[0])), || now).unwrap();
+    let collect = |shard: &mut Shard, now| {
+        let mut output = Output::default();
+        shard.collect(now, false, &mut Limits::default(), &mut output);
+        output.deliver(0, &mut Batch::new(), |_, _| {})
+    };
+
+    // Its vote is flushed, and its settle entry never is.
+    now.time = shard.replica().deadline();
+    let vote = collect(&mut shard, now).unwrap();
+    shard.flushed(now, vote);
+    assert!(shard.replica().leading().is_some());
+    shard.close();
+
+    let refusal = shard.ask(now, &mut Wait::new(Question::Sync(None))).unwrap_err();
+    let alarm = Arc::new(Alarm::default());
+    shard.wake_for(0, Awaited::EndOf(refusal), Time::NEVER, alarm.clone().into());
+    collect(&mut shard, now);
+    assert!(!alarm.0.load(Relaxed), "it was woken, only to be refused again");
+}

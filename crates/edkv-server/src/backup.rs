@@ -1,0 +1,218 @@
+//! A backup file: the keys of one shard at one moment. It holds no log and no roster, so a new cluster of any shape
+//! can be made from it.
+//!
+//! After `MAGIC` come frames, as `framing` writes them. The last counts the others, so a file that was cut short cannot
+//! pass for a smaller shard.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+
+use edkv_cluster::ClusterId;
+use edkv_core::framing::{self, BadFrame, HEADER_BYTES, Header};
+use edkv_core::replica::Export;
+use edkv_wire::{MAX_REQUEST_BYTES, Receipt};
+use serde::{Deserialize, Serialize};
+
+/// What the names of backup files end in.
+pub const EXTENSION: &str = "backup";
+/// Its last byte is the format's version.
+const MAGIC: &[u8; 8] = b"edkvbak2";
+
+/// What a backup is of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// The cluster's name.
+    pub cluster: String,
+    /// Its id.
+    pub cluster_id: ClusterId,
+    /// How many shards it had, which decides the keys that belong to this one.
+    pub shards: u32,
+    /// The shard, and the last of its entries that the keys reflect.
+    pub as_of: Receipt,
+    /// When the file was begun.
+    pub unix_ms: u64,
+}
+
+/// The variants' order is the format on disk.
+#[derive(Serialize, Deserialize)]
+enum Frame {
+    Label(Label),
+    Keys(#[serde(with = "serde_bytes")] Vec<u8>),
+    End { chunks: u64 },
+}
+
+/// Writes a file, which appears under its name only once it is whole and flushed.
+pub struct Writer {
+    file: File,
+    path: PathBuf,
+    chunks: u64,
+}
+
+impl Writer {
+    /// Begins the file at `path`.
+    pub fn create(path: &Path, label: Label) -> io::Result<Self> {
+        let mut writer = Self { file: File::create(draft_of(path))?, path: path.to_owned(), chunks: 0 };
+        writer.file.write_all(MAGIC)?;
+        writer.put(&Frame::Label(label))?;
+        Ok(writer)
+    }
+
+    /// Adds one chunk of a snapshot.
+    pub fn write(&mut self, chunk: Vec<u8>) -> io::Result<()> {
+        self.chunks += 1;
+        self.put(&Frame::Keys(chunk))
+    }
+
+    /// Ends the file, and gives it its name.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.put(&Frame::End { chunks: self.chunks })?;
+        self.file.sync_all()?;
+        publish(&draft_of(&self.path), &self.path)
+    }
+
+    fn put(&mut self, frame: &Frame) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        framing::encode(frame, &mut bytes);
+        self.file.write_all(&bytes)
+    }
+}
+
+/// Where a file or a directory is kept until it is whole.
+pub fn draft_of(path: &Path) -> PathBuf {
+    path.with_added_extension("partial")
+}
+
+/// Renames `draft`, durably.
+pub fn publish(draft: &Path, path: &Path) -> io::Result<()> {
+    fs::rename(draft, path)?;
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}
+
+/// Writes all of `export` to a file in `directory`, which it returns. Its name is that of no other state of any shard.
+pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, directory: &Path) -> io::Result<PathBuf> {
+    let Export { as_of, .. } = export;
+    let path = directory.join(format!("{as_of}.{EXTENSION}"));
+    let unix_ms = crate::clock::now().unix_ms;
+    let mut writer = Writer::create(
+        &path,
+        Label {
+            cluster: cluster.name.clone(),
+            cluster_id: cluster.cluster_id,
+            shards: cluster.shards.len() as u32,
+            as_of,
+            unix_ms,
+        },
+    )?;
+    let mut chunk = Vec::new();
+    let mut chunks = std::iter::from_fn(|| export.keys.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk)));
+    let written = chunks.try_for_each(|chunk| writer.write(chunk)).and_then(|()| writer.finish());
+    // Half a file must not keep a disk full.
+    written.inspect_err(|_| drop(fs::remove_file(draft_of(&path))))?;
+    Ok(path)
+}
+
+/// The backup files in `directory`, in the order of their names.
+pub fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    files.retain(|file| file.extension().is_some_and(|extension| extension == EXTENSION));
+    files.sort();
+    Ok(files)
+}
+
+/// Reads a file, and checks it on the way.
+pub struct Reader<R = BufReader<File>> {
+    input: R,
+    label: Label,
+    chunks: u64,
+}
+
+impl Reader {
+    /// Opens the file at `path`.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Self::new(BufReader::new(File::open(path)?))
+    }
+}
+
+impl<R: Read> Reader<R> {
+    fn new(mut input: R) -> io::Result<Self> {
+        let mut magic = [0; MAGIC.len()];
+        fill(&mut input, &mut magic)?;
+        if magic != *MAGIC {
+            return Err(damage("it is not a backup, or a newer edkv wrote it"));
+        }
+        let Frame::Label(label) = read_frame(&mut input)? else { return Err(damage("it has no label")) };
+        Ok(Self { input, label, chunks: 0 })
+    }
+
+    /// What the backup is of.
+    pub fn label(&self) -> &Label {
+        &self.label
+    }
+
+    /// The next chunk of keys. `None` means that the file has ended, and was whole.
+    pub fn next_chunk(&mut self) -> io::Result<Option<Vec<u8>>> {
+        match read_frame(&mut self.input)? {
+            Frame::Keys(chunk) => {
+                self.chunks += 1;
+                Ok(Some(chunk))
+            }
+            Frame::End { chunks } if chunks == self.chunks => Ok(None),
+            _ => Err(damage("some of it is missing")),
+        }
+    }
+}
+
+fn read_frame(input: &mut impl Read) -> io::Result<Frame> {
+    let damaged = |bad: BadFrame| damage(&format!("it is damaged: {bad}"));
+    let mut header = [0; HEADER_BYTES];
+    fill(input, &mut header)?;
+    let header = Header::decode(header, MAX_REQUEST_BYTES).map_err(damaged)?;
+    let mut body = vec![0; header.body_bytes];
+    fill(input, &mut body)?;
+    header.decode_body(&body).map_err(damaged)
+}
+
+fn fill(input: &mut impl Read, bytes: &mut [u8]) -> io::Result<()> {
+    input.read_exact(bytes).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => damage("it is cut short"),
+        _ => error,
+    })
+}
+
+fn damage(words: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, words)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_all(bytes: &[u8]) -> io::Result<(Label, Vec<Vec<u8>>)> {
+        let mut reader = Reader::new(bytes)?;
+        let chunks = std::iter::from_fn(|| reader.next_chunk().transpose()).collect::<Result<_, _>>()?;
+        Ok((reader.label, chunks))
+    }
+
+    #[test]
+    fn a_file_reads_back_whole_or_not_at_all() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("one.backup");
+        let as_of = Receipt { history: 7, shard: 1, epoch: 2, index: 3 };
+        let label = Label { cluster: "kestrel".into(), cluster_id: ClusterId(9), shards: 4, as_of, unix_ms: 5 };
+        let chunks = vec![b"first".to_vec(), b"second".to_vec()];
+        let mut writer = Writer::create(&path, label.clone())?;
+        chunks.iter().try_for_each(|chunk| writer.write(chunk.clone()))?;
+        assert!(list(directory.path())?.is_empty());
+        writer.finish()?;
+
+        let bytes = fs::read(&path)?;
+        assert_eq!(read_all(&bytes)?, (label, chunks));
+        for place in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[place] ^= 0x10;
+            assert!(read_all(&flipped).is_err() && read_all(&bytes[..place]).is_err(), "at byte {place}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! Taking a command to its shard. If the shard refuses, the command is held here, or its client is told where or when
+//! to try again.
+
+use std::time::Duration;
+
+use ed_raft::{Refusal, Time};
+use edkv_core::flow::tuning::LONGEST_THROTTLE;
+use edkv_core::replica::{Awaited, Now, Shard, Throttled};
+use edkv_wire::resp::Writer;
+use edkv_wire::{ErrorReply, shard_of};
+
+use super::{Session, Stop};
+
+/// A client that never pauses between requests still starts a new batch this often.
+const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
+
+/// The requests that arrived together.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub(super) began: Option<Time>,
+    /// The shards that have refused one of them. A client sends that one again, so the writes that it sent behind it
+    /// must not overtake it.
+    refused: Vec<(u32, Refusal)>,
+}
+
+impl Session<'_> {
+    /// Notes that more input has arrived, which `continues` a request that was cut short, or not.
+    pub(crate) fn begin_batch(&mut self, continues: bool) {
+        if !continues || self.batch.began.is_some_and(|began| self.now.time - began > MAX_BATCH_AGE) {
+            self.batch.refused.clear();
+        }
+        if self.batch.refused.is_empty() {
+            self.batch.began = None;
+        }
+    }
+
+    pub(super) fn shard_of(&self, slot: u16) -> u32 {
+        shard_of(slot, self.node.shards)
+    }
+
+    /// Runs `visit` on the shard that owns `slot`. If that refuses, the command is held, redirected or refused.
+    pub(super) fn on_shard<T>(
+        &mut self,
+        slot: u16,
+        writes: bool,
+        visit: impl FnOnce(&mut Shard, Now, &mut Writer) -> Result<T, Refusal>,
+    ) -> Result<T, Stop> {
+        let (number, now) = (self.shard_of(slot), self.now);
+        let earlier = self.batch.refused.iter().find(|(shard, _)| *shard == number).map(|&(_, refusal)| refusal);
+        if let Some(refusal) = earlier.filter(|_| writes) {
+            return Err(self.explain(slot, refusal).into());
+        }
+
+        let began = self.batch.began.unwrap_or(now.time);
+        let outcome = self.node.with_shard(number, |shard| {
+            let visit = |shard: &mut Shard| visit(shard, now, self.replies.tail());
+            let admitted = if writes { shard.admit(now, &mut self.write_rate, visit) } else { Ok(visit(shard)) };
+            let (refusal, awaited, until) = match admitted {
+                Ok(Err(refusal)) if may_pass(refusal) => (refusal, Awaited::EndOf(refusal), began + self.hold),
+                Ok(outcome) => return outcome.map(Some),
+                // To refuse a flood would take about as long as to serve it, so it waits even after `ED.HOLD 0`.
+                Err(Throttled) => (Refusal::WindowFull, Awaited::Admission, began + self.hold.max(LONGEST_THROTTLE)),
+            };
+            if now.time >= until {
+                return Err(refusal);
+            }
+            shard.wake_for(self.account.id(), awaited, until, self.bell.for_held());
+            self.held_by = Some(number);
+            Ok(None)
+        });
+        match outcome.unwrap_or(Err(Refusal::NotLeader(None))) {
+            Ok(answer) => answer.ok_or(Stop::Held),
+            Err(refusal) => {
+                self.batch.refused.extend(earlier.is_none().then_some((number, refusal)));
+                Err(self.explain(slot, refusal).into())
+            }
+        }
+    }
+
+    /// The error for a refusal. All of them mean that the command was certainly not applied.
+    pub(super) fn explain(&self, slot: u16, refusal: Refusal) -> ErrorReply {
+        self.explain_for(self.shard_of(slot), slot, refusal)
+    }
+
+    pub(super) fn explain_for(&self, shard: u32, slot: u16, refusal: Refusal) -> ErrorReply {
+        let Refusal::NotLeader(named) = refusal else {
+            return ErrorReply::TryAgain(format!("shard {shard}: {refusal}").into());
+        };
+        let placement = self.node.placement();
+        let leader = named.or_else(|| self.node.reign(shard).1).and_then(|leader| placement.node(leader.0));
+        // One of the shard's own replicas will know more than a node that has heard nothing.
+        let is_replica = placement.group(shard).is_held_by(self.node.me.number);
+        match leader.or((!is_replica).then(|| placement.home_node(shard))) {
+            Some(node) if node.number != self.node.me.number => {
+                ErrorReply::Moved { slot, address: node.client.clone() }
+            }
+            _ => ErrorReply::ClusterDown(format!("shard {shard} has no leader; `edkv status` says why").into()),
+        }
+    }
+}
+
+/// Whether waiting here might do better than going elsewhere.
+pub(super) fn may_pass(refusal: Refusal) -> bool {
+    !matches!(refusal, Refusal::NotLeader(Some(_)))
+}
