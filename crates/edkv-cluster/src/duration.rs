@@ -19,3 +19,26 @@ pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
     humantime_serde::deserialize(deserializer).map(|duration: Duration| duration.min(LONGEST))
 }
+
+/// The same, for a setting that can be switched off. As text, that is written `"off"`.
+pub(crate) mod optional {
+    use std::time::Duration;
+
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    const OFF: &str = "off";
+
+    pub(crate) fn serialize<S: Serializer>(duration: &Option<Duration>, serializer: S) -> Result<S::Ok, S::Error> {
+        match duration {
+            Some(duration) => super::serialize(duration, serializer),
+            None => serializer.serialize_str(OFF),
+        }
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let expected = |_| D::Error::custom("expected a length of time, such as \"1m\", or \"off\"");
+        (text != OFF).then(|| super::parse_duration(&text).map_err(expected)).transpose()
+    }
+}

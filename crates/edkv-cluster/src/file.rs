@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::time::Duration;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,10 @@ pub struct ClusterFile {
     /// The bytes a second at which one move copies its shard.
     #[serde(default = "ClusterFile::usual_move_rate", with = "size")]
     pub move_rate: u64,
+    /// How long a node may be silent before its replicas are rebuilt elsewhere, unless repair is off.
+    #[serde(default = "ClusterFile::usual_repair_after", with = "crate::duration::optional")]
+    #[serde(skip_serializing_if = "ClusterFile::is_usual_repair_after")]
+    pub repair_after: Option<Duration>,
     /// How much a shard may acknowledge ahead of replication.
     #[serde(default)]
     pub window: Window,
@@ -85,9 +90,20 @@ impl ClusterFile {
         Settings::default().move_rate
     }
 
+    /// The [`Self::repair_after`] of a file that gives none.
+    pub fn usual_repair_after() -> Option<Duration> {
+        Settings::default().repair_after
+    }
+
+    /// A written file leaves the default out, so that the lab can still run a build from before this setting.
+    fn is_usual_repair_after(after: &Option<Duration>) -> bool {
+        *after == Self::usual_repair_after()
+    }
+
     /// The settings that a cluster made from this file begins with.
     pub fn settings(&self) -> Settings {
-        Settings { max_memory: self.max_memory, move_rate: self.move_rate, window: self.window, timing: self.timing }
+        let Self { max_memory, move_rate, repair_after, window, timing, .. } = *self;
+        Settings { max_memory, move_rate, repair_after, window, timing }
     }
 
     /// Reads and validates the file at `path`.

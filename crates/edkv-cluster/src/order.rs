@@ -93,7 +93,7 @@ impl Placement {
         Ok(self.succeeded_by(draft))
     }
 
-    fn node_mut(&mut self, id: &str) -> Result<&mut Node, BadOrder> {
+    pub(crate) fn node_mut(&mut self, id: &str) -> Result<&mut Node, BadOrder> {
         self.nodes.iter_mut().find(|node| node.id == id).ok_or_else(|| BadOrder(format!("there is no node {id:?}")))
     }
 

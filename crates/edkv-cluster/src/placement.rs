@@ -75,11 +75,13 @@ pub struct Node {
     pub http: Option<String>,
     /// Whether it should hold replicas.
     pub duty: Duty,
+    /// How many times repair has drained it since it was last steady for long.
+    pub repairs: u32,
     /// The version in which this last changed.
     pub revision: u64,
 }
 
-/// What an operator wants of a node.
+/// What an operator, or repair, wants of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Duty {
@@ -89,6 +91,8 @@ pub enum Duty {
     Draining,
     /// It gives up its replicas, and is then removed.
     Removing,
+    /// Repair takes it for dead. It gives up its replicas to its own zone, as far as that has room.
+    Dead,
 }
 
 /// What is remembered of a node that has gone, so that neither its number nor its id is used again.
@@ -119,7 +123,7 @@ pub struct ShardPlacement {
 
 impl Node {
     pub(crate) fn new(number: u32, NodeEntry { id, zone, client, peer, http }: NodeEntry) -> Self {
-        Self { number, id, zone, client, peer, http, duty: Duty::Active, revision: 0 }
+        Self { number, id, zone, client, peer, http, duty: Duty::Active, repairs: 0, revision: 0 }
     }
 
     /// This node as a cluster file would list it.

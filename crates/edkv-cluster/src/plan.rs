@@ -7,15 +7,27 @@
 //! 1. replicas off nodes that are draining, the leading ones first, and within their zone if it has another node;
 //! 2. a replica into a shard's home zone, if it has none there;
 //! 3. replicas within a zone, until its nodes lead alike and follow alike, give or take one shard.
+//!
+//! A [dead](Duty::Dead) node is drained like any other, but only as [repair](crate::repair) allows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::repair::Repairs;
 use crate::{Duty, Node, Placement, RemovedNode, ShardPlacement};
 
 impl Placement {
     /// The next version, if there is anything to do. `has_arrived` says whether a group has *committed* just the
     /// members that it is placed on, which ends its move.
     pub fn advance(&self, has_arrived: impl Fn(u32, &ShardPlacement) -> bool) -> Option<Self> {
+        self.succeeded_by(self.planned(has_arrived, None))
+    }
+
+    /// This placement with the finished moves ended and the next begun. Without `repairs`, no dead node is drained.
+    pub(crate) fn planned(
+        &self,
+        has_arrived: impl Fn(u32, &ShardPlacement) -> bool,
+        repairs: Option<&Repairs>,
+    ) -> Self {
         let mut draft = self.clone();
         for (group, _) in self.groups().filter(|(group, placed)| placed.is_moving() && has_arrived(*group, placed)) {
             let ShardPlacement { joining, leaving, .. } = draft.group_mut(group);
@@ -27,7 +39,7 @@ impl Placement {
                 draft.removed.push(RemovedNode { number: node.number, id: node.id.clone(), revision: 0 });
             }
         }
-        self.succeeded_by(Planner::new(draft).plan())
+        Planner::new(draft, repairs).plan()
     }
 
     /// The placement that this one comes to if nobody gives another order.
@@ -51,16 +63,17 @@ impl Part {
     }
 }
 
-struct Planner {
+struct Planner<'a> {
     draft: Placement,
+    repairs: Option<&'a Repairs<'a>>,
     /// For each node and part, the shards that it will hold once the moves so far are done.
     shares: BTreeMap<(u32, Part), BTreeSet<u32>>,
     /// For each node, how many moves it takes part in.
     moves: BTreeMap<u32, u32>,
 }
 
-impl Planner {
-    fn new(draft: Placement) -> Self {
+impl<'a> Planner<'a> {
+    fn new(draft: Placement, repairs: Option<&'a Repairs<'a>>) -> Self {
         let (mut shares, mut moves) = (BTreeMap::<_, BTreeSet<u32>>::new(), BTreeMap::new());
         for (shard, placed) in (0..).zip(&draft.shards) {
             for node in draft.replicas(shard) {
@@ -70,7 +83,7 @@ impl Planner {
         for &node in draft.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving)) {
             *moves.entry(node).or_default() += 1;
         }
-        Self { draft, shares, moves }
+        Self { draft, repairs, shares, moves }
     }
 
     fn plan(mut self) -> Placement {
@@ -88,9 +101,10 @@ impl Planner {
             zones.remove(&node.zone);
         }
         for zone in zones {
+            let is_repaired = draining.iter().any(|node| node.zone == *zone && node.duty == Duty::Dead);
             let nodes: Vec<&Node> = active.iter().copied().filter(|node| node.zone == *zone).collect();
             for part in [Part::Leader, Part::Follower] {
-                while self.even_out(&nodes, part).is_some() {}
+                while self.even_out(&nodes, part, is_repaired).is_some() {}
             }
         }
         self.draft
@@ -107,7 +121,8 @@ impl Planner {
             // A node that the group is just leaving has the data already.
             let is_new = |to: &Node| !placed.leaving.contains(&to.number);
             let cost = |to: &&Node| (to.zone != from.zone, is_new(to), self.share(to, Part::of(placed, &to.zone)));
-            let Some(to) = active.iter().copied().filter(is_open).min_by_key(cost) else { continue };
+            let is_allowed = |to: &&Node| from.duty != Duty::Dead || self.may_repair(group, from, to);
+            let Some(to) = active.iter().copied().filter(is_open).filter(is_allowed).min_by_key(cost) else { continue };
             // A move to this node that has not finished is redirected whatever the pace. The node may be dead, and its
             // moves would then never end and make room.
             let may_leave = self.is_free(from) || placed.joining.contains(&from.number);
@@ -115,6 +130,18 @@ impl Planner {
                 self.begin_move(group, from, to);
             }
         }
+    }
+
+    fn may_repair(&self, group: u32, from: &Node, to: &Node) -> bool {
+        let is_due = |repairs: &Repairs| repairs.to_drain.contains(&from.number) && repairs.health.led.contains(&group);
+        to.zone == from.zone && self.repairs.is_some_and(is_due) && self.has_room(to, group)
+    }
+
+    /// Whether `node` can take `group` besides its share, as far as is known.
+    fn has_room(&self, node: &Node, group: u32) -> bool {
+        let shares = self.shares.range((node.number, Part::Leader)..=(node.number, Part::Follower));
+        let groups = shares.flat_map(|(_, shards)| shards).copied().chain([group]);
+        self.repairs.is_none_or(|repairs| repairs.health.can_hold(node, groups))
     }
 
     /// Begins to move a replica into the shard's home zone, if it has none there.
@@ -130,7 +157,8 @@ impl Planner {
     }
 
     /// Begins one move from a node that has more than its share to one that has less, if there is such a pair.
-    fn even_out(&mut self, nodes: &[&Node], part: Part) -> Option<()> {
+    /// In a zone that `is_repaired`, that must not fill a node that repair has passed over for want of room.
+    fn even_out(&mut self, nodes: &[&Node], part: Part, is_repaired: bool) -> Option<()> {
         let total: usize = nodes.iter().map(|node| self.share(node, part)).sum();
         let free = || nodes.iter().filter(|node| self.is_free(node)).map(|node| (self.share(node, part), *node));
         let (most, from) = free().max_by_key(|(share, _)| *share)?;
@@ -139,8 +167,7 @@ impl Planner {
             return None;
         }
         let shard = *self.shares[&(from.number, part)].iter().find(|&&shard| !self.draft.group(shard).is_moving())?;
-        self.begin_move(shard, from, to);
-        Some(())
+        (!is_repaired || self.has_room(to, shard)).then(|| self.begin_move(shard, from, to))
     }
 
     fn share(&self, node: &Node, part: Part) -> usize {

@@ -15,6 +15,8 @@ use crate::{Error, size};
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_secs(60);
 /// A lease then outlasts a few lost heartbeats, and still leaves time for a round trip.
 const MIN_HEARTBEATS_PER_LEASE: u32 = 5;
+/// Gossip goes twice a second, so in less time it could not tell a dead node from a live one.
+const MIN_REPAIR_AFTER: Duration = Duration::from_secs(2);
 
 /// A cluster's settings. Each has the same name and form as in the cluster file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +28,9 @@ pub struct Settings {
     /// The bytes a second at which one move copies its shard.
     #[serde(with = "size")]
     pub move_rate: u64,
+    /// How long a node may be silent before its replicas are rebuilt elsewhere, unless repair is off.
+    #[serde(with = "crate::duration::optional")]
+    pub repair_after: Option<Duration>,
     /// How much a shard may acknowledge ahead of replication.
     pub window: Window,
     /// How fast failures are noticed.
@@ -34,7 +39,13 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { max_memory: None, move_rate: 25 * bytesize::MIB, window: Window::default(), timing: Timing::default() }
+        Self {
+            max_memory: None,
+            move_rate: 25 * bytesize::MIB,
+            repair_after: Some(Duration::from_secs(60)),
+            window: Window::default(),
+            timing: Timing::default(),
+        }
     }
 }
 
@@ -121,6 +132,8 @@ impl Settings {
             ("window.bytes", self.window.bytes == 0),
         ];
         zero.into_iter().try_for_each(|(name, is_zero)| require(!is_zero, name, "must be more than zero"))?;
+        let is_long_enough = self.repair_after.is_none_or(|after| after >= MIN_REPAIR_AFTER);
+        require(is_long_enough, "repair_after", format!("must be at least {MIN_REPAIR_AFTER:?}, or \"off\""))?;
         let (shortest, longest) = LEASES.into_inner();
         let range = format!("must be from {shortest:?} to {longest:?}");
         require(LEASES.contains(&self.timing.lease), "timing.lease", range)?;

@@ -20,6 +20,7 @@ fn cluster(shards: u32, replicas: usize, zone_sizes: &[usize], leader_zones: &[&
         leader_zones: leader_zones.iter().map(ToString::to_string).collect(),
         max_memory: None,
         move_rate: ClusterFile::usual_move_rate(),
+        repair_after: ClusterFile::usual_repair_after(),
         window: Default::default(),
         timing: Default::default(),
         nodes: ('a'..).zip(zone_sizes).flat_map(|(zone, &size)| (0..size).map(move |n| node(zone, n))).collect(),

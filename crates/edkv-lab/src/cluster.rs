@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_cluster::{ClusterFile, Placement};
+use edkv_cluster::{ClusterFile, Duty, Placement};
 use edkv_secure::Credentials;
 use edkv_server::MAX_LANES;
 use rustix::process::Signal;
@@ -214,6 +214,11 @@ impl Cluster {
         })?
     }
 
+    /// Waits until repair has rebuilt every replica of the nodes that are `dead`, and the others are ready.
+    pub fn wait_repaired(&self, dead: &[&Node]) -> Result<()> {
+        wait_for("the repair to finish", || self.check_ready_without(dead))
+    }
+
     /// Fails with the last words of a node that has exited, if one has.
     pub fn check_none_exited(&self) -> Result<()> {
         Self::check_running(self.members())
@@ -228,8 +233,19 @@ impl Cluster {
 
     /// Fails with the reason why the cluster is not ready at this moment, if it is not.
     pub fn check_ready(&self) -> Result<()> {
+        self.check_ready_without(&[])
+    }
+
+    /// The same, except that repair must have moved every replica off the nodes that are `dead`.
+    pub fn check_ready_without(&self, dead: &[&Node]) -> Result<()> {
         let (placement, mut leaders) = (self.placement_at_rest()?, HashMap::new());
-        for node in placement.nodes.iter().map(|node| self.node(&node.id)) {
+        for entry in &placement.nodes {
+            let (node, is_dead) = (self.node(&entry.id), dead.iter().any(|node| node.id() == entry.id));
+            ensure!((entry.duty == Duty::Dead) == is_dead, "the duty of {} is {:?}", entry.id, entry.duty);
+            if is_dead {
+                ensure!(placement.groups_on(entry.number).next().is_none(), "{} still has replicas", entry.id);
+                continue;
+            }
             node.check_ready()?;
             let status = node.status()?;
             let groups = status.replicas.iter().chain(&status.registry);

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_cluster::{Timing, Window};
+use edkv_cluster::{ClusterFile, Timing, Window};
 
 /// More threads than this gain a node little.
 const MAX_FAIR_SHARE: usize = 8;
@@ -38,6 +38,8 @@ pub struct Options {
     pub timing: Timing,
     /// As in the cluster file.
     pub max_memory: Option<u64>,
+    /// As in the cluster file.
+    pub repair_after: Option<Duration>,
     /// Each node's `--threads`.
     pub threads: Threads,
     /// The client port of `a0` on 127.0.0.1. By default the cluster finds addresses that nobody else uses.
@@ -81,6 +83,7 @@ impl Options {
             window: Window::default(),
             timing: Timing::default(),
             max_memory: None,
+            repair_after: ClusterFile::usual_repair_after(),
             threads: Threads::FairShare,
             port: None,
             dir: None,

@@ -78,6 +78,7 @@ impl Rig {
             leader_zones: options.leader_zones.clone(),
             max_memory: options.max_memory,
             move_rate: ClusterFile::usual_move_rate(),
+            repair_after: options.repair_after,
             window: options.window,
             timing: options.timing,
             nodes: self.entries().into_iter().take(options.founders()).collect(),

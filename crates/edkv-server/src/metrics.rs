@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use edkv_wire::status::{NodeStatus, ReplicaStatus, Timings};
+use edkv_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Timings};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType::{self, Counter as COUNTER, Gauge as GAUGE};
@@ -21,7 +21,7 @@ const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.
 /// A name, a type, some help, and how to read the figure.
 type Figure<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
-const OF_THE_NODE: [Figure<NodeStatus>; 20] = [
+const OF_THE_NODE: [Figure<NodeStatus>; 23] = [
     ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
     ("clock_skew_seconds", GAUGE, "How far its wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
     ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
@@ -42,7 +42,16 @@ const OF_THE_NODE: [Figure<NodeStatus>; 20] = [
     ("disk_reserved_bytes", GAUGE, "The space held in reserve besides", |node| node.disk.reserved_bytes as f64),
     ("disk_growth_bytes", GAUGE, "By how much the disk lets the data grow", |node| node.disk.growth_bytes as f64),
     ("disk_full", GAUGE, "1 if its shards take only writes that delete", |node| node.disk.is_full.into()),
+    ("repair_dead_nodes", GAUGE, "Nodes that repair takes for dead", |node| sum_repairs(node, |it| it.is_dead.into())),
+    ("repair_replicas_left", GAUGE, "Replicas on dead or silent nodes", |node| {
+        sum_repairs(node, |it| it.replicas_left)
+    }),
+    ("repair_blocked_nodes", GAUGE, "Nodes whose repair waits", |node| sum_repairs(node, |it| it.is_blocked.into())),
 ];
+
+fn sum_repairs(node: &NodeStatus, figure: fn(&RepairStatus) -> u64) -> f64 {
+    node.repairs.iter().map(figure).sum::<u64>() as f64
+}
 
 const OF_EACH_REPLICA: [Figure<ReplicaStatus>; 17] = [
     ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ed_raft::{NodeId, Term};
 use edkv_cluster::{Duty, Placement, Settings};
-use edkv_core::rebalance::{Availability, Host, Leaders};
+use edkv_core::rebalance::{Availability, Detector, Host, Leaders, repair_status};
 use edkv_core::replica::{Letter, Now, Shard, Shortage, Urgency, Usage};
 use edkv_wire::status::{NodeStatus, ReplicaStatus};
 use tokio::sync::{Notify, watch};
@@ -52,6 +52,7 @@ pub(crate) struct Node {
     pub(crate) leaders: Leaders,
     /// Signalled when `leaders` changes.
     pub(crate) leader_changes: watch::Sender<()>,
+    detector: Detector,
     pub(crate) outsiders: Outsiders,
     pub(crate) availability: Availability,
     pub(crate) metrics: Metrics,
@@ -100,6 +101,7 @@ impl Node {
             leaders: Leaders::new(placement.groups().count()).notifying(move || changed.send_replace(())),
             leader_changes,
             availability: Availability::new(placement.shards.len() as u32),
+            detector: Detector::default(),
             outsiders: Outsiders::default(),
             metrics: Metrics::default(),
             pacer: Pacer::default(),
@@ -287,6 +289,7 @@ impl Node {
             cluster: self.cluster_name.clone(),
             cluster_id: Some(placement.cluster_id.to_string()),
             problems: self.outsiders.problems(),
+            repairs: repair_status(self),
             node: self.me.id.clone(),
             zone: self.me.zone.clone(),
             ready: self.is_ready(),
@@ -326,6 +329,15 @@ impl Host for Node {
 
     fn leaders(&self) -> &Leaders {
         &self.leaders
+    }
+
+    fn detector(&self) -> &Detector {
+        &self.detector
+    }
+
+    fn capacity(&self) -> u64 {
+        let on_disk = self.memory.key_bytes().saturating_add(self.disk.status().growth_bytes);
+        on_disk.min(self.memory.status().max_key_bytes)
     }
 
     fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {

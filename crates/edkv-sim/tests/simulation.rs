@@ -28,6 +28,7 @@ fn must_reach(target: Target, count: Count) -> bool {
                 count,
                 OtherClusterDisks | OtherClusterCalls | KilledCommands | PendingRecoveries | Cancellations
             );
+    let is_of_cluster = is_of_cluster || matches!(count, Repairs | RepairTrials | RestraintTrials);
     let is_of_salvage = matches!(count, Backups | Restores | Recoveries | Supersessions);
     let is_of_node = matches!(
         count,

@@ -47,6 +47,24 @@ pub struct NodeStatus {
     pub copies: usize,
     /// What is wrong with the node as a whole, and what an operator can do about it.
     pub problems: Vec<String>,
+    /// If it leads the registry: each node that is silent, or that repair has drained.
+    pub repairs: Vec<RepairStatus>,
+}
+
+/// What repair is doing about one node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RepairStatus {
+    /// The node's id.
+    pub node: String,
+    /// Whether repair has taken it for dead, and has not yet given it work again.
+    pub is_dead: bool,
+    /// Whether time alone will not get its replicas rebuilt.
+    pub is_blocked: bool,
+    /// How many replicas are still placed on it.
+    pub replicas_left: u64,
+    /// What repair is doing or why it waits, and what an operator can do.
+    pub text: String,
 }
 
 /// How a node's memory is used.

@@ -61,7 +61,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         parts.extend(args.shards.then(|| shard_table(&shards)));
         parts.extend((!problems.is_empty()).then(|| problems.join("\n")));
         let json =
-            json!({ "cluster": cluster, "cluster_id": survey.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_order": survey.has_pending_order(), "problems": problems });
+            json!({ "cluster": cluster, "cluster_id": survey.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_order": survey.has_pending_order(), "repairs": survey.repairs(), "problems": problems });
         Ok(Report { exit, text: line(parts.join("\n\n")), advice: String::new(), json })
     })
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use edkv_client::{Client, NodeInfo};
 use edkv_core::recovery::{Outlook, is_pending};
-use edkv_wire::status::{DiskStatus, NodeStatus, ReplicaStatus};
+use edkv_wire::status::{DiskStatus, NodeStatus, RepairStatus, ReplicaStatus};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -153,7 +153,8 @@ impl Survey {
                     .into(),
                 outlook => advice(outlook),
             };
-            problems.push(format!("Nobody leads the registry, so nodes cannot be added or removed: {advice}"));
+            problems
+                .push(format!("Nobody leads the registry, so nodes cannot be added, removed or repaired: {advice}"));
         }
         if self.has_pending_order() {
             problems.push(
@@ -188,7 +189,14 @@ impl Survey {
             let registry = node.status.iter().filter_map(|status| self.remark(status.registry.as_ref()?));
             problems.extend(registry.map(|problem| format!("On {id}, the registry: {problem}")));
         }
+        problems.extend(self.repairs().iter().map(|repair| repair.text.clone()));
         problems
+    }
+
+    /// What the registry's leader says about repair.
+    pub(crate) fn repairs(&self) -> &[RepairStatus] {
+        let leader = self.leader(self.shards).and_then(|it| self.nodes.iter().find(|node| node.info.id == it.node.id));
+        leader.and_then(|node| node.status.as_ref()).map_or(&[], |status| &status.repairs)
     }
 
     fn any_status(&self) -> Option<&NodeStatus> {

@@ -8,9 +8,11 @@
 //! ```
 
 mod availability;
+mod detector;
 mod leaders;
 mod news;
 mod registry;
+mod repair_status;
 mod replicas;
 
 use std::sync::Arc;
@@ -20,9 +22,11 @@ use edkv_cluster::Placement;
 
 pub use self::availability::Ages;
 pub use self::availability::Availability;
+pub use self::detector::Detector;
 pub use self::leaders::{Leaders, Reign};
 pub use self::news::{Briefing, News, neighbours};
 pub use self::registry::{Outcome, Planning, take_order};
+pub use self::repair_status::repair_status;
 pub use self::replicas::{concerns, groups_to_start, start_replica, tend_replicas};
 use crate::replica::{Now, Shard};
 
@@ -40,6 +44,10 @@ pub trait Host {
     fn learn(&self, placement: Placement);
     /// Who leads each group, as far as it has heard.
     fn leaders(&self) -> &Leaders;
+    /// What it has heard of the other nodes.
+    fn detector(&self) -> &Detector;
+    /// The bytes of keys that its memory and its disk can hold in all.
+    fn capacity(&self) -> u64;
     /// Runs `visit` on its replica of `group`, if it has one.
     fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T>;
     /// Takes on a replica.

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeSet;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Time};
 use edkv_cluster::{Placement, Update};
 use serde::{Deserialize, Serialize};
 
+use super::detector::{self, Heartbeats};
 use super::{Host, Reign};
 
 /// What one node has learnt since it last spoke to another.
@@ -15,12 +16,14 @@ use super::{Host, Reign};
 pub struct News {
     placement: Option<Update>,
     reigns: Vec<Reign>,
+    heartbeats: Option<Heartbeats>,
 }
 
 /// How much a neighbour has been told over one connection. Nothing is repeated, so a connection must lose nothing.
 pub struct Briefing {
     placement_version: u64,
     leaders_version: u64,
+    heartbeats_sent_at: Option<Time>,
 }
 
 /// The node in place `i` tells those in places `3i + 1` to `3i + 3`, so news crosses 1,000 nodes in seven steps, and
@@ -35,7 +38,7 @@ pub fn neighbours(placement: &Placement, me: NodeId) -> BTreeSet<NodeId> {
 impl Briefing {
     /// For a neighbour that has just said which version of the placement it has.
     pub fn new(placement_version: u64) -> Self {
-        Self { placement_version, leaders_version: 0 }
+        Self { placement_version, leaders_version: 0, heartbeats_sent_at: None }
     }
 
     /// What `host` knows and has not yet told.
@@ -43,7 +46,13 @@ impl Briefing {
         let known = host.placement();
         let placement = known.since(self.placement_version);
         self.placement_version = self.placement_version.max(known.version);
-        News { placement, reigns: host.leaders().since(&mut self.leaders_version) }
+        let now = host.now().time;
+        let is_due = self.heartbeats_sent_at.is_none_or(|sent_at| now - sent_at >= detector::interval(&known.settings));
+        let heartbeats = is_due.then(|| {
+            self.heartbeats_sent_at = Some(now);
+            host.detector().heartbeats(&known, now, host.id(), host.capacity())
+        });
+        News { placement, reigns: host.leaders().since(&mut self.leaders_version), heartbeats }
     }
 }
 
@@ -54,5 +63,8 @@ impl News {
             host.learn(placement);
         }
         self.reigns.into_iter().for_each(|reign| host.leaders().learn(reign));
+        if let Some(heartbeats) = self.heartbeats {
+            host.detector().merge(&host.placement(), host.now().time, heartbeats);
+        }
     }
 }

@@ -5,7 +5,7 @@
 //! Nothing else reads it. While it is down the placement stands still, and nothing worse happens.
 
 use ed_raft::Refusal;
-use edkv_cluster::{BadOrder, Order, Placement};
+use edkv_cluster::{BadOrder, Duty, Health, Order, Placement};
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
@@ -58,24 +58,41 @@ impl Planning {
     /// Ends the moves that are over and begins the next. Call it every so often, and sooner if it returns true.
     pub fn review(&mut self, host: &impl Host) -> bool {
         let has_work = visit(host, |registry| registry.mark(host.now())).is_ok_and(|mark| Some(mark) != self.idle_at);
-        if has_work {
-            self.idle_at = plan(host).ok().flatten();
+        // Followers assess too, so that a new leader knows how long each node has been silent.
+        let known = host.placement();
+        let health = host.detector().assess(&known, host.now().time);
+        if has_work || known.may_need_repair(&health) {
+            self.idle_at = plan(host, known.version, &health).ok().flatten();
         }
         has_work
     }
 }
 
 /// Returns a mark if there will be nothing to do until the registry has moved on from it.
-fn plan(host: &impl Host) -> Result<Option<Receipt>, Refusal> {
+fn plan(host: &impl Host, assessed_version: u64, health: &Health) -> Result<Option<Receipt>, Refusal> {
     let Reading { placement, is_durable, mark } = read(host)?;
     if !is_durable {
         return Ok(None);
     }
     host.learn(placement.clone());
     let arrival = |group| host.leaders().of(group).and_then(|reign| reign.arrival);
-    match placement.advance(|group, placed| arrival(group) == Some(placed.revision)) {
-        Some(next) => write(host, mark, &next).map(|()| None),
+    // The detector has yet to see what this version says, such as that an operator has just undrained a silent node.
+    if placement.version != assessed_version {
+        return Ok(None);
+    }
+    match placement.advance_repairing(health, |group, placed| arrival(group) == Some(placed.revision)) {
+        Some(next) => write(host, mark, &next).map(|()| log_repairs(&placement, &next)).map(|()| None),
         None => Ok(placement.groups().all(|(_, placed)| !placed.is_moving()).then_some(mark)),
+    }
+}
+
+fn log_repairs(before: &Placement, after: &Placement) {
+    for node in &after.nodes {
+        match (before.node(node.number).map(|node| node.duty), node.duty) {
+            (Some(Duty::Active), Duty::Dead) => tracing::warn!("repair drains {}, which has long been silent", node.id),
+            (Some(Duty::Dead), Duty::Active) => tracing::info!("repair gives {} work again", node.id),
+            _ => {}
+        }
     }
 }
 

@@ -55,8 +55,13 @@ pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
         let tend = |shard: &mut Shard| {
             direct(shard, placement, homes.node_of(group));
             heard.into_iter().for_each(|reign| shard.outdate(host.now(), reign.epoch, reign.leader));
+            shard.serving(host.now()).is_ok().then(|| shard.usage().keys)
         };
-        let is_there = host.with_shard(group, tend).is_some();
+        let tended = host.with_shard(group, tend);
+        if let Some(Some(bytes)) = tended {
+            host.detector().note_leading(placement, host.now().time, group, bytes);
+        }
+        let is_there = tended.is_some();
         if !is_there && placed.is_held_by(host.id().0) {
             start_replica(host, group, placement, boot, None).expect("there is nothing to misread");
             tracing::info!(shard = group, "started a new replica");

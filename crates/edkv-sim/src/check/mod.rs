@@ -49,6 +49,10 @@ pub enum Rule {
     Status,
     /// Once the faults end, every member recovers and the group serves.
     Progress,
+    /// A dead node's replicas are rebuilt in its zone with no operator, and a node that returns is given work.
+    Repair,
+    /// Repair moves nothing for a short absence, an outage or a node that keeps failing, nor onto a node without room.
+    Storm,
     /// A stop, a move or a handover loses no acknowledged put while a majority is making progress.
     Planned,
     /// A stop that loses an acknowledged put says so.

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ed_raft::{Index, Position, Term};
-use edkv_cluster::{ClusterId, Placement};
+use edkv_cluster::{ClusterId, Duty, Placement};
 use edkv_core::bootstrap::Outcome;
 use edkv_core::rebalance::Host;
 use edkv_core::recovery::{Failure, Planned, Source};
@@ -172,6 +172,10 @@ impl Cluster {
             }
         }
         for node in &placement.nodes {
+            if node.revision == version && node.duty == Duty::Dead {
+                self.trace(format_args!("version {version}: {} is taken for dead", node.id));
+                self.tally.count(Count::Repairs);
+            }
             if self.machine_named(&node.id).is_none() {
                 self.machines.push(Machine::new(&node.id));
             }

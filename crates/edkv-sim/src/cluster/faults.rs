@@ -24,6 +24,8 @@ pub(super) enum Fault {
     Crash,
     Reboot,
     Pause,
+    /// A crash that may last until the machine has been repaired.
+    Absence,
     /// Cuts the victim off, perhaps with others, from the rest and perhaps from the operator.
     Partition,
     /// Of every machine at once.
@@ -80,6 +82,7 @@ impl Cluster {
             Fault::Crash | Fault::Reboot | Fault::Pause | Fault::Relocation => self.inflict(fault, id),
             Fault::PowerCut => everyone.for_each(|id| self.inflict(fault, id)),
             Fault::Partition => self.partition(id),
+            Fault::Absence => self.keep_down(id),
             Fault::KillCommand => self.kill_a_command(),
             _ if is_hiding => {}
             Fault::Unmount if self.rng.bool() => everyone.for_each(|id| self.inflict(fault, id)),
@@ -173,11 +176,15 @@ impl Cluster {
                 self.inflict(Fault::EmptyDisk, id);
             } else if self.rng.bool() {
                 // It knows what the others have forgotten, and is away for long enough to miss a recovery.
-                let until = self.now + self.rng.up_to(LONGEST_ABSENCE);
-                self.trace(format_args!("FAULT absence of {} for {:?}", self.machines[id].name, until - self.now));
-                self.kill(id).idle_until = until;
+                self.keep_down(id);
             }
         }
+    }
+
+    fn keep_down(&mut self, id: MachineId) {
+        let until = self.now + self.rng.up_to(LONGEST_ABSENCE);
+        self.trace(format_args!("FAULT absence of {} for {:?}", self.machines[id].name, until - self.now));
+        self.kill(id).idle_until = until;
     }
 
     fn rebuild(&mut self) {

@@ -2,7 +2,7 @@
 //! need an operator, and otherwise by the operator doing what `edkv status` says.
 
 use ed_raft::NodeId;
-use edkv_cluster::{Order, Placement};
+use edkv_cluster::{Duty, Order, Placement};
 use edkv_core::rebalance::Host;
 use std::collections::BTreeSet;
 
@@ -28,11 +28,11 @@ impl Cluster {
             }
             self.give_order();
             self.tick();
-            if self.unrest().is_none() {
+            if self.unrest(&[]).is_none() {
                 return self.read_everything_back();
             }
         }
-        let (unrest, groups) = (self.unrest(), self.audit.as_ref().map_or(0, |audit| audit.groups.len() as u32));
+        let (unrest, groups) = (self.unrest(&[]), self.audit.as_ref().map_or(0, |audit| audit.groups.len() as u32));
         self.violations.report(Rule::Progress, || unrest.unwrap_or_default());
         for group in 0..groups {
             let (outlook, is_served) = (self.outlook(group), self.leader(group).is_some());
@@ -75,8 +75,8 @@ impl Cluster {
         edkv_core::bootstrap::Newcomer::new(name, None, 0).stage(disks).ok()?.cluster_id()
     }
 
-    /// Why the cluster has not yet come to rest, if it has not.
-    fn unrest(&self) -> Option<String> {
+    /// Why the cluster has not yet come to rest, if it has not. Nothing is asked of the machines that are `dead`.
+    pub(super) fn unrest(&self, dead: &[MachineId]) -> Option<String> {
         let Some(latest) = self.placement() else { return Some("no node belongs to a cluster".into()) };
         if self.order.is_some() || !self.runs.is_empty() || !self.in_flight.is_empty() {
             return Some("an order or a command has not finished".into());
@@ -93,6 +93,7 @@ impl Cluster {
                 (Some(_), None) if latest.generation() > 0 => None,
                 (None, None) => None,
                 (None, Some(_)) => Some(format!("{name} is not running")),
+                (Some(_), Some(node)) if node.duty == Duty::Dead => Some(format!("{name} runs, but is given no work")),
                 (Some(process), _) if process.node.placement() != latest => {
                     Some(format!("{name} has an old placement"))
                 }
@@ -102,7 +103,7 @@ impl Cluster {
                 }
             }
         };
-        self.machines.iter().find_map(of_machine)
+        (0..self.machines.len()).filter(|id| !dead.contains(id)).find_map(|id| of_machine(&self.machines[id]))
     }
 }
 

@@ -5,7 +5,7 @@
 //! `edkv recover`. Time goes in ticks, and in each a machine does some of the things that a node's threads do.
 //!
 //! `operator` gives the orders and starts the `commands`, and `faults` breaks things. `clients` write and read, `audit`
-//! knows what they must find, and `healing` ends the run.
+//! knows what they must find, and `healing` brings the cluster to rest. In half of the seeds `repair` is on, and is then put to a trial.
 
 mod audit;
 mod clients;
@@ -16,6 +16,7 @@ mod machine;
 mod network;
 mod operator;
 mod process;
+mod repair;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -75,6 +76,9 @@ struct Cluster {
 
 pub(crate) fn run(seed: u64, is_traced: bool) -> (Vec<Violation>, Tally) {
     let mut cluster = Cluster::new(Rng::with_seed(seed), is_traced);
+    if seed % 2 == 1 {
+        cluster.enable_repair();
+    }
     cluster.tally.count(Count::Seeds);
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| cluster.play())) {
         cluster.violations.report_panic(&*panic);
@@ -100,6 +104,7 @@ impl Cluster {
             leader_zones: Vec::new(),
             max_memory: None,
             move_rate: rng.pick(&[1 << 10, ClusterFile::usual_move_rate()]),
+            repair_after: None,
             window: Default::default(),
             timing: Default::default(),
         };
@@ -136,6 +141,9 @@ impl Cluster {
             self.tick();
         }
         self.heal();
+        if self.file.repair_after.is_some() && self.violations.0.is_empty() {
+            self.try_repair();
+        }
     }
 
     fn tick(&mut self) {

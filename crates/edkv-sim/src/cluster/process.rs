@@ -9,7 +9,7 @@ use edkv_cluster::{ClusterId, Placement};
 use edkv_core::Frame;
 use edkv_core::bootstrap::save_placement;
 use edkv_core::flow::Limits;
-use edkv_core::rebalance::{self, Host, Leaders, Planning, Reign};
+use edkv_core::rebalance::{self, Detector, Host, Leaders, Planning, Reign};
 use edkv_core::replica::{FlushToken, Now, Output, Shard};
 use edkv_log::{Batch, Chores, Log, MemDisk, Recovered};
 use fastrand::Rng;
@@ -34,6 +34,8 @@ pub(super) struct Node {
     rng: RefCell<Rng>,
     placement: RefCell<Arc<Placement>>,
     leaders: Leaders,
+    detector: Detector,
+    pub(super) capacity: Cell<u64>,
     pub(super) shards: RefCell<BTreeMap<u32, Shard>>,
 }
 
@@ -54,6 +56,8 @@ impl Process {
             rng: rng.fork().into(),
             leaders: Leaders::new(placement.groups().count()),
             placement: placement.clone().into(),
+            detector: Detector::default(),
+            capacity: u64::MAX.into(),
             shards: RefCell::default(),
         };
         for group in rebalance::groups_to_start(&node, &placement, &recovered) {
@@ -164,6 +168,14 @@ impl Host for Node {
 
     fn leaders(&self) -> &Leaders {
         &self.leaders
+    }
+
+    fn detector(&self) -> &Detector {
+        &self.detector
+    }
+
+    fn capacity(&self) -> u64 {
+        self.capacity.get()
     }
 
     fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {

@@ -80,7 +80,8 @@ impl Progress {
         let must_hand_over = |shard: &&ShardInfo| {
             let leader = shard.leader.as_ref().and_then(|id| placement.node_named(id));
             let is_rehomed = matches!(order, Some(Order::Home { shards, .. }) if shards.contains(&shard.shard));
-            let must_go_home = is_rehomed || leader.is_some_and(|leader| leader.duty != Duty::Active);
+            let must_go_home =
+                is_rehomed || leader.is_some_and(|leader| matches!(leader.duty, Duty::Draining | Duty::Removing));
             must_go_home && leader != Some(homes.node_of(shard.shard))
         };
         let handovers_left = shards.iter().filter(must_hand_over).count();
@@ -120,7 +121,8 @@ fn describe_move(placement: &Placement, group: u32) -> String {
 }
 
 fn describe_stranded(outcome: &Placement, Node { number, id, zone, duty, .. }: &Node) -> Option<String> {
-    let kept = (*duty != Duty::Active).then(|| outcome.shards_on(*number).count()).filter(|&kept| kept > 0)?;
+    let is_drained = matches!(duty, Duty::Draining | Duty::Removing);
+    let kept = is_drained.then(|| outcome.shards_on(*number).count()).filter(|&kept| kept > 0)?;
     Some(format!(
         "{id} keeps {kept} replicas, as a follower: they have nowhere to go until zone {zone} has another node."
     ))

@@ -1,0 +1,122 @@
+//! What repair decides, given what a failure detector believes. The simulator tries the detector too.
+
+use std::time::Duration;
+
+use edkv_cluster::{ClusterFile, Duty, Health, NodeHealth, Order, Placement, RepairState};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const SHARD_BYTES: u64 = 1000;
+
+/// Three zones of `per_zone` nodes, each of which holds four shards.
+fn cluster(per_zone: u32) -> Placement {
+    let node = |id: String, zone| format!("[[node]]\nid='{id}'\nzone='{zone}'\nclient='{id}:1'\npeer='{id}:2'\n");
+    let nodes = ["a", "b", "c"].iter().flat_map(|zone| (0..per_zone).map(move |n| node(format!("{zone}{n}"), zone)));
+    let text = format!("name='test'\nshards={}\nreplicas=3\n{}", 4 * per_zone, nodes.collect::<String>());
+    Placement::founding(&text.parse::<ClusterFile>().unwrap())
+}
+
+/// Every group has a leader, and every node has room, but the `silent` have not been heard for a minute.
+fn health(placement: &Placement, silent: &[&str]) -> Health {
+    let up = NodeHealth::Up { steady_for: MINUTE, capacity: u64::MAX };
+    let of = |id: &str| if silent.contains(&id) { NodeHealth::Silent(MINUTE) } else { up };
+    Health {
+        nodes: placement.nodes.iter().map(|node| (node.number, of(&node.id))).collect(),
+        led: placement.groups().map(|(group, _)| group).collect(),
+        sizes: (0..placement.registry_number()).map(|shard| (shard, SHARD_BYTES)).collect(),
+    }
+}
+
+fn settle(placement: &Placement, health: &Health) -> Placement {
+    let versions = std::iter::successors(Some(placement.clone()), |it| it.advance_repairing(health, |_, _| true));
+    versions.enumerate().inspect(|(count, _)| assert!(*count < 1000, "it never comes to rest")).last().unwrap().1
+}
+
+fn number(placement: &Placement, id: &str) -> u32 {
+    placement.node_named(id).unwrap().number
+}
+
+fn shards_on(placement: &Placement, id: &str) -> usize {
+    placement.shards_on(number(placement, id)).count()
+}
+
+fn states(placement: &Placement, health: &Health) -> Vec<RepairState> {
+    placement.repair_states(health).into_iter().map(|(_, state)| state).collect()
+}
+
+#[test]
+fn only_the_dead_nodes_replicas_move_and_they_stay_in_their_zone() {
+    let before = cluster(10);
+    let (dead, health) = (number(&before, "a0"), health(&before, &["a0"]));
+    let after = settle(&before, &health);
+    assert_eq!(states(&after, &health), [RepairState::Done]);
+    for (group, placed) in before.groups() {
+        let new: Vec<_> = after.replicas(group).filter(|node| !placed.replicas.contains(&node.number)).collect();
+        assert_eq!(new.len(), usize::from(placed.is_held_by(dead)), "group {group}");
+        assert!(new.iter().all(|node| node.zone == "a") && after.home_node(group).zone == placed.home_zone);
+    }
+}
+
+#[test]
+fn a_third_of_a_zone_is_repaired_and_more_is_an_outage() {
+    let before = cluster(9);
+    let three = health(&before, &["b0", "b1", "b2"]);
+    assert_eq!(states(&settle(&before, &three), &three), [RepairState::Done; 3]);
+    let four = health(&before, &["b0", "b1", "b2", "b3"]);
+    assert_eq!((settle(&before, &four), states(&before, &four)), (before, vec![RepairState::Outage; 4]));
+}
+
+#[test]
+fn a_planner_that_hears_less_than_half_of_the_cluster_repairs_nothing() {
+    let before = cluster(3);
+    let health = health(&before, &["a1", "b1", "b2", "c1", "c2"]);
+    assert_eq!(settle(&before, &health), before);
+}
+
+#[test]
+fn a_node_that_is_alone_in_its_zone_keeps_its_replicas() {
+    let before = cluster(1);
+    let health = health(&before, &["c0"]);
+    assert_eq!((settle(&before, &health), states(&before, &health)), (before, vec![RepairState::NoOtherNode]));
+}
+
+#[test]
+fn no_node_is_filled_beyond_four_fifths_even_to_even_out_the_zone() {
+    let before = cluster(3);
+    for (shards_of_room, expected, state) in [(7, [1, 4, 7], RepairState::NoRoom), (8, [0, 4, 8], RepairState::Done)] {
+        let mut health = health(&before, &["b0"]);
+        for (id, shards) in [("b1", 4), ("b2", shards_of_room)] {
+            let capacity = shards * SHARD_BYTES * 5 / 4 + SHARD_BYTES;
+            health.nodes.insert(number(&before, id), NodeHealth::Up { steady_for: MINUTE, capacity });
+        }
+        let after = settle(&before, &health);
+        assert_eq!(
+            (["b0", "b1", "b2"].map(|id| shards_on(&after, id)), states(&after, &health)),
+            (expected, vec![state])
+        );
+    }
+}
+
+#[test]
+fn a_node_waits_twice_as_long_for_work_after_each_repair_until_it_has_long_been_steady() {
+    let mut placement = cluster(3);
+    let steady = |placement: &Placement, steady_for| {
+        let mut health = health(placement, &[]);
+        health.nodes.insert(number(placement, "a1"), NodeHealth::Up { steady_for, capacity: u64::MAX });
+        settle(placement, &health)
+    };
+    for minutes in [1, 2, 4, 8, 16, 32, 32] {
+        placement = settle(&placement, &health(&placement, &["a1"]));
+        assert_eq!(steady(&placement, MINUTE * minutes - Duration::from_secs(1)), placement);
+        placement = steady(&placement, MINUTE * minutes);
+        // It gets a third of the zone's four leaders and eight followers, each rounded down.
+        assert_eq!(shards_on(&placement, "a1"), 1 + 2);
+    }
+    assert_eq!(steady(&placement, MINUTE * 65).node_named("a1").unwrap().repairs, 0);
+}
+
+#[test]
+fn a_node_that_an_operator_has_drained_stays_drained() {
+    let repaired = settle(&cluster(3), &health(&cluster(3), &["a1"]));
+    let drained = repaired.obey(&Order::Drain("a1".into())).unwrap().unwrap();
+    assert_eq!(settle(&drained, &health(&drained, &[])).node_named("a1").unwrap().duty, Duty::Draining);
+}
