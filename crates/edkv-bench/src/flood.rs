@@ -50,8 +50,8 @@ impl FloodReport {
     /// last answer `ended` after the measurement began.
     pub(crate) fn new(measured: &mut Tally, flood: Tally, duration: u32, ended: Duration) -> Self {
         let second_after = (ended.as_secs_f64().ceil() as u32).max(duration);
-        let puts_after = measured.same_zone.get(&Op::Put).and_then(|seconds| seconds.get(&second_after)).cloned();
-        for seconds in measured.same_zone.values_mut().chain(measured.cross_zone.values_mut()) {
+        let puts_after = measured.puts().and_then(|seconds| seconds.get(&second_after)).cloned();
+        for seconds in measured.series.values_mut().flat_map(|series| series.values_mut()) {
             seconds.split_off(&duration);
         }
         let puts = flood.rows().into_iter().filter(|row| row.op == Op::Put);

@@ -48,7 +48,7 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
 
     let report = measure(options, &load, flood.as_ref(), cluster, &progress)?;
     progress.finish_and_clear();
-    if let Some(cluster) = cluster.filter(|_| report.event != Some(Event::Kill)) {
+    if let Some(cluster) = cluster.filter(|_| !matches!(report.event, Some(Event::Kill | Event::Repair))) {
         cluster.check_none_exited()?;
     }
     Ok(report)
@@ -70,7 +70,7 @@ fn measure(
         let sending = scope.spawn(|| load.send(start));
         let flooding = flood.map(|flood| scope.spawn(move || flood.send(start).map(|()| began.elapsed())));
         let event = report.event.zip(cluster).map(|(event, cluster)| {
-            let at = began + SECOND * options.workload.duration / 3;
+            let at = began + report.event_time();
             scope.spawn(move || {
                 sleep_until(at);
                 event.strike(cluster)
@@ -78,7 +78,8 @@ fn measure(
         });
         watch(&mut report, load, cluster, began, progress);
         if let Some(event) = event {
-            report.ready_after = event.join().expect("the event panicked")?;
+            let work = event.join().expect("the event panicked")?;
+            report.event_work = work.map(|work| work.start - began..work.end - began);
         }
         sending.join().expect("the load panicked")?;
         flooding.map(|flooding| flooding.join().expect("the flood panicked")).transpose()
@@ -114,8 +115,13 @@ fn watch(report: &mut Report, load: &Load, cluster: Option<&Cluster>, began: Ins
 }
 
 fn describe(tally: &Tally, second: u32) -> String {
-    let series = if tally.same_zone.is_empty() { &tally.cross_zone } else { &tally.same_zone };
-    let latest = series.iter().filter_map(|(op, seconds)| Some((op, seconds.get(&second)?)));
+    let latest = tally
+        .series
+        .values()
+        .next()
+        .into_iter()
+        .flatten()
+        .filter_map(|(op, seconds)| Some((op, seconds.get(&second)?)));
     let p99: String = latest.map(|(op, latencies)| format!("{} {}, ", op.name(), latencies.quantile(0.99))).collect();
     format!("p99 in ms: {p99}{} missed, {} wrong", tally.miss_reasons.values().sum::<u64>(), tally.wrong)
 }

@@ -14,6 +14,7 @@ use super::Clients;
 use super::versions::Versions;
 use super::workload::{Hot, Workload};
 use crate::layout::Layout;
+use crate::report::Class;
 
 /// A few keys, such as an airport's queue, take this share of the traffic.
 const HOT_KEYS: usize = 16;
@@ -50,7 +51,7 @@ pub(crate) struct Key {
     pub(crate) number: u32,
     pub(crate) shard: u16,
     pub(crate) large: bool,
-    pub(crate) cross_zone: bool,
+    pub(crate) class: Class,
     pub(crate) versions: Mutex<Versions>,
 }
 
@@ -79,12 +80,22 @@ pub(crate) struct Keys {
 }
 
 impl Keys {
-    pub(crate) fn new(workload: &Workload, clients: &Clients, layout: &Layout) -> anyhow::Result<Self> {
+    /// If the run `has_repair`, it is the home node of shard 0 that dies.
+    pub(crate) fn new(
+        workload: &Workload,
+        clients: &Clients,
+        layout: &Layout,
+        has_repair: bool,
+    ) -> anyhow::Result<Self> {
         let key = |number, large| {
             let shard = layout.shard_of(&name(number, large));
             let zones = clients.zone.as_ref().zip(layout.shards[shard].home_zone.as_ref());
-            let cross_zone = zones.is_some_and(|(ours, home)| ours != home);
-            Key { number, shard: shard as u16, large, cross_zone, versions: Mutex::default() }
+            let class = match zones {
+                Some((ours, home)) if ours != home => Class::CrossZone,
+                _ if has_repair && layout.shards[shard].address == layout.shards[0].address => Class::Repaired,
+                _ => Class::SameZone,
+            };
+            Key { number, shard: shard as u16, large, class, versions: Mutex::default() }
         };
         let mut all: Vec<Key> = match workload.hot {
             None => (0..workload.keys).map(|number| key(number, false)).collect(),
@@ -93,7 +104,7 @@ impl Keys {
         };
         let everyones = all.len();
         let Part { index, count } = clients.part;
-        all.retain(|key| !(clients.home_only && key.cross_zone));
+        all.retain(|key| !(clients.home_only && key.class == Class::CrossZone));
         let node_of = |key: &Key| &layout.shards[usize::from(key.shard)].address;
         let nodes: BTreeMap<_, _> = BTreeSet::from_iter(all.iter().map(node_of)).into_iter().zip(0..).collect();
         all.retain(|key| if clients.by_node { nodes[node_of(key)] } else { key.number } % count == index - 1);

@@ -34,7 +34,7 @@ use crate::cores::{avoid_the_disk, confine_to};
 use crate::driver::DriverKind;
 use crate::layout::Layout;
 use crate::report::Tally;
-use crate::{Options, Target};
+use crate::{Event, Options, Target};
 
 /// Who sends the workload, and from where.
 #[derive(Clone, Debug, clap::Args)]
@@ -111,7 +111,7 @@ pub(crate) struct Load {
 impl Load {
     pub(crate) fn new(options: &Options, target: Target, layout: Layout, cores: &[usize]) -> anyhow::Result<Arc<Self>> {
         let Options { workload, clients, .. } = options;
-        let keys = Keys::new(workload, clients, &layout)?;
+        let keys = Keys::new(workload, clients, &layout, options.event_for(target) == Some(Event::Repair))?;
         let driver = options.driver_for(target);
         let rate = workload.steady_rate() * keys.share;
         let generators = clients.generators.map_or(driver.generators_for(rate, workload), usize::from);

@@ -161,6 +161,6 @@ fn record(generator: &Generator, Ended { request, started_at, outcome }: Ended, 
     }
     if let Some(second) = (request.due.as_secs() as u32).checked_sub(workload.warm_up) {
         let latency = latency.map_err(|miss| miss.reason);
-        generator.tally().lock().record(request.op, key.cross_zone, second, lateness, latency);
+        generator.tally().lock().record(request.op, key.class, second, lateness, latency);
     }
 }

@@ -5,13 +5,14 @@ mod tally;
 mod text;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
 pub use self::latencies::{Latencies, Latency};
-pub use self::tally::{Row, Series, Tally};
+pub use self::tally::{Class, Row, Series, Tally};
 pub use self::text::{comparison, result_line};
 use crate::load::Load;
 use crate::{DriverKind, Event, FloodReport, Options, Target, Workload};
@@ -32,8 +33,8 @@ pub struct Report {
     pub workload: Workload,
     /// What befell a node on the way.
     pub event: Option<Event>,
-    /// How long that took to be over: for a node to be ready again, or for a drain or a backup to end.
-    pub ready_after: Option<Duration>,
+    /// From when until when the cluster worked on that: a node getting ready again, a drain, a backup or a repair.
+    pub event_work: Option<Range<Duration>>,
     /// What became of the flood beside the workload.
     pub flood: Option<FloodReport>,
     /// How many threads sent the load.
@@ -78,7 +79,7 @@ impl Report {
             driver: load.driver,
             workload: options.workload.clone(),
             event: options.event_for(load.target),
-            ready_after: None,
+            event_work: None,
             flood: None,
             generators: load.generators(),
             bench_cores: 0.0,
@@ -150,16 +151,37 @@ impl Report {
             ("wrong", Some(self.tally.wrong as f64)),
             ("rolled_back", Some(self.tally.rolled_back as f64)),
             ("longest_gap_ms", self.gaps_millis().last().copied()),
-            ("ready_after_s", self.ready_after.map(|time| time.as_secs_f64())),
             ("sync_alone_p99_ms", (sync_alone.count() > 0).then(|| sync_alone.quantile(0.99).millis())),
             ("lateness_p99_ms", Some(self.tally.lateness.quantile(0.99).millis())),
             ("bench_cores", Some(self.bench_cores)),
             ("stolen_cores", Some(self.stolen_cores)),
         ];
         figures.extend(rest.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
+        figures.extend(self.event_figures());
         figures.extend(self.flood.iter().flat_map(FloodReport::figures));
         figures.extend(self.cost());
         figures
+    }
+
+    /// When the event strikes.
+    pub(crate) fn event_time(&self) -> Duration {
+        Duration::from_secs(self.workload.duration.into()) / 3
+    }
+
+    /// How long the cluster worked on the event, and the puts of those seconds, if the load lasted that long.
+    fn event_figures(&self) -> Figures {
+        let Some(Range { start, end }) = self.event_work else { return Figures::new() };
+        let mut figures = vec![("ready_after_s", (end - start).as_secs_f64())];
+        if self.event == Some(Event::Repair) {
+            figures.push(("repaired_after_s", (end - self.event_time()).as_secs_f64()));
+        }
+        let (first, last) = (start.as_secs() as u32, end.as_secs() as u32);
+        if let Some(seconds) = self.tally.puts().filter(|_| last < self.workload.duration) {
+            let mut puts = Latencies::default();
+            seconds.range(first..=last).for_each(|(_, latencies)| puts.add(latencies));
+            figures.push(("event_put_p99_ms", puts.quantile(0.99).millis()));
+        }
+        figures.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
     }
 
     fn answers_per_second(&self, row: &Row) -> f64 {

@@ -12,13 +12,23 @@ use crate::load::Op;
 /// For each kind of request, the latencies of those that were due in each second.
 pub type Series = BTreeMap<Op, BTreeMap<u32, Latencies>>;
 
+/// Requests that are reported apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    /// From a client in its shard's home zone.
+    SameZone,
+    /// From a client elsewhere.
+    CrossZone,
+    /// To a shard whose home node dies and is repaired during the run.
+    Repaired,
+}
+
 /// The outcomes of a run's requests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
-    /// Requests from a client in its shard's home zone.
-    pub same_zone: Series,
-    /// The other requests.
-    pub cross_zone: Series,
+    /// The requests of each class.
+    pub series: BTreeMap<Class, Series>,
     /// How long after it was due each request was started. This is part of its latency.
     pub lateness: Latencies,
     /// The part of each steady sync's latency that came after its get had been answered.
@@ -37,7 +47,7 @@ impl Tally {
     pub(crate) fn record(
         &mut self,
         op: Op,
-        cross_zone: bool,
+        class: Class,
         second: u32,
         lateness: Duration,
         outcome: Result<Duration, Cow<'static, str>>,
@@ -46,8 +56,7 @@ impl Tally {
             *self.miss_reasons.entry(reason.into_owned()).or_default() += 1;
             Latency::Missed
         });
-        let series = if cross_zone { &mut self.cross_zone } else { &mut self.same_zone };
-        series.entry(op).or_default().entry(second).or_default().record(latency, 1);
+        self.series.entry(class).or_default().entry(op).or_default().entry(second).or_default().record(latency, 1);
         self.lateness.record(lateness.into(), 1);
     }
 
@@ -57,7 +66,8 @@ impl Tally {
     }
 
     pub(crate) fn add(&mut self, other: &Self) {
-        for (ours, theirs) in [(&mut self.same_zone, &other.same_zone), (&mut self.cross_zone, &other.cross_zone)] {
+        for (&class, theirs) in &other.series {
+            let ours = self.series.entry(class).or_default();
             for (&op, seconds) in theirs {
                 for (&second, latencies) in seconds {
                     ours.entry(op).or_default().entry(second).or_default().add(latencies);
@@ -76,8 +86,13 @@ impl Tally {
 
     /// One row for each kind of request that was sent, those within a zone first.
     pub fn rows(&self) -> Vec<Row> {
-        let same = self.same_zone.iter().map(|(&op, seconds)| Row::new(op, false, seconds));
-        same.chain(self.cross_zone.iter().map(|(&op, seconds)| Row::new(op, true, seconds))).collect()
+        let rows = |(&class, series)| BTreeMap::iter(series).map(move |(&op, seconds)| Row::new(op, class, seconds));
+        self.series.iter().flat_map(rows).collect()
+    }
+
+    /// The puts from their shards' home zones, by second.
+    pub(crate) fn puts(&self) -> Option<&BTreeMap<u32, Latencies>> {
+        self.series.get(&Class::SameZone)?.get(&Op::Put)
     }
 }
 
@@ -86,8 +101,8 @@ impl Tally {
 pub struct Row {
     /// The kind.
     pub op: Op,
-    /// Whether its clients were outside the shard's home zone.
-    pub cross_zone: bool,
+    /// Which requests of that kind.
+    pub class: Class,
     /// Of all seconds together.
     pub latencies: Latencies,
     /// The highest p99 of any one second, and which second that was.
@@ -95,8 +110,8 @@ pub struct Row {
 }
 
 impl Row {
-    fn new(op: Op, cross_zone: bool, seconds: &BTreeMap<u32, Latencies>) -> Self {
-        let mut row = Self { op, cross_zone, latencies: Latencies::default(), worst_second: (Latency::Micros(0), 0) };
+    fn new(op: Op, class: Class, seconds: &BTreeMap<u32, Latencies>) -> Self {
+        let mut row = Self { op, class, latencies: Latencies::default(), worst_second: (Latency::Micros(0), 0) };
         for (&second, latencies) in seconds {
             row.latencies.add(latencies);
             row.worst_second = row.worst_second.max((latencies.quantile(0.99), second));
@@ -105,6 +120,11 @@ impl Row {
     }
 
     pub(crate) fn name(&self) -> String {
-        format!("{}{}", if self.cross_zone { "cross_zone_" } else { "" }, self.op.name())
+        let prefix = match self.class {
+            Class::SameZone => "",
+            Class::CrossZone => "cross_zone_",
+            Class::Repaired => "repaired_",
+        };
+        format!("{prefix}{}", self.op.name())
     }
 }

@@ -62,11 +62,8 @@ impl Report {
                 "  longest gap in service: {worst:.1} ms in the worst shard, {median:.1} ms in the median one"
             )?;
         }
-        for (name, value) in self.flood.iter().flat_map(|flood| flood.figures()) {
+        for (name, value) in self.flood.iter().flat_map(|flood| flood.figures()).chain(self.event_figures()) {
             writeln!(f, "  {name}: {}", rounded(value))?;
-        }
-        if let Some(time) = self.ready_after {
-            writeln!(f, "  the event was over after {:.2} s", time.as_secs_f64())?;
         }
         Ok(())
     }

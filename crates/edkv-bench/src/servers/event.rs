@@ -1,11 +1,16 @@
 //! The one thing that may befall a node during a run.
 
+use std::ops::Range;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use edkv_cluster::Order;
-use edkv_lab::{Cluster, Node};
+use edkv_cluster::{Duty, Order};
+use edkv_lab::{Cluster, Node, PATIENCE};
 use serde::{Deserialize, Serialize};
+
+/// How often a repair is looked at. More often would be a load of its own.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A fault, or a piece of planned work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -23,6 +28,8 @@ pub enum Event {
     Wipe,
     /// A node is added, and a leading node is drained into it
     Drain,
+    /// A leading node's machine dies, and repair rebuilds its replicas. Needs --nodes-per-zone 2 or more
+    Repair,
     /// The cluster is backed up
     Backup,
 }
@@ -30,11 +37,11 @@ pub enum Event {
 impl Event {
     /// Whether it may erase puts that were acknowledged.
     pub(crate) fn loses_puts(self) -> bool {
-        matches!(self, Event::Kill | Event::Cut | Event::Restart)
+        matches!(self, Event::Kill | Event::Cut | Event::Restart | Event::Repair)
     }
 
-    /// Makes it happen. Unless it is for good, returns how long it took to be over.
-    pub(crate) fn strike(self, cluster: &Cluster) -> anyhow::Result<Option<Duration>> {
+    /// Makes it happen. Unless it is for good, returns from when until when the cluster worked on it.
+    pub(crate) fn strike(self, cluster: &Cluster) -> anyhow::Result<Option<Range<Instant>>> {
         let leader = cluster.home_node(0);
         match self {
             Event::Kill => {
@@ -60,14 +67,15 @@ impl Event {
                 timed(|| start(follower))
             }
             Event::Drain => timed(|| drain(cluster, leader)),
+            Event::Repair => repair(cluster, leader),
             Event::Backup => timed(|| back_up(cluster)),
         }
     }
 }
 
-fn timed(work: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<Option<Duration>> {
+fn timed(work: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<Option<Range<Instant>>> {
     let began = Instant::now();
-    work().map(|()| Some(began.elapsed()))
+    work().map(|()| Some(began..Instant::now()))
 }
 
 fn follower(cluster: &Cluster) -> anyhow::Result<&Node> {
@@ -85,6 +93,22 @@ fn drain(cluster: &Cluster, node: &Node) -> anyhow::Result<()> {
     cluster.add_node(node.zone())?;
     cluster.order(&Order::Drain(node.id().to_owned()))?;
     cluster.wait_ready()
+}
+
+fn repair(cluster: &Cluster, node: &Node) -> anyhow::Result<Option<Range<Instant>>> {
+    node.kill();
+    let deadline = Instant::now() + cluster.options().repair_after.unwrap_or_default() + PATIENCE;
+    let await_success = |check: &dyn Fn() -> anyhow::Result<()>| loop {
+        match check() {
+            Err(_) if Instant::now() < deadline => thread::sleep(LOOK_EVERY),
+            outcome => return outcome.context("the repair did not finish"),
+        }
+    };
+    await_success(&|| {
+        let duty = cluster.current_placement()?.node_named(node.id()).map(|it| it.duty);
+        (duty == Some(Duty::Dead)).then_some(()).context("it has not begun")
+    })?;
+    timed(|| await_success(&|| cluster.check_ready_without(&[node])))
 }
 
 fn back_up(cluster: &Cluster) -> anyhow::Result<()> {

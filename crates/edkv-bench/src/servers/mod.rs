@@ -10,7 +10,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{env, fs};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use edkv_cluster::Timing;
 use edkv_lab::{Cluster, Relay, Rtt, Threads, wait_for};
 
@@ -65,6 +65,9 @@ pub struct Setup {
     /// What befalls one of edkv's nodes a third of the way through
     #[arg(long, value_enum)]
     pub event: Option<Event>,
+    /// With --event repair, how long the node is dead before that begins [default: that of a cluster file]
+    #[arg(long, requires = "event", value_parser = edkv_cluster::parse_duration)]
+    pub repair_after: Option<Duration>,
     /// Keep the nodes' data and logs in a new directory under this one [default: a temporary directory]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
@@ -120,6 +123,13 @@ impl Setup {
             secure: self.secure && target == Target::Edkv,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
         };
+        match (self.event, self.nodes_per_zone) {
+            (Some(Event::Repair), 1) => bail!("repair needs another node in the zone: add --nodes-per-zone 3"),
+            (Some(Event::Repair), _) => options.repair_after = self.repair_after.or(options.repair_after),
+            // These measure a cluster that goes on without the node.
+            (Some(Event::Kill | Event::Cut), 2..) => options.repair_after = None,
+            _ => {}
+        }
         // A fair share is fixed now, of all the cores, though the generators may go on to reserve some.
         options.threads = options.threads_per_node().map_or(options.threads, Threads::Each);
         if options.leader_zones.is_empty() {

@@ -43,6 +43,14 @@ fn a_restart_costs_requests_and_clients_elsewhere_pay_the_round_trip() {
 }
 
 #[test]
+fn a_repair_is_timed_and_the_dead_nodes_shards_are_counted_apart() {
+    let figures =
+        figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --nodes-per-zone 2 --event repair --repair-after 3s")));
+    assert!(figures["edkv.repaired_after_s"] > figures["edkv.ready_after_s"] + 1.0, "{figures:?}");
+    assert!(figures["edkv.repaired_put_per_s"] > 0.0 && figures["edkv.put_per_s"] > 0.0, "{figures:?}");
+}
+
+#[test]
 fn a_flood_is_counted_apart_from_the_client_that_is_timed() {
     let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --flood 5000")));
     assert!((900.0..1100.0).contains(&figures["edkv.put_per_s"]), "{figures:?}");
