@@ -72,6 +72,7 @@ scenarios![
     drain,
     interrupted_moves,
     replace,
+    repair,
     home,
     backup,
     restore,

@@ -1,5 +1,7 @@
 //! Scripts that change the cluster under load: first as an operator would wish, and then with crashes in the middle.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use edkv_cluster::Order;
 use edkv_lab::{Cluster, Node, wait_for, wait_until};
@@ -18,6 +20,11 @@ pub(super) fn with_spares(setup: &mut Setup) {
 pub(super) fn for_drain(setup: &mut Setup) {
     with_spares(setup);
     processes::for_sigterm(setup);
+}
+
+pub(super) fn for_repair(setup: &mut Setup) {
+    with_spares(setup);
+    setup.cluster.repair_after = Some(Duration::from_secs(3));
 }
 
 /// Planned work loses nothing, and no shard is led from another zone even for a moment.
@@ -103,6 +110,37 @@ pub(super) fn replace(stage: &mut Stage) -> Result<()> {
         refused,
     )?;
     stage.heal()
+}
+
+/// The node that leads the registry dies, and nobody gives an order. Once it has been repaired, a minority of the other
+/// zones dies too. It returns, and then crashes while it takes over from a node that is frozen.
+pub(super) fn repair(stage: &mut Stage) -> Result<()> {
+    stage.expect(expect::faults_bite);
+    let (cluster, first) = (stage.cluster, &stage.nodes()[0]);
+    let second = cluster.add_node(first.zone())?;
+    await_order(stage, format!("{} is added", second.id()))?;
+
+    let trapped = stage.cut_off_and_kill(first, stage.lease / 2)?;
+    wait_until("another leader to take a put", || Ok(stage.load.board().has_left_behind(&trapped)))?;
+    cluster.heal();
+    stage.note(format!("{} is dead, and is repaired", first.id()), Stranded::Nobody, || {
+        cluster.wait_repaired(&[first])
+    })?;
+
+    stage.nodes()[1..=stage.minority()].iter().try_for_each(|node| stage.kill(node))?;
+    stage.note("A minority of the other zones dies too".to_owned(), Stranded::Nobody, || {
+        (0..cluster.file().shards).try_for_each(|shard| cluster.wait_for_leader(shard).map(drop))
+    })?;
+    stage.hold("The rebuilt replicas complete each majority".to_owned(), Stranded::Nobody, stage.spell)?;
+    stage.revive()?;
+
+    second.pause();
+    crash_amid_moves(stage, first, "is killed as it takes over from a frozen node", |_| Ok(()))?;
+    stage.note(format!("{} is frozen, and is repaired", second.id()), Stranded::Nobody, || {
+        cluster.wait_repaired(&[second])
+    })?;
+    second.resume();
+    await_order(stage, format!("{} wakes, and is given work again", second.id()))
 }
 
 /// Every shard is given one home, and then another. The leaders die on their way.

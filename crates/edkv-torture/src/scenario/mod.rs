@@ -38,7 +38,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 27] = [
+pub static ALL: [Scenario; 28] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("will", "Nodes are killed, and their executors tell the others", processes::will),
@@ -72,6 +72,8 @@ pub static ALL: [Scenario; 27] = [
         .arranged(changes::with_spares),
     Scenario::new("replace", "A dead node is replaced, and then returns", changes::replace)
         .arranged(changes::with_spares),
+    Scenario::new("repair", "A node dies, and then another freezes, with no operator", changes::repair)
+        .arranged(changes::for_repair),
     Scenario::new("home", "Leaders die as their shards change home", changes::home),
     Scenario::new("backup", "Backups are taken while the tool or a node is killed", salvage::backup),
     Scenario::new("restore", "A recovery from a backup meets a crash and a power cut", salvage::restore),

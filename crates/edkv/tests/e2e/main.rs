@@ -26,6 +26,7 @@ mod python;
 mod readme;
 mod recovery;
 mod redis_tools;
+mod repair;
 mod restarts;
 mod routing;
 mod salvage;

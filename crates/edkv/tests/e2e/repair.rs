@@ -1,0 +1,114 @@
+//! A node that stays silent is replaced with no operator, unless that would do harm.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use edkv_lab::{Cluster, Node, Options, Threads, wait_for};
+
+use crate::support::{Records, Router, small, start, wait_until};
+
+const MIB: u64 = 1 << 20;
+const REPAIR_AFTER: Duration = Duration::from_secs(5);
+
+fn repairing(nodes_per_zone: usize) -> Options {
+    Options { nodes_per_zone, repair_after: Some(REPAIR_AFTER), threads: Threads::Each(1), ..small() }
+}
+
+fn wait_for_status(cluster: &Cluster, words: &str) -> Result<()> {
+    wait_for(&format!("`edkv status` to say {words:?}"), || {
+        let printed = String::from_utf8(cluster.tool(&["status"])?.output()?.stdout)?;
+        ensure!(printed.contains(words), "it says:\n{printed}");
+        Ok(())
+    })
+}
+
+/// Only the registry's leader reports repair.
+fn wait_for_metric(cluster: &Cluster, name: &str, value: f64) -> Result<()> {
+    let total = || cluster.nodes().iter().filter_map(|node| node.metric(name).ok()).sum::<f64>();
+    wait_until(&format!("{name} to be {value}"), || Ok(total() == value))
+}
+
+fn set(cluster: &Cluster, name: &str, value: &str) -> Result<()> {
+    let output = cluster.tool(&["config", "set", name, value, "--timeout", "60s"])?.output()?;
+    ensure!(output.status.success(), "{output:?}");
+    Ok(())
+}
+
+/// Gives repair time to do what it must not. A busy machine can only make that time too short to fail.
+fn check_that_nothing_moves_off(cluster: &Cluster, node: &Node) -> Result<()> {
+    thread::sleep(REPAIR_AFTER * 3 / 2);
+    let (founding, latest) = (cluster.placement(), cluster.current_placement()?);
+    let number = founding.node_named(node.id()).expect("it is a founder").number;
+    let moved = founding.groups_on(number).find(|&group| !latest.group(group).replicas.contains(&number));
+    ensure!(moved.is_none(), "group {moved:?} has left {}", node.id());
+    Ok(())
+}
+
+#[test]
+fn the_node_that_leads_the_registry_is_repaired_and_gets_work_again_on_an_empty_disk() -> Result<()> {
+    let cluster = start(Options { shards: 9, ..repairing(3) })?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..300));
+    let dead = cluster.home_node(cluster.placement().registry_number());
+    router.save(&records)?;
+    dead.kill();
+    cluster.wait_repaired(&[dead])?;
+    wait_for_status(&cluster, &format!("Repair has rebuilt every replica of {}", dead.id()))?;
+    wait_for_metric(&cluster, "edkv_repair_dead_nodes", 1.0)?;
+
+    // The new replicas are as good as the old: with them, every shard survives the loss of a zone.
+    let zone_b = || cluster.nodes().iter().filter(|node| node.zone() == "b");
+    zone_b().for_each(|node| node.kill());
+    router.check(&records)?;
+    zone_b().try_for_each(|node| node.start())?;
+
+    dead.wipe_disk()?;
+    dead.start()?;
+    cluster.wait_ready()?;
+    assert_eq!((dead.status()?.replicas.len(), dead.serving()?.len()), (3, 1));
+    wait_for_metric(&cluster, "edkv_repair_dead_nodes", 0.0)?;
+    router.check(&records)
+}
+
+#[test]
+fn repair_waits_while_it_is_off_or_most_of_a_zone_is_silent() -> Result<()> {
+    let cluster = start(Options { repair_after: None, ..repairing(3) })?;
+    let (dead, absent) = (cluster.node("b0"), cluster.node("b1"));
+    dead.kill();
+    wait_for_status(&cluster, "Repair of b0 waits: repair is switched off")?;
+    absent.kill();
+    wait_for_status(&cluster, "Repair of b1 waits: repair is switched off")?;
+    set(&cluster, "repair_after", "5s")?;
+    wait_for_status(&cluster, "Repair of b0 waits: so much of zone b")?;
+    wait_for_metric(&cluster, "edkv_repair_blocked_nodes", 2.0)?;
+    check_that_nothing_moves_off(&cluster, dead)?;
+
+    absent.start()?;
+    cluster.wait_repaired(&[dead])
+}
+
+#[test]
+fn repair_waits_for_room_in_memory_and_on_disk() -> Result<()> {
+    let cluster = start(Options { shards: 2, max_memory: Some(128 * MIB), ..repairing(2) })?;
+    let (mut router, records) = (Router::new(&cluster), Records { numbers: 0..1100, ..Records::large(0) });
+    // Two shards of 34 MiB fill more than four fifths of the keys' share.
+    // The dead node does not hold the registry, which would fit anywhere.
+    let dead = cluster.replicas(1).find(|node| cluster.replicas(0).all(|other| other.id() != node.id()));
+    let dead = dead.expect("each zone has a node for each shard");
+    let heir = cluster.replicas(0).find(|node| node.zone() == dead.zone()).expect("every zone has shard 0");
+    router.save(&records)?;
+    dead.kill();
+    let no_room = format!("Repair of {} waits: no node of zone {} has room", dead.id(), dead.zone());
+    wait_for_status(&cluster, &no_room)?;
+    check_that_nothing_moves_off(&cluster, dead)?;
+
+    heir.set_disk_size(140 * MIB, 0)?;
+    wait_until("the disk to be measured", || Ok(heir.status()?.disk.total_bytes == 140 * MIB))?;
+    set(&cluster, "max_memory", "1GiB")?;
+    check_that_nothing_moves_off(&cluster, dead)?;
+    wait_for_status(&cluster, &no_room)?;
+
+    heir.set_disk_size(1 << 40, 0)?;
+    cluster.wait_repaired(&[dead])?;
+    router.check(&records)
+}
