@@ -230,3 +230,39 @@ tests:
         exp_alerts:
           - exp_labels: { job: edkv, instance: a0, severity: ticket }
             exp_annotations: { summary: "a0 will soon refuse writes for want of memory" }
+
+  - name: a repair that waits for a moment is not reported, and the registry may change its leader meanwhile
+    interval: 1m
+    input_series:
+      - { series: 'edkv_repair_blocked_nodes{job="edkv", instance="a0"}', values: 0 1 1 0 0 2x2 0x12 }
+      - { series: 'edkv_repair_blocked_nodes{job="edkv", instance="b0"}', values: 0x7 2x12 }
+    alert_rule_test:
+      - { alertname: EdkvRepairBlocked, eval_time: 9m }
+      - alertname: EdkvRepairBlocked
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { job: edkv, severity: page }
+            exp_annotations: { summary: "Repair cannot rebuild the replicas of 2 silent nodes" }
+
+  - name: a node that has been repaired pages nobody, until a second is down
+    interval: 1m
+    input_series:
+      - { series: 'up{job="edkv", instance="a0"}', values: 1 0x20 }
+      - { series: 'up{job="edkv", instance="a1"}', values: 1x14 0x6 }
+      - { series: 'edkv_repair_dead_nodes{job="edkv", instance="b0"}', values: 0 0 1x19 }
+      - { series: 'edkv_repair_replicas_left{job="edkv", instance="b0"}', values: 0 4 0x19 }
+    alert_rule_test:
+      - { alertname: EdkvNodeDown, eval_time: 14m }
+      - { alertname: EdkvNodeRepaired, eval_time: 11m }
+      - alertname: EdkvNodeRepaired
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: edkv, severity: ticket }
+            exp_annotations: { summary: "Repair has taken 1 nodes for dead, and their zones carry on without them" }
+      - alertname: EdkvNodeDown
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: page }
+            exp_annotations: { summary: "a0 does not answer" }
+          - exp_labels: { job: edkv, instance: a1, severity: page }
+            exp_annotations: { summary: "a1 does not answer" }

@@ -17,11 +17,23 @@ groups:
           summary: "Nobody serves shard {{ $labels.shard }}"
 
       - alert: EdkvNodeDown
-        expr: up{job=~"edkv.*"} == 0
+        # Quiet once repair has rebuilt every node that is down.
+        expr: >
+          up{job=~"edkv.*"} == 0 unless on (job) (
+            max by (job) (edkv_repair_dead_nodes) >= count by (job) (up == 0)
+            and max by (job) (edkv_repair_replicas_left) == 0
+          )
         for: 2m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+
+      - alert: EdkvRepairBlocked
+        expr: max by (job) (edkv_repair_blocked_nodes) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Repair cannot rebuild the replicas of {{ $value }} silent nodes"
 
       - alert: EdkvDiskFull
         expr: avg_over_time(edkv_disk_full[2m]) > 0.5
@@ -59,6 +71,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The wall clock of {{ $labels.instance }} differs from the other replicas' by {{ $value }} s"
+
+      - alert: EdkvNodeRepaired
+        expr: max by (job) (edkv_repair_dead_nodes) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Repair has taken {{ $value }} nodes for dead, and their zones carry on without them"
 
       - alert: EdkvNodeNotReady
         expr: edkv_ready == 0
