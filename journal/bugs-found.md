@@ -727,3 +727,17 @@ A snapshot in the log may have no end, so the replay kept the old keys until it 
 keys and reads the new ones again. A log that holds such a snapshot is read at most twice.
 
 Found by the same reader. Held by `a_start_does_not_hold_a_snapshot_beside_the_keys_that_it_replaced`.
+
+## Bootstrap: during a move, an empty node joined on the word of two members of five
+
+A node that had been added, and that a shard was now leaving, did not count as an established member, and nor did the node that the shard was moving to. So the majority that an empty node
+needs was taken of three, and not of four. The count is now never less than a shard's other replicas.
+
+Found by `edkv-sim cluster`, in one seed of 12,000. Held by its rule `identity` only.
+
+## Recovery: an old disk brought back a fence that had been cancelled
+
+The copy was taken during a recovery that failed and lifted its fences. Put back later, it kept its replica out of an election that needed every member, until an operator cancelled again. A
+replica whose disk is known to have lost data now drops its fence, as a wiped one does. If the machine has also rebooted, it cannot tell, and `edkv status` says to cancel.
+
+Found by `edkv-sim cluster`, in one seed of 12,000. Held by its rule `progress` only.

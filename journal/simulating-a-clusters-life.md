@@ -46,11 +46,15 @@ recoveries first, in 50 seeds of 800. That rule is held by two tests of a single
 
 ## What it found
 
-Two bugs in the new recovery, both of progress and not of safety, and `salvage` found two more. All are in [bugs found](bugs-found.md#recovery-a-replica-lifted-its-own-fence-too-early). It found none in `init`.
+Two bugs in the new recovery, both of progress and not of safety, and `salvage` found two more. All are in [bugs found](bugs-found.md#recovery-a-replica-lifted-its-own-fence-too-early).
 
 A sweep of 10,000 seeds then failed in four, and each was the simulator's own fault. It dropped a volume that it should have mounted again. It let a wiped disk's witness
 show the same loss a second time without counting that. Its gossip did not pass over dead neighbours, as a node's does. And it held a longer log against a plan, though that log had never
 had its voters, and so had no put in it. Mending these shifts every seed, so the four cannot be replayed against the mended simulator.
+
+The next sweep, of 12,000, failed in three. Two were the product's: an empty node joined on too few members' word during a move, and an old disk brought back a cancelled fence. In the third,
+an init had created two nodes twice, on their volumes and on the directories that stood in for those, which the rule on witnesses calls two losses and the simulator had not counted. All three
+seeds pass now. No sweep of that length has been run since.
 
 Porting `salvage` to the fence made it blunter at first: `fate-from-any-replica`, once caught at seed 304, survived 2,000 seeds, because few replicas were left unfenced for long. Its
 operator now often cuts those off, and it is caught at seed 17.

@@ -120,5 +120,7 @@ fn count_other_established(placement: &Placement, me: &str) -> usize {
         .flat_map(|(_, placed)| placed.replicas.iter().copied().filter(|number| !placed.joining.contains(number)));
     let settled: BTreeSet<u32> = settled.collect();
     let others = placement.nodes.iter().filter(|node| node.id != me);
-    others.filter(|node| node.number < placement.initial_nodes || settled.contains(&node.number)).count()
+    let known = others.filter(|node| node.number < placement.initial_nodes || settled.contains(&node.number)).count();
+    // A node that a shard is leaving is not among those, but every shard has its voters somewhere.
+    known.max(placement.copies() - 1)
 }

@@ -211,6 +211,7 @@ impl Shard {
             replay.take_all(log, start.shard)?;
         }
         let boot = Boot { seed: rng.u64(..), ..start.boot };
+        let is_new_loss = boot.loss.is_some() && boot.loss != replay.stored.hard.and_then(|hard| hard.loss);
         let now = now();
         let mut shard = Self {
             number: start.shard,
@@ -245,6 +246,10 @@ impl Shard {
             disk_limits: DiskLimits::default(),
             rng,
         };
+        // An old copy of a disk may bring back a fence that was lifted long ago. A wiped disk would have none either.
+        if is_new_loss && shard.is_fenced() {
+            shard.store_fence(Fence { history: None, ..shard.fence });
+        }
         shard.level_keys(Work::UNLIMITED);
         Ok(shard)
     }

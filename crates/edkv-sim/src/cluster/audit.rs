@@ -132,9 +132,14 @@ impl Cluster {
         self.tally.count(if restored.is_empty() { Count::Inits } else { Count::Restores });
         self.give_up_the_cluster();
         // A disk that was lost before the first seal may have had its replicas already.
-        let is_lost = |machine: &Machine| machine.unmounted.is_some() || machine.disks.data.files().is_empty();
+        let is_lost = |machine: &mut Machine| {
+            std::mem::take(&mut machine.was_created_twice)
+                || machine.unmounted.is_some()
+                || machine.disks.data.files().is_empty()
+        };
         let founders = self.machines.iter_mut().filter(|machine| placement.node_named(&machine.name).is_some());
-        let losses = founders.filter(|it| is_lost(it)).map(|machine| machine.loss = Some(Loss::Evident)).count();
+        let losses =
+            founders.filter_map(|machine| is_lost(machine).then(|| machine.loss = Some(Loss::Evident))).count();
         self.audit = Some(Audit {
             id,
             may_need_operator: losses > 1 || self.file.replicas == 1,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ed_raft::Time;
 use edkv_core::rebalance::Host;
+use edkv_core::replica::Shard;
 use edkv_log::MemDisk;
 use fastrand::Rng;
 
@@ -196,7 +197,9 @@ impl Cluster {
         for id in 0..self.machines.len() {
             let until = self.end_of_fault();
             let machine = self.kill(id);
-            machine.old_disks.extend(machine.disks.placement().map(|it| (it.cluster_id, machine.disks.data.copy())));
+            machine
+                .old_disks
+                .extend(machine.disks.placement().map(|it| (it.cluster_id, machine.disks.data.copy(), false)));
             if id < self.file.nodes.len() {
                 self.wipe(id);
             } else {
@@ -224,6 +227,10 @@ impl Cluster {
         let Some((data, _)) = self.machines[id].unmounted.take() else { return };
         self.trace(format_args!("{} gets its volume back", self.machines[id].name));
         if self.machines[id].disks.placement().is_none() {
+            if !edkv_log::is_blank(&self.machines[id].disks.data).expect("reads do not fail") {
+                self.machines[id].was_created_twice = true;
+                self.note_loss(id, Loss::Evident);
+            }
             self.kill(id).disks.data = data;
         } else if self.node(id).is_some() {
             self.swap_beside_the_witness(id, data);
@@ -238,9 +245,11 @@ impl Cluster {
 
     fn keep_a_copy(&mut self) {
         let id = self.any_machine();
-        if let Some(cluster) = self.node(id).map(|node| node.cluster_id) {
+        if let Some(node) = self.node(id) {
+            let has_promised = |shard: &Shard| shard.status(node.now(), |_| None).promised > 0;
+            let (cluster, has_fence) = (node.cluster_id, node.shards.borrow().values().any(has_promised));
             let machine = &mut self.machines[id];
-            machine.old_disks.push((cluster, machine.disks.data.copy()));
+            machine.old_disks.push((cluster, machine.disks.data.copy(), has_fence));
         }
     }
 
@@ -250,7 +259,7 @@ impl Cluster {
         if !is_only_loss && self.faults.iter().all(|&(fault, _)| fault != Fault::Disaster) {
             return;
         }
-        let (cluster, data) = self.machines[id].old_disks.remove(self.rng.u32(..copies) as usize);
+        let (cluster, data, has_fence) = self.machines[id].old_disks.remove(self.rng.u32(..copies) as usize);
         let is_ours = self.audit.as_ref().is_some_and(|audit| audit.id == cluster);
         let is_hidden = is_ours && is_only_loss && self.file.replicas > 1 && self.rng.bool();
         if is_ours && running != cluster && !is_hidden {
@@ -261,6 +270,8 @@ impl Cluster {
         if is_hidden {
             self.swap_disk(id, data, Loss::Hidden);
             self.machines[id].disks.tmpfs.take();
+            // The node cannot tell this from a reboot, so it must keep a promise that it finds until that is cancelled.
+            self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= has_fence);
         } else {
             self.swap_beside_the_witness(id, data);
         }

@@ -36,8 +36,10 @@ pub(super) struct Machine {
     pub(super) loss: Option<Loss>,
     /// Its real data directory while an empty one stands in, and when it will be mounted again.
     pub(super) unmounted: Option<(MemDisk, Time)>,
-    /// Copies of its data directory from earlier, in this cluster or another.
-    pub(super) old_disks: Vec<(ClusterId, MemDisk)>,
+    /// Whether an init has written to the directory that stood in, whose witness then shows a loss in the real one.
+    pub(super) was_created_twice: bool,
+    /// Copies of its data directory from earlier, in this cluster or another, and whether each may hold a fence.
+    pub(super) old_disks: Vec<(ClusterId, MemDisk, bool)>,
 }
 
 #[derive(Default)]
