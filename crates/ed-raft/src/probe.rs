@@ -5,7 +5,9 @@
 //! and acknowledges. The probe *passes* if a quorum has done so in time. One test thus covers disks, links and threads.
 //!
 //! A follower probes when its leader is [stalled](crate::leader), and while it is on *probation*: after it has lost the
-//! lead with entries that it could not commit. Until it passes, it is handed no term. No promise rests on any of this.
+//! lead with entries that it could not commit. Until it passes, it is handed no term. One that has resigned must do
+//! clearly better than the stall that it resigned for, or it would get the lead back, and lose another tail. No promise
+//! rests on any of this.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +16,9 @@ use crate::local::Local;
 use crate::{Body, Header, NodeId, Phase, Standing, Time};
 
 /// The pause between probes doubles with each that fails, so many times at most. Probes load a link that is narrow.
-const MAX_BACKOFF: u32 = 3;
+const MAX_BACKOFF: u32 = 2;
+/// A replica that has resigned must pass so many probes in a row. One can get through a faulty link by luck.
+const PASSES_AFTER_RESIGNING: u32 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Prober {
@@ -26,8 +30,19 @@ pub(crate) struct Prober {
     failures: u32,
     next_at: Time,
     pub(crate) probation: Option<Probation>,
+    /// Set if the probation began with a resignation.
+    recovery: Option<Recovery>,
     /// It has passed no probe for a leader that is stalled, so it leaves any election to the others until then.
     yields_until: Time,
+}
+
+/// How far a replica that has resigned has got in showing that its fault is over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Recovery {
+    /// How soon its probes must be acknowledged.
+    limit: Duration,
+    /// How many in a row have passed.
+    passes: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +57,12 @@ pub(crate) enum Probation {
 impl Local {
     pub(crate) fn begin_probation(&mut self, probation: Probation) {
         self.prober = Prober { probation: Some(probation), ..Prober::default() };
+    }
+
+    /// For a leader that has resigned. Its probes must pass within `limit`.
+    pub(crate) fn begin_recovery(&mut self, now: Time, limit: Duration) {
+        self.begin_probation(Probation::StandsBack(now));
+        self.prober.recovery = Some(Recovery { limit, passes: 0 });
     }
 
     /// Whether it should leave campaigning to the others for now.
@@ -71,6 +92,9 @@ impl Local {
         if now < next_at || self.retiring || !self.log.roster().is_voter(self.id) {
             return;
         }
+        if let Some(recovery) = self.prober.recovery.as_mut().filter(|_| failures > 0) {
+            recovery.passes = 0;
+        }
         let failures = if now - next_at > self.config.longest_lapse() { 0 } else { failures };
         let pause = self.config.probe_limit() * (1 << failures.min(MAX_BACKOFF));
         // Groups that share a clock then probe together, and so share the padding.
@@ -82,14 +106,19 @@ impl Local {
     }
 
     pub(crate) fn on_probe_ack(&mut self, now: Time, sender: Header, began: Time) {
-        if began != self.prober.began || now - began > self.config.probe_limit() {
+        let limit = self.prober.recovery.map_or(self.config.probe_limit(), |recovery| recovery.limit);
+        if began != self.prober.began || now - began > limit {
             return;
         }
         self.prober.acknowledged.extend([(self.id, self.standing()), (sender.from, sender.standing)]);
         let word = |id| self.prober.acknowledged.get(&id).map(|&standing| (standing, ()));
         if self.log.roster().agreed(word).is_some() {
             let next_at = began + self.config.probe_limit() * 2;
-            self.prober = Prober { passed: Some((now, now - began)), next_at, ..Prober::default() };
+            let recovery = self.prober.recovery.map(|it| Recovery { passes: it.passes + 1, ..it });
+            let recovery = recovery.filter(|it| it.passes < PASSES_AFTER_RESIGNING);
+            let probation = recovery.map(|_| Probation::MayCampaign);
+            self.prober =
+                Prober { passed: Some((now, now - began)), next_at, probation, recovery, ..Prober::default() };
         }
     }
 }

@@ -114,8 +114,9 @@ impl Role {
             Self::Leader(leader) => {
                 local.store_lease(now, local.config.lease);
                 if leader.review_stall(local, now) {
+                    let limit = leader.recovery_limit(local);
                     self.abdicate(local, now);
-                    local.begin_probation(Probation::StandsBack(now));
+                    local.begin_recovery(now, limit);
                 }
             }
             _ if now >= local.campaign_at && (local.waits_for_disk() || now < local.interregnum.waits_until) => {

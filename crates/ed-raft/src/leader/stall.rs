@@ -24,6 +24,8 @@ const LEASES_BEFORE_ASKING: u32 = 3;
 const LEASES_OF_ASKING: u32 = 5;
 /// A fault that all share may end a moment earlier for a follower, so its probe must have passed this long ago.
 const LEASES_SINCE_THE_PROBE: u32 = 2;
+/// However quick a follower's probe was, a leader is stalled only if it sends less than so many probes in five leases.
+const MOST_PROBES: u32 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Stall {
@@ -152,8 +154,17 @@ impl Leader {
         if local.retiring {
             return config.trickle_bytes();
         }
-        let quickest = self.followers.values().filter_map(|progress| Some(progress.reported?.passing?.1)).min();
-        let probes = config.probe_limit().as_nanos() / quickest.unwrap_or_default().as_nanos().max(1);
-        config.probe_bytes().max(1) * probes.clamp(1, 4) as u64
+        let probes = config.probe_limit().as_nanos() / self.quickest_probe().as_nanos().max(1);
+        config.probe_bytes().max(1) * probes.clamp(1, MOST_PROBES.into()) as u64
+    }
+
+    /// How soon its own probes must pass if it resigns now. A link that is so fast carries [enough](Self::enough_bytes).
+    pub(crate) fn recovery_limit(&self, local: &Local) -> Duration {
+        let limit = local.config.probe_limit();
+        (self.quickest_probe() * 2).clamp(limit / MOST_PROBES, limit)
+    }
+
+    fn quickest_probe(&self) -> Duration {
+        self.followers.values().filter_map(|progress| Some(progress.reported?.passing?.1)).min().unwrap_or_default()
     }
 }
