@@ -741,3 +741,18 @@ The copy was taken during a recovery that failed and lifted its fences. Put back
 replica whose disk is known to have lost data now drops its fence, as a wiped one does. If the machine has also rebooted, it cannot tell, and `edkv status` says to cancel.
 
 Found by `edkv-sim cluster`, in one seed of 12,000. Held by its rule `progress` only.
+
+## Raft: the lead flapped on a link of about 700 kB/s
+
+A leader was stalled below 1 MiB a second, but a probe passed at half of that. So a home on a link between the two resigned, passed a probe, got the
+lead back and resigned again: seven changes in 20 s, with a tail lost at each resignation. A link that dropped writes over 100 kB flapped too, when one probe got through.
+Now a replica that resigned must pass three probes in a row, each at a speed that would have been no stall. Failed probes are at most 20 leases apart, not 40, so the longest wait to go home has not grown.
+
+Found by a reader who had not written the code, by trying rates between the two limits. Held by the scripts `a_leader_that_resigned_must_pass_its_probes_quickly` and `a_leader_that_resigned_must_pass_three_probes_in_a_row`.
+
+## Node: a large put waited behind the heavy commands of another shard
+
+A put of 1 MB is a heavy command, and the node had one queue for turns. Behind 100 `HGETALL`s on another shard, the put waited for over 4 s. Now each shard has a queue, and only its first
+command waits for the node's turn: the same put waited 0.3 s, on a busy machine.
+
+Found by a reader who had not written the code. Held by `a_heavy_command_overtakes_the_crowd_of_another_shard`.

@@ -162,7 +162,7 @@ impl<'a> Connection<'a> {
             self.queued = None;
             return None;
         }
-        let queued = self.queued.get_or_insert_with(|| Box::pin(self.pacer.turn()));
+        let queued = self.queued.get_or_insert_with(|| Box::pin(self.pacer.turn(self.session.last_shard())));
         let Poll::Ready(turn) = queued.as_mut().poll(cx) else { return None };
         self.queued = None;
         Some(turn)

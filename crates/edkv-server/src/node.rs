@@ -104,7 +104,7 @@ impl Node {
             detector: Detector::default(),
             outsiders: Outsiders::default(),
             metrics: Metrics::default(),
-            pacer: Pacer::default(),
+            pacer: Pacer::new(placement.shards.len() as u32),
             memory: Arc::new(Memory::new(options.allocator, placement.settings.max_memory)),
             stopping: AtomicBool::new(false),
             removed: Notify::new(),

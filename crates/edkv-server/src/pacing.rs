@@ -2,8 +2,8 @@
 //!
 //! The store bounds one command, but a crowd of connections can send any number that are just within the bound. So a
 //! command first runs with [`Work::LIGHT`](edkv_store::Work::LIGHT). If that is too little, it is undone, and runs again
-//! when its connection has the node's one [`Turn`]. Heavy commands thus run one at a time, in order of arrival, for at most
-//! half of the time.
+//! when its connection has the node's one [`Turn`]. Heavy commands thus run one at a time, for at most half of the time.
+//! Shards take turns, so the heavy command of one shard, such as a large put, does not wait for the crowd on another.
 
 use std::time::Duration;
 
@@ -13,28 +13,33 @@ use tokio::time::{Instant, sleep_until};
 /// Shorter pauses are added up, because a timer cannot keep them.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 
-/// The queue for turns. It holds the time at which the pause after the last turn ends.
-pub(crate) struct Pacer(Mutex<Instant>);
+/// The queues for turns.
+pub(crate) struct Pacer {
+    /// Only the first in each of these waits in the node's queue.
+    shards: Vec<Mutex<()>>,
+    /// It holds the time at which the pause after the last turn ends.
+    node: Mutex<Instant>,
+}
 
 /// Leave to run one heavy command. Dropping it begins a pause as long as the turn was.
 pub(crate) struct Turn<'a> {
     pause_ends: MutexGuard<'a, Instant>,
     began: Instant,
-}
-
-impl Default for Pacer {
-    fn default() -> Self {
-        Self(Mutex::new(Instant::now()))
-    }
+    _shard: MutexGuard<'a, ()>,
 }
 
 impl Pacer {
-    pub(crate) async fn turn(&self) -> Turn<'_> {
-        let pause_ends = self.0.lock().await;
+    pub(crate) fn new(shards: u32) -> Self {
+        Self { shards: (0..shards).map(|_| Mutex::default()).collect(), node: Mutex::new(Instant::now()) }
+    }
+
+    pub(crate) async fn turn(&self, shard: u32) -> Turn<'_> {
+        let _shard = self.shards[shard as usize].lock().await;
+        let pause_ends = self.node.lock().await;
         if *pause_ends > Instant::now() + SHORTEST_PAUSE {
             sleep_until(*pause_ends).await;
         }
-        Turn { pause_ends, began: Instant::now() }
+        Turn { pause_ends, began: Instant::now(), _shard }
     }
 }
 
@@ -51,12 +56,12 @@ mod tests {
     #[tokio::test]
     async fn turns_take_at_most_half_of_the_time_however_short_they_are() {
         for length in [Duration::from_micros(200), Duration::from_millis(5)] {
-            let (pacer, began) = (Pacer::default(), Instant::now());
+            let (pacer, began) = (Pacer::new(1), Instant::now());
             for _ in 0..40 {
-                let _turn = pacer.turn().await;
+                let _turn = pacer.turn(0).await;
                 std::thread::sleep(length);
             }
-            drop(pacer.turn().await);
+            drop(pacer.turn(0).await);
             assert!(began.elapsed() + SHORTEST_PAUSE >= 80 * length);
         }
     }

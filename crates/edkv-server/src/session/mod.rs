@@ -27,8 +27,8 @@ use ed_raft::Time;
 use edkv_core::flow::WriteRate;
 use edkv_core::replica::Now;
 use edkv_store::{TooMuchWork, Work};
-use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Limits, RequestParser, Writer};
+use edkv_wire::{ErrorReply, slot};
 use smallvec::SmallVec;
 
 pub(crate) use self::access::Login;
@@ -78,6 +78,8 @@ pub(crate) struct Session<'a> {
     needs_turn: bool,
     /// The command that is running has one.
     has_turn: bool,
+    /// The shard of the latest command that had one. A heavy command waits in that shard's queue.
+    last_shard: u32,
     transaction: Transaction,
     listing: Option<Box<Listing>>,
     /// The keys that `ED.BACKUP` is reading.
@@ -129,6 +131,7 @@ impl<'a> Session<'a> {
             is_yielding: false,
             needs_turn: false,
             has_turn: false,
+            last_shard: 0,
             transaction: Transaction::default(),
             listing: None,
             backup: None,
@@ -179,7 +182,10 @@ impl<'a> Session<'a> {
                     }
                     match self.require_turn(request.args.len() > MOST_LIGHT_ARGS) {
                         Ok(()) => self.dispatch(&request.args.iter().collect::<SmallVec<[_; 8]>>()),
-                        Err(_) => self.is_held = true,
+                        Err(_) => {
+                            self.last_shard = self.shard_of(slot(request.args.iter().nth(1).unwrap_or_default()));
+                            self.is_held = true;
+                        }
                     }
                     self.has_turn = false;
                     consumed += if self.is_held { 0 } else { request.wire.len() };
@@ -201,6 +207,10 @@ impl<'a> Session<'a> {
     /// Whether it can run nothing until it has a [turn](crate::pacing).
     pub(crate) fn needs_turn(&self) -> bool {
         self.needs_turn && !self.is_backed_up()
+    }
+
+    pub(crate) fn last_shard(&self) -> u32 {
+        self.last_shard
     }
 
     /// The work that the command which is running may do.

@@ -46,6 +46,7 @@ impl Session<'_> {
         visit: impl FnOnce(&mut Shard, Now, &mut Writer) -> Result<T, Refusal>,
     ) -> Result<T, Stop> {
         let (number, now) = (self.shard_of(slot), self.now);
+        self.last_shard = number;
         let earlier = self.batch.refused.iter().find(|(shard, _)| *shard == number).map(|&(_, refusal)| refusal);
         if let Some(refusal) = earlier.filter(|_| writes) {
             return Err(self.explain(slot, refusal).into());

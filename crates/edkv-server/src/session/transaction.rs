@@ -162,7 +162,8 @@ impl Session<'_> {
         };
         // As in Redis, a client hears at once that it has the wrong node. Other refusals may be over by `EXEC`.
         if let Some(slot) = slot {
-            let serving = self.node.with_shard(self.shard_of(slot), |shard| shard.serving(self.now));
+            self.last_shard = self.shard_of(slot);
+            let serving = self.node.with_shard(self.last_shard, |shard| shard.serving(self.now));
             match serving {
                 None => return Err(self.explain(slot, Refusal::NotLeader(None)).into()),
                 Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => return Err(self.explain(slot, refusal).into()),

@@ -130,3 +130,28 @@ fn a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each() -> Resul
     assert_eq!(client.call(&["GET", &counter])?, bulk(&CROWD.to_string()), "each runs exactly once");
     Ok(())
 }
+
+#[test]
+fn a_heavy_command_overtakes_the_crowd_of_another_shard() -> Result<()> {
+    const CROWD: usize = 100;
+    let cluster = start(Options { threads: Threads::Each(1), ..led_by_a0() })?;
+    let (node, counter) = (cluster.node("a0"), key("counter"));
+    let (crowded, quiet) = (key("hash"), key_for_shard(1, 6));
+    let mut client = node.connect()?;
+    for hash in [&crowded, &quiet] {
+        client.call(&["HSET", hash, &"a".repeat(60_000), "1"])?;
+    }
+    let mut crowd = (0..CROWD).map(|_| node.connect()).collect::<Result<Vec<_>>>()?;
+    crowd.iter_mut().try_for_each(|member| member.call(&["PING"]).map(drop))?;
+
+    node.pause();
+    let scan = |hash| format!("HSCAN {hash} 0 MATCH *{}b\r\n", "a".repeat(50));
+    let heavy = format!("MULTI\r\n{}INCR {counter}\r\nEXEC\r\n", scan(&crowded));
+    crowd.iter_mut().try_for_each(|member| member.send_raw(heavy.as_bytes()))?;
+    client.send_raw(format!("{}INCRBY {counter} 0\r\n", scan(&quiet)).as_bytes())?;
+    node.resume();
+    client.receive()?;
+    let ran_first: usize = client.receive()?.as_int().context("the put was refused")?;
+    assert!(ran_first < CROWD / 2, "the scan waited for {ran_first} heavy commands of another shard");
+    Ok(())
+}
