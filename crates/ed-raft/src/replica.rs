@@ -331,8 +331,13 @@ impl Replica {
     pub fn image(&self) -> Stored {
         let Local { disk, hard, log, .. } = &self.local;
         assert!(log.is_applied() && !disk.is_behind(hard, log), "the host has not collected everything");
-        let entries = log.batch(log.commit(), log.last().index, u64::MAX);
-        Stored { hard: Some(*hard), ledger: log.ledger().clone(), entries, commit: log.commit() }
+        Stored { hard: Some(*hard), ledger: log.ledger().clone(), entries: self.uncommitted(), commit: log.commit() }
+    }
+
+    /// The entries that it does not know to be committed.
+    pub fn uncommitted(&self) -> Vec<crate::Entry> {
+        let log = &self.local.log;
+        log.batch(log.commit(), log.last().index, u64::MAX)
     }
 
     /// A follower that can only catch up from a snapshot, and is not being sent one.

@@ -304,6 +304,8 @@ impl Node {
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
             registry: self.with_shard(self.registry_number(), describe),
+            placement_version: placement.version,
+            unconfirmed_version: edkv_core::rebalance::unconfirmed_version(self),
             copies: placement.copies(),
             replicas: self.each_shard(describe).collect(),
         }

@@ -98,6 +98,11 @@ pub(crate) fn keys(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     decode::<Change>(bytes).map(|(change, _)| change.key)
 }
 
+/// The strings that an effect stores.
+pub fn strings_in(effect: &[u8]) -> impl Iterator<Item = &[u8]> {
+    decode::<Change>(effect).filter(|(change, _)| change.kind == Kind::String).map(|(change, _)| change.body)
+}
+
 /// The records of a snapshot's chunk, each with its key. Any of them, joined in order, make a chunk again.
 pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>, Malformed> {
     validate(chunk)?;

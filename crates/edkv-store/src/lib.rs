@@ -42,7 +42,7 @@ mod watch;
 mod work;
 
 pub use commands::{COMMANDS, Spec, fits_arity, lookup};
-pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, split_chunk, validate};
+pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, split_chunk, strings_in, validate};
 pub use garbage::Garbage;
 pub use prefetch::{PREFETCH_KEYS, Prefetch};
 pub use scan::{CURSOR_BITS, Scan};

@@ -43,6 +43,10 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// Its replica of the registry, which keeps the placement, if it has one.
     pub registry: Option<ReplicaStatus>,
+    /// The version of the latest durable placement that it has heard of.
+    pub placement_version: u64,
+    /// That of a placement which its replica of the registry holds, and does not know to be durable.
+    pub unconfirmed_version: Option<u64>,
     /// How many replicas the cluster keeps of each shard.
     pub copies: usize,
     /// What is wrong with the node as a whole, and what an operator can do about it.

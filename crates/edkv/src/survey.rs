@@ -128,11 +128,9 @@ impl Survey {
 
     /// Whether the registry holds a change that is not known to be durable, and is not about to be.
     pub(crate) fn has_pending_order(&self) -> bool {
-        let furthest = |index: fn(&ReplicaStatus) -> u64| self.replicas(self.shards).map(|it| index(it.state)).max();
-        match self.leader(self.shards) {
-            Some(leader) => leader.state.window_age_ms > PENDING_AFTER_MS,
-            None => furthest(|it| it.last_index) > furthest(|it| it.commit_index),
-        }
+        let statuses = || self.nodes.iter().filter_map(|node| node.status.as_ref());
+        statuses().filter_map(|it| it.unconfirmed_version).max() > statuses().map(|it| it.placement_version).max()
+            && self.leader(self.shards).is_none_or(|leader| leader.state.window_age_ms > PENDING_AFTER_MS)
     }
 
     /// What a replica says is wrong, unless it has not seen that disks are lost, and would say to start running nodes.

@@ -25,7 +25,7 @@ pub use self::availability::Availability;
 pub use self::detector::Detector;
 pub use self::leaders::{Leaders, Reign};
 pub use self::news::{Briefing, News, neighbours};
-pub use self::registry::{Outcome, Planning, take_order};
+pub use self::registry::{Outcome, Planning, take_order, unconfirmed_version};
 pub use self::repair_status::repair_status;
 pub use self::replicas::{concerns, groups_to_start, start_replica, tend_replicas};
 use crate::replica::{Now, Shard};

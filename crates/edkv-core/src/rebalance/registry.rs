@@ -4,7 +4,7 @@
 //! Its leader takes operators' orders, runs the planner, and tells the gossip of each version once that is durable.
 //! Nothing else reads it. While it is down the placement stands still, and nothing worse happens.
 
-use ed_raft::Refusal;
+use ed_raft::{Payload, Refusal};
 use edkv_cluster::{BadOrder, Duty, Health, Order, Placement};
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
@@ -44,6 +44,15 @@ pub fn take_order(host: &impl Host, order: &Order) -> Result<Outcome, Refusal> {
             Outcome::InForce(version)
         }
         Err(why) => Outcome::Refused(why),
+    })
+}
+
+/// The version of the last placement that this node's replica holds and does not know to be durable.
+pub fn unconfirmed_version(host: &impl Host) -> Option<u64> {
+    let entries = visit(host, |registry| Ok(registry.replica().uncommitted())).ok()?;
+    entries.iter().rev().find_map(|entry| {
+        let Payload::Data(effect) = &entry.payload else { return None };
+        Some(postcard::from_bytes::<Placement>(edkv_store::strings_in(effect).next()?).ok()?.version)
     })
 }
 
