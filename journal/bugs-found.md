@@ -395,6 +395,7 @@ A follower counts as caught up once it has the entries in memory. With a hung di
 stopped the shard. No answer was wrong. Now a node is not ready while a write has waited ten leases for its disk, and `edkv status` says so.
 
 Found by reading. Held by `a_follower_whose_flush_hangs_is_not_ready_and_says_why`.
+
 ## Recovery: during a move, two histories could serve at once
 
 `recover` and `restore` ask for two of a shard's three nodes, so that the rest cannot keep the old history going. But they counted any replica, and a shard that is moving has
@@ -451,6 +452,7 @@ One gap is left, which we reasoned out and have not tried: a node that has not h
 
 Found by reading, and shown on real nodes. Held by `a_restore_does_not_serve_on_two_nodes_of_a_move_while_the_other_two_are_a_majority` and
 `a_recovery_does_not_serve_on_the_two_ends_of_a_move_while_their_zone_is_cut_off`.
+
 ## Node: nodes that were written into the cluster file founded a shard a second time
 
 Three nodes were appended to the file of a cluster that had never had an order, and started before `edkv node add`. They saw that the others had been founded otherwise, and went by their
@@ -480,6 +482,7 @@ The witness left on an earlier host named another run, which counted as a known 
 make first. Data and backups were readable by all. See [Outdated witnesses](outdated-witnesses.md).
 
 Found by trying an operator's and an intruder's steps on real nodes. Held by the tests in `e2e/witness.rs`, and `a_witness_that_another_user_could_have_planted_is_neither_written_nor_believed`.
+
 ## ed-raft: the receipt in a `LOST` error skipped later cuts
 
 The error named the first cut, but carried a receipt of the current epoch. After two failovers, a caller who dealt with the first loss and synced from that receipt got
@@ -523,6 +526,7 @@ See [One list of scenarios for both clients](one-list-for-both-clients.md). The 
 now passes through one parser, which takes anything over a century for a century.
 
 Found by review. Held by `clients/scenarios.txt` and `the_longest_time_that_can_be_written_means_for_ever`.
+
 ## Shard: a follower with a slow disk queued snapshots without limit
 
 A transfer waits for the follower's disk every four parts. A small shard's snapshot has fewer, and counted as arrived once it was in memory. The follower
@@ -545,6 +549,7 @@ Unread replies, half-sent requests, the windows of many shards, the undo records
 several leaders all escaped it, and a start took three times as much. Now [one budget](one-budget-for-memory.md) covers the process.
 
 Found by reading the peak from `/proc` under greedy clients. Held by `e2e/memory.rs`, `tests/shard/budget.rs` and the store's `limits.rs`.
+
 ## Log: deleting keys freed no disk, and a full node could not start
 
 Only new log made a checkpoint due, so the checkpoints of deleted keys stayed. Nothing watched the free space, any `ENOSPC` ended the node, and a start needed room of its own.
@@ -559,6 +564,7 @@ See [Draining before a handover](draining-before-a-handover.md). Found by stoppi
 ## Protocol: a leader with a hung disk or a half-broken link led for ever
 
 See [Replacing a leader that makes no progress](replacing-a-stalled-leader.md). Found by hanging a node's flushes. Held by the scripts in `stalls/`, `e2e/sick_leaders.rs`, torture's `sick-leader`, and the rule `outage`.
+
 ## Protocol: four ways to miss the bound on an outage, or to lose puts just after a handover
 
 All four were left after the first fixes for stalled leaders, and each broke about one seed in 30,000 of [the simulator's trials](simulating-half-broken-machines.md).
@@ -572,6 +578,7 @@ All four were left after the first fixes for stalled leaders, and each broke abo
   A follower now ignores a pulse that took a lease longer to arrive than the last message did. Held by `a_backlog_of_old_pulses_puts_off_no_election`.
 - **A successor was deposed by its own voters.** Its first append waited behind another shard's entries, so they timed out, and three puts that it then took were lost.
   A new leader now pulses at once. Held by `a_new_leader_is_heard_at_once_though_its_first_append_waits`.
+
 ## Node: five slips with disks and machines cost synced keys
 
 A disk of an earlier cluster superseded the live data, a shard whose disks were all wiped came back empty, a restore that had failed took effect later, a survivor of a dead
@@ -589,6 +596,7 @@ A voter gave its candidate a quarter to a half of a lease. With slower disks on 
 ended in a cut. Now a replica that has voted begins no campaign for a lease. Candidates still try again as soon as before, so a split vote costs no more.
 
 Found by the simulator. Held by `a_voter_gives_its_candidate_a_lease_to_hear_from_slower_disks`.
+
 ## Expiry: one wrong wall clock erased synced keys
 
 Each leader expired keys by its own clock. With one node 2 h ahead, a rolling restart removed 275 of 1,000 durable keys of `EX 3600`, and nothing
@@ -608,6 +616,7 @@ Found by sending such commands under load. Held by `store::work`, `shard::applyi
 A connection rested only after a slow command, so 300 connections with one each ran back to back for 3 s. Now [heavy commands take turns](bounding-the-work-of-a-command.md#a-pipeline-of-allowed-commands-kept-a-client-thread).
 
 Found by torture's `greedy`, in one run of ten. Held by `a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each`.
+
 ## Node: a node with no `http` address could not change its addresses
 
 Its announcement left the absent field out, which the binary encoding of frames cannot read back, so the registry dropped every one. Every node of the lab has an `http` address.
@@ -647,6 +656,7 @@ Found by making a staging cluster from copied disks. Held by `a_copy_of_a_runnin
 And a command whose order was in force exited with 1 if it then lost sight of the cluster. It now exits with 5, which no test holds.
 
 Found by review. Held by `an_order_that_no_majority_confirms_is_unknown_and_shows_as_pending_until_it_is_durable`.
+
 ## Recovery: a restore that had reported failure took effect when a partition healed
 
 The new history was written on one replica, which was cut off, and the command gave up waiting. When the network healed, that history outranked the one that had gone on serving.
@@ -685,6 +695,7 @@ The [bound on queued snapshots](#shard-a-follower-with-a-slow-disk-queued-snapsh
 of patience. A recovery changes its roster several times in a few milliseconds, so with a small buffer it needs two snapshots in a row. Now four parts may be unflushed.
 
 Found by `edkv-sim salvage`, in one seed of 10,000. Held by its rule `progress`.
+
 ## Memory: the waits of closed connections were charged to nobody
 
 A shard kept the waker of each sync, and of each held command, until its verdict or its timeout, which the client chooses. While a shard could not commit, a client that sent
@@ -756,3 +767,10 @@ A put of 1 MB is a heavy command, and the node had one queue for turns. Behind 1
 command waits for the node's turn: the same put waited 0.3 s, on a busy machine.
 
 Found by a reader who had not written the code. Held by `a_heavy_command_overtakes_the_crowd_of_another_shard`.
+
+## Recovery: a node that missed a recovery told a member that it had been removed
+
+A node was removed while it was down, and the cluster was later recovered from its disk. A survivor of the old history then refused its call, and it exited with 0.
+Now the refusal names its placement, and counts only if that is later than the caller's.
+
+Found by review, and reproduced on real nodes. Held by `a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it`.

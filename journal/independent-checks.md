@@ -508,10 +508,13 @@ A reader who had not written the code read `edkv init`, joining, settings, addre
 | Copies of all disks started beside the cluster, during durable puts | **The addresses flapped.** All 503 synced keys were there afterwards |
 | An order in a partition | Exit code 5, but **`edkv status` did not show it** |
 | Two of three disks from an earlier cluster | Nothing changed, but `edkv status` called the live node the stranger. It now says that it cannot tell |
+| A recovery from a node that had been removed, and then an old survivor | **The node exited as removed** |
+| 55 rounds of three restores at once, killed at random with up to three nodes, and run again | Each ended healthy, with every key |
+| 9 rounds of two recoveries at once, killed likewise | Each ended healthy, with every key |
+| Two of three old disks put back after a recovery, with no witness | Down until a second recovery, which kept every key. `edkv status` says to start nodes that are running, which is not mended |
 | Extreme values of six settings | Each could be set back |
 
-The reader mended [each bug](bugs-found.md), so those fixes have had no second reader. Interrupted and simultaneous inits and recoveries were only read, since the simulator and `tests/bootstrap` try each step of those.
-Real mounts were not tried: directories were renamed.
+The reader mended [each bug](bugs-found.md), so those fixes have had no second reader. Real mounts were not tried: directories were renamed.
 
 ## Memory, disks and clients, by a hostile reader
 

@@ -32,8 +32,9 @@ use super::opening::{
 };
 use crate::node::Node;
 
-/// The refusal at which a node stops for good.
-const REMOVED: &str = "the caller has been removed from the cluster";
+/// The refusal at which a node stops for good, if the version that follows is later than its own. If it is earlier, a
+/// recovery of the registry has undone the removal, and the listener has yet to hear.
+const REMOVED: &str = "the caller has been removed from the cluster, by placement ";
 /// The pause between attempts to dial starts at the first and doubles up to the second.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(160));
 
@@ -92,7 +93,8 @@ async fn call_at(node: &Node, address: &str, to: &str, lane: usize) -> io::Resul
         send(&mut stream, serde_json::to_string(&node.placement().since(version))? + "\n").await?;
         answer = read_line(&mut stream).await?;
     }
-    if answer.strip_prefix("refused: ") == Some(REMOVED) {
+    let removed_by = answer.strip_prefix("refused: ").and_then(|why| why.strip_prefix(REMOVED)?.parse().ok());
+    if removed_by > Some(node.placement().version) {
         node.removed.notify_one();
     }
     match answer.strip_prefix("welcome ").map(str::parse) {
@@ -125,7 +127,7 @@ pub(crate) async fn answer(node: &Node, tcp: TcpStream) -> io::Result<Option<(St
             return Ok(Some((stream, Caller { node: NodeId(number), lane })));
         }
         Admission::OtherCluster => node.outsiders.note_other_cluster(node, &from, id),
-        Admission::Removed => REMOVED.to_owned(),
+        Admission::Removed => format!("{REMOVED}{}", node.placement().version),
         Admission::Unknown | Admission::Impostor => {
             format!("the caller is {from:?}, number {number}, and this cluster has no such node")
         }

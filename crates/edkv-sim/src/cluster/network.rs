@@ -67,9 +67,11 @@ impl Cluster {
                 self.connections.insert((to, from), connection);
                 return Some(());
             }
-            Admission::Removed => self.leave(from, caller.cluster_id),
+            Admission::Removed if listener.placement().version > caller.placement().version => {
+                self.leave(from, caller.cluster_id);
+            }
             Admission::OtherCluster => self.tally.count(Count::OtherClusterCalls),
-            Admission::Unknown | Admission::Impostor => {}
+            Admission::Removed | Admission::Unknown | Admission::Impostor => {}
         }
         None
     }

@@ -388,6 +388,27 @@ fn a_recovery_does_not_wait_for_a_node_that_a_shard_is_leaving_or_that_is_down()
     router.check(&records)
 }
 
+#[test]
+fn a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    a0.kill();
+    cluster.order(&Order::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
+    wait_until("c0 to hear of the removal", || Ok(c0.placement()?.has_removed("a0")))?;
+    let has_saved = || Ok(std::fs::read_to_string(c0.data_dir().join("charter"))?.contains(r#""removed":[{"#));
+    wait_until("c0 to save that", has_saved)?;
+    cluster.kill_all();
+    b0.wipe_disk()?;
+    start_listening(&[a0, b0])?;
+    edkv(&cluster, &["recover", "--yes"], "", 0)?;
+
+    b0.kill();
+    c0.start()?;
+    wait_until("c0 to refuse a0", || Ok(a0.log().contains("the caller has been removed")))?;
+    b0.start()?;
+    wait_for("the cluster to be healthy", || edkv(&cluster, &["status"], "", 0)).map(drop)
+}
+
 /// Only one node still knows that the shards have moved, and it has lost its log too.
 #[test]
 fn a_shard_that_has_moved_and_then_lost_every_disk_can_be_recovered() -> Result<()> {
