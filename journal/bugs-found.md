@@ -774,3 +774,10 @@ A node was removed while it was down, and the cluster was later recovered from i
 Now the refusal names its placement, and counts only if that is later than the caller's.
 
 Found by review, and reproduced on real nodes. Held by `a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it`.
+
+## Stop: a replica that was superseded or deleted during a stop hid its lost writes
+
+A leader was cut off with a tail and sent `SIGTERM`. If a recovery then superseded the replica, or the shard dismissed it, the stop no longer counted that tail, and the node exited with 0.
+Now the node reports the writes, and still does not wait for a fate that a halted replica cannot learn.
+
+Found by reading. Held by `a_stop_reports_the_unconfirmed_writes_of_a_replica_that_is_superseded_or_deleted_meanwhile`.

@@ -82,10 +82,11 @@ impl Shard {
     pub fn stop_status(&self) -> StopStatus {
         let ledger = self.replica.ledger();
         let (unconfirmed, is_open) = self.steering.last_write.map_or((0, false), |write| match ledger.fate(write) {
-            _ if self.is_halted() || ledger.history() != Some(write.history) => (0, false),
+            _ if ledger.history() != Some(write.history) => (0, false),
             Fate::Durable => (0, false),
             Fate::Lost(cut) => (write.index.since(cut.last), false),
-            Fate::Open => (write.index.since(ledger.last().index), true),
+            // A halted replica will never learn the fate, so the stop reports the writes and does not wait.
+            Fate::Open => (write.index.since(ledger.last().index), !self.is_halted()),
         });
         StopStatus { has_retired: self.has_retired() && !is_open, progress: self.replica.progress(), unconfirmed }
     }
@@ -110,7 +111,8 @@ impl Shard {
     fn advance(&mut self, stage: Stage) {
         if self.steering.stage == Stage::Running {
             // An earlier loss is no fault of this stop's.
-            self.steering.last_write.take_if(|write| self.replica.ledger().fate(*write) != Fate::Open);
+            let is_halted = self.is_halted();
+            self.steering.last_write.take_if(|write| is_halted || self.replica.ledger().fate(*write) != Fate::Open);
         }
         if self.steering.stage < stage {
             self.steering.stage = stage;

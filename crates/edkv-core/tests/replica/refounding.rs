@@ -131,3 +131,32 @@ fn a_new_history_waits_for_three_nodes_of_a_move_but_only_once() {
     group.aim(&[0, 1, 3], &[2]);
     group.set(0, b"tip", b"paid").unwrap();
 }
+
+#[test]
+fn a_stop_reports_the_unconfirmed_writes_of_a_replica_that_is_superseded_or_deleted_meanwhile() {
+    let supersede = |group: &mut Group| {
+        group.fence(&[0], 100);
+        assert_eq!(group.shards[0].begin_restore(group.now, Term(100)), Err(StepError::Busy));
+        assert!(group.shards[0].is_superseded());
+    };
+    let delete = |group: &mut Group| {
+        group.aim(&[1, 2, 3], &[]);
+        group.reconnect(&[0]);
+        assert!(group.shards[0].is_gone());
+    };
+    for halt in [supersede, delete] {
+        for is_stopping in [true, false] {
+            let mut group = Group::new();
+            group.cut_off.insert(0);
+            group.set(0, b"trip", b"paid").unwrap();
+            if is_stopping {
+                group.shards[0].retire();
+            }
+            group.wait();
+            halt(&mut group);
+            group.shards[0].retire();
+            let status = group.shards[0].stop_status();
+            assert_eq!((status.has_retired, status.unconfirmed), (true, u64::from(is_stopping)));
+        }
+    }
+}
