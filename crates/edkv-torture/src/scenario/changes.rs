@@ -12,8 +12,9 @@ use crate::load::Takings;
 use crate::record::Stranded;
 use crate::report::Line;
 
-/// Each zone has a node to spare.
+/// Each zone has a node to spare. Repair is off, or it could finish what an operator's order should have.
 pub(super) fn with_spares(setup: &mut Setup) {
+    setup.cluster.repair_after = None;
     setup.cluster.spares_per_zone = 1;
 }
 

@@ -20,10 +20,11 @@ pub(crate) const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
 /// The directory of the clients that are not in Rust.
 pub(crate) const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
 
-/// A small cluster. Its lease is long, so that a busy machine causes no failover that the test did not ask for.
+/// A small cluster. Its lease is long, so that a busy machine causes no failover that the test did not ask for. Repair
+/// is off, or it could end a wait that the code under test should have ended.
 pub(crate) fn small() -> Options {
     let timing = Timing { lease: Duration::from_millis(1500), heartbeat: Duration::from_millis(50) };
-    Options { shards: 6, threads: Threads::Each(2), timing, ..Options::new(EDKV) }
+    Options { shards: 6, threads: Threads::Each(2), timing, repair_after: None, ..Options::new(EDKV) }
 }
 
 /// The same, with every shard at home on `a0`.
