@@ -14,6 +14,8 @@ use edkv_wire::{NodeInfo, SLOTS, ShardInfo};
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
     pub(crate) shards: Vec<Shard>,
+    /// The node that gave this layout.
+    pub(crate) source: Option<String>,
     /// What to dial in place of a node's address, so that the way there has a zone's delay.
     pub(crate) detours: HashMap<SocketAddr, SocketAddr>,
     pub(crate) credentials: Credentials,
@@ -32,7 +34,7 @@ pub(crate) struct Shard {
 impl Layout {
     pub(crate) fn new(mut shards: Vec<Shard>) -> Self {
         shards.sort_by_key(|shard| *shard.slots.start());
-        Self { shards, detours: HashMap::new(), credentials: Credentials::default() }
+        Self { shards, source: None, detours: HashMap::new(), credentials: Credentials::default() }
     }
 
     /// Asks the node at `address`, which may be edkv's, the floor's or Redis's.
@@ -49,7 +51,7 @@ impl Layout {
         };
         let served: usize = shards.iter().map(|shard| shard.slots.len()).sum();
         ensure!(served == usize::from(SLOTS), "the cluster at {address} serves only {served} of {SLOTS} slots");
-        Ok(Self { credentials, ..Self::new(shards) })
+        Ok(Self { credentials, source: Some(address.to_owned()), ..Self::new(shards) })
     }
 
     pub(crate) fn shard_of(&self, key: &[u8]) -> usize {

@@ -15,11 +15,13 @@ pub(crate) struct Batching {
 impl Batching {
     pub(super) async fn connect(load: &Load) -> Result<Self, Error> {
         let layout = load.layout.clone();
-        let seed = layout.shards[usize::from(load.shards_in_use[0])].address.clone();
+        // The home node may be down.
+        let home = &load.layout.shards[usize::from(load.shards_in_use[0])].address;
+        let seeds = || [home].into_iter().chain(&load.layout.source);
         let dial = Arc::new(move |address: &str| layout.way_to(address));
         let credentials = load.layout.credentials.clone();
         let options = Options { timeout: load.workload.timeout, dial, credentials, ..Options::default() };
-        let connect = || Client::connect_with([&seed], options.clone());
+        let connect = || Client::connect_with(seeds(), options.clone());
         Ok(Self { writers: connect().await?, billing: connect().await? })
     }
 
