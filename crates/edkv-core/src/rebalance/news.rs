@@ -50,6 +50,8 @@ impl Briefing {
         let is_due = self.heartbeats_sent_at.is_none_or(|sent_at| now - sent_at >= detector::interval(&known.settings));
         let heartbeats = is_due.then(|| {
             self.heartbeats_sent_at = Some(now);
+            // Repair may move the registry to this node, which must then know how long each other has been silent.
+            host.detector().assess(&known, now);
             host.detector().heartbeats(&known, now, host.id(), host.capacity())
         });
         News { placement, reigns: host.leaders().since(&mut self.leaders_version), heartbeats }

@@ -67,7 +67,6 @@ impl Planning {
     /// Ends the moves that are over and begins the next. Call it every so often, and sooner if it returns true.
     pub fn review(&mut self, host: &impl Host) -> bool {
         let has_work = visit(host, |registry| registry.mark(host.now())).is_ok_and(|mark| Some(mark) != self.idle_at);
-        // Followers assess too, so that a new leader knows how long each node has been silent.
         let known = host.placement();
         let health = host.detector().assess(&known, host.now().time);
         if has_work || known.may_need_repair(&health) {

@@ -132,10 +132,14 @@ impl Cluster {
     fn expect_repair(&mut self, Trial { before, victim, .. }: &Trial) {
         let name = self.machines[*victim].name.clone();
         let number = before.node_named(&name).expect("the victim was chosen from it").number;
-        self.wait_until_none(|cluster| {
-            let left = cluster.placement()?.groups_on(number).count();
-            (left > 0).then(|| format!("{name} is dead, and keeps {left} replicas"))
-        });
+        let left = |cluster: &Self| cluster.placement().map_or(0, |latest| latest.groups_on(number).count());
+        let is_moving =
+            |cluster: &Self| cluster.placement().is_some_and(|it| it.groups().any(|(_, it)| it.is_moving()));
+        self.wait_until_none(|cluster| (!is_moving(cluster)).then(|| format!("{name} is dead, and nothing moves")));
+        // The version that ends one move begins the next, even if the registry has a new leader.
+        self.wait_until_none(|cluster| is_moving(cluster).then(|| format!("the moves off {name} never end")));
+        let left = left(self);
+        self.violations.require(left == 0, Rule::Repair, || format!("the moves stop with {left} replicas on {name}"));
         self.await_rest(&[*victim]);
         let Some(after) = self.placement() else { return };
         let zones =
