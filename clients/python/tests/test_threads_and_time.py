@@ -4,7 +4,7 @@ import time
 import unittest
 from unittest import mock
 
-from edkv._map import Map
+import edkv
 from edkv._threads import side_by_side
 
 
@@ -14,6 +14,8 @@ class OneShard:
     nodes = "abc"
 
     def call(self, address, questions, give_up):
+        if questions[0][0] == b"ED.SET":
+            return [[b"OK", b"f-0-1-1"]]
         ids = [node.encode() for node in self.nodes]
         return [[[node, node, node] for node in ids], [[0, 0, 0, 1, ids[0], b"a", ids]]]
 
@@ -21,11 +23,12 @@ class OneShard:
 class Tests(unittest.TestCase):
     def test_a_client_that_meets_no_trouble_still_hears_of_its_leaders_new_followers(self):
         pool = OneShard()
-        known = Map(["a"], pool, suspect_after=1, dial=str)
+        with mock.patch("edkv._client.Pool", return_value=pool):
+            client = edkv.Client("a:1")
         pool.nodes = "ade"
         with mock.patch("time.monotonic", return_value=time.monotonic() + 3600):
-            known.refresh("a")
-        self.assertEqual(known.shards[0].replicas, ("a", "d", "e"))
+            client.put("key", "1")
+        self.assertEqual(client._map.shards[0].replicas, ("a", "d", "e"))
 
     def test_work_is_done_though_no_thread_can_be_started(self):
         done = []

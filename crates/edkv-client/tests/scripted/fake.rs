@@ -121,6 +121,13 @@ impl Fake {
         self.world.lock().crashed.push(id.into());
     }
 
+    /// Gives a node an address that refuses connections: nothing listens on port 1. No client must know its old one.
+    pub(crate) fn take_down(&self, id: &str) {
+        let mut world = self.world.lock();
+        let place = world.nodes.iter().position(|node| node.id == id).unwrap();
+        world.nodes[place].address = format!("127.0.0.{}:1", place + 1);
+    }
+
     pub(crate) fn always(&self, command: &str, reply: &str) {
         self.world.lock().always.insert(command.into(), format!("{reply}\r\n"));
     }

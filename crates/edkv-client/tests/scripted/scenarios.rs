@@ -78,6 +78,10 @@ impl Player {
         let mut options: BTreeMap<_, _> = options.map(|(name, value)| (name.to_owned(), value)).collect();
 
         let fake = Fake::start(options.remove("shards").unwrap().parse().unwrap()).await;
+        if options["seeds"].contains('d') {
+            fake.add_node("d").await;
+        }
+        options.remove("down").iter().flat_map(|nodes| nodes.split(',')).for_each(|node| fake.take_down(node));
         for (_, nodes) in options.iter_mut().filter(|(name, _)| ["seeds", "dial"].contains(&name.as_str())) {
             *nodes = nodes.split(',').map(|node| fake.address(node)).collect::<Vec<_>>().join(",");
         }
