@@ -4,7 +4,7 @@
 //! If that claim were false, the values read afterwards would not match those of the model, which replays exactly the
 //! writes that are said to have survived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ed_raft::{Cut, Ending, Entry, Index, Ledger, Receipt, Term, Time, Window};
 
@@ -52,7 +52,7 @@ struct Checker<'a> {
     truth: &'a Ledger,
     window: Window,
     has_wrong_wall_clocks: bool,
-    has_wild_clocks: bool,
+    wild_terms: &'a BTreeSet<Term>,
     /// How early a key may expire, for clock errors that no message can show.
     allowance_ms: u64,
     violations: &'a mut Violations,
@@ -68,22 +68,24 @@ pub(crate) struct Transcript<'a> {
     pub(crate) origin: Keys,
     /// The last word on what it committed.
     pub(crate) truth: &'a Ledger,
+    /// The terms whose leaders went by a monotonic clock that had been wild.
+    pub(crate) wild_terms: &'a BTreeSet<Term>,
 }
 
 pub(crate) fn check_promises(
-    Transcript { calls, answers, origin, truth }: Transcript,
+    Transcript { calls, answers, origin, truth, wild_terms }: Transcript,
     scenario: &Scenario,
     violations: &mut Violations,
     tally: &mut Tally,
 ) {
-    let (has_wrong_wall_clocks, has_wild_clocks) = (!scenario.wrong_wall_clocks.is_empty(), scenario.wild_clocks);
+    let has_wrong_wall_clocks = !scenario.wrong_wall_clocks.is_empty();
     // Two clocks can be compared only to within a round trip, which may take a lease, and a deadline rests on two readings.
     let allowance_ms = if scenario.has_small_clock_errors { 2 * scenario.config.lease.as_millis() as u64 } else { 0 };
     let mut checker = Checker {
         truth,
         window: scenario.config.window,
         has_wrong_wall_clocks,
-        has_wild_clocks,
+        wild_terms,
         allowance_ms,
         violations,
         tally,
@@ -116,9 +118,15 @@ impl Checker<'_> {
     /// Replays one epoch on top of what survived those before it, and returns what survives of this one too.
     fn check_epoch(&mut self, inherited: Keys, epoch: &[Ran]) -> Keys {
         let (mut keys, mut surviving, mut last_write) = (inherited, inherited, Index(0));
-        let mut lost = Vec::new();
+        let (mut lost, term) = (Vec::new(), epoch[0].receipt.epoch);
+        // A leader cannot tell its own wild clock from wall clocks that jump. So it may set any deadline, and delete any
+        // key that has one. A later leader answers for the deadlines that it sets itself.
+        let mut excused = if self.wild_terms.first().is_some_and(|&first| first <= term) { u8::MAX } else { 0 };
         for ran @ &Ran { call, answer, steps, results, receipt } in epoch {
-            let expired = self.check_expiry(keys, ran);
+            let expired = self.check_expiry(keys, excused, ran);
+            for (step, _) in steps.iter().zip(results).filter(|_| !self.wild_terms.contains(&term)) {
+                excused &= !(u8::from(matches!(step, Step::Expire(..))) << step.key());
+            }
             let expected = keys.run_expiring(steps, receipt.index, call.now_ms, expired);
             let said = || format!("request {}, {steps:?}, got {results:?} with {}", answer.call, Words(&receipt));
             self.violations.require(expected.allows(results), Rule::History, || {
@@ -151,16 +159,18 @@ impl Checker<'_> {
 
     /// Returns a bit for each key that the shard took to have expired: the fewest that explain the results. A key must
     /// have if it was overdue when the call arrived, and may have if it was by the answer. With a wrong wall clock, a key
-    /// may expire late but never early. Wild clocks cannot be told from wall clocks that jump, so they excuse both.
-    fn check_expiry(&mut self, keys: Keys, &Ran { call, answer, steps, results, receipt }: &Ran) -> u8 {
+    /// may expire late but never early. A key with a bit in `excused` may do either.
+    fn check_expiry(&mut self, keys: Keys, excused: u8, &Ran { call, answer, steps, results, receipt }: &Ran) -> u8 {
         let (due, overdue) = (keys.overdue(call.now_ms), keys.overdue(answer.now_ms));
-        let required = if self.has_wrong_wall_clocks || self.has_wild_clocks { 0 } else { due };
+        let required = if self.has_wrong_wall_clocks { 0 } else { due & !excused };
         let explains =
             |&expired: &u8| { keys }.run_expiring(steps, receipt.index, call.now_ms, expired).allows(results);
         let subsets_of = |bits: u8| (required..=bits).filter(move |set| set & !bits == 0 && set & required == required);
-        let expired = subsets_of(overdue).chain(subsets_of(keys.overdue(u64::MAX))).find(explains).unwrap_or(overdue);
-        let early = expired & !keys.overdue(answer.now_ms + self.allowance_ms);
-        self.violations.require(early == 0 || self.has_wild_clocks, Rule::Expiry, || {
+        let (mortal, allowed) = (keys.overdue(u64::MAX), overdue | excused);
+        let expired = [overdue, mortal & allowed, mortal].into_iter().flat_map(subsets_of).find(explains);
+        let expired = expired.unwrap_or(overdue);
+        let early = expired & !excused & !keys.overdue(answer.now_ms + self.allowance_ms);
+        self.violations.require(early == 0, Rule::Expiry, || {
             let key = early.trailing_zeros();
             format!("request {}, {steps:?}, got {results:?}: key {key} expired before its deadline", answer.call)
         });

@@ -1,5 +1,7 @@
 //! Clients. They know no better than to ask whoever thinks that it leads, so a deposed leader gets its share.
 
+use std::collections::BTreeSet;
+
 use ed_raft::{NodeId, Receipt, Term, Time};
 
 use super::inputs::Input;
@@ -19,6 +21,8 @@ pub(super) struct ShardRecord {
     pub(super) receipts: Vec<Receipt>,
     /// The epochs whose leaders stopped and reported no loss.
     pub(super) stopped_cleanly: Vec<(NodeId, Term)>,
+    /// See [`Transcript`](crate::check::Transcript).
+    pub(super) wild_terms: BTreeSet<Term>,
 }
 
 impl<H: Host> World<H> {

@@ -22,6 +22,10 @@ impl Clock {
         Self { set_at, set_to, rate }
     }
 
+    pub(super) fn is_wild(self) -> bool {
+        !HONEST_RATES.contains(&self.rate)
+    }
+
     pub(super) fn read(self, now: Time) -> Time {
         Time(self.set_to.0 + (now.0 - self.set_at.0) * self.rate / TRUE_RATE)
     }

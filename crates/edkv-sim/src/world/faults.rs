@@ -10,6 +10,7 @@ use ed_raft::{Change, Config, NodeId, Time};
 use super::clock::{Clock, HONEST_RATES, WILD_RATES};
 use super::healing::LONGEST_FAULT;
 use super::inputs::Input;
+use super::machine::Machine;
 use super::{Event, World, trace};
 use crate::Count;
 use crate::dice::Dice;
@@ -182,8 +183,9 @@ impl<H: Host> World<H> {
     pub(super) fn set_clock(&mut self, id: NodeId, rate: u64, jump: Duration) {
         trace!(self, "  n{id}'s clock jumps {jump:.1?} and runs at {rate}/1000");
         let now = self.agenda.now;
-        let clock = &mut self.machines[id].clock;
+        let Machine { clock, process, .. } = &mut self.machines[id];
         *clock = Clock::new(now, clock.read(now) + jump, rate);
+        process.iter_mut().for_each(|process| process.has_had_wild_clock |= clock.is_wild() || !jump.is_zero());
         self.wake_by(id, now);
     }
 

@@ -44,6 +44,8 @@ pub(super) struct Process<H> {
     pub(super) stop: Option<Stop>,
     /// The time that it was given with the last input.
     pub(super) last_told: Time,
+    /// Whether its monotonic clock has ever jumped, or run at a rate that the lease does not allow for.
+    pub(super) has_had_wild_clock: bool,
     /// Each replica as it was after the last input.
     pub(super) seen: Vec<Seen>,
     /// Each replica's will, as it was when that last settled a term. An executor's copy may be as stale as this.
@@ -87,6 +89,7 @@ impl<H: Host> World<H> {
             is_flushing: false,
             stop: None,
             last_told: Time::ZERO,
+            has_had_wild_clock: machine.clock.is_wild(),
             seen: vec![Default::default(); self.scenario.shards],
             wills: vec![Vec::new(); self.scenario.shards],
         });
@@ -126,6 +129,12 @@ impl<H: Host> World<H> {
     pub(super) fn read_clock(&mut self, id: NodeId) {
         self.io.now = self.clock_of(id);
         self.io.now_ms = self.time_of_day().saturating_add_signed(self.machines[id].wall_clock_error_ms);
+        // Only a node reckons the time of day from its monotonic clock.
+        if let Some(process) = self.machines[id].process.as_ref().filter(|it| H::IS_NODE && it.has_had_wild_clock) {
+            for (shard, record) in self.shards.iter_mut().enumerate() {
+                record.wild_terms.extend(process.host.replica(shard).leading());
+            }
+        }
     }
 
     /// What a machine's clock shows at this instant.

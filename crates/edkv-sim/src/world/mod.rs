@@ -146,8 +146,9 @@ impl<H: Host> World<H> {
             world.heal();
         });
         self.check_stops();
-        for ShardRecord { calls, answers, invariants, .. } in &self.shards {
-            let transcript = Transcript { calls, answers, origin: Keys::default(), truth: invariants.durable() };
+        for ShardRecord { calls, answers, invariants, wild_terms, .. } in &self.shards {
+            let (origin, truth) = (Keys::default(), invariants.durable());
+            let transcript = Transcript { calls, answers, origin, truth, wild_terms };
             check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.tally);
         }
         (self.violations.0, self.io.tally)

@@ -248,7 +248,7 @@ impl World<Node> {
             |call: Call| Call { answers_before: *kept_before.get(call.answers_before).unwrap_or(&0), ..call };
         let calls: Vec<Call> = shard.calls.into_iter().map(renumber).collect();
         let (origin, truth) = (Keys::holding(origin), shard.invariants.durable());
-        let transcript = Transcript { calls: &calls, answers: &kept, origin, truth };
+        let transcript = Transcript { calls: &calls, answers: &kept, origin, truth, wild_terms: &shard.wild_terms };
         check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.tally);
     }
 }
