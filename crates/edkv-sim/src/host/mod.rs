@@ -119,6 +119,8 @@ pub(crate) trait Disk: Default {
     fn lose_power(&mut self, rng: &mut Rng);
     /// Leaves it so much free space, or with `None` any amount.
     fn set_free_space(&mut self, _bytes: Option<u64>) {}
+    /// Takes the space that its reserve holds, as a file system that copies on write may.
+    fn take_reserve(&mut self) {}
     /// Takes the disk to another host, perhaps one that it has been on, and leaves the witness behind. Returns whether
     /// the witness there shows a loss, which it does only if `may_show_loss`.
     fn relocate(&mut self, _may_show_loss: bool, rng: &mut Rng) -> bool {

@@ -105,6 +105,11 @@ impl Disk for NodeDisk {
         self.data.set_capacity(bytes.map(|free| self.data.used() + free));
     }
 
+    fn take_reserve(&mut self) {
+        // There may be none yet.
+        let _ = edkv_log::Disk::edit(&self.data, "reserve").and_then(|file| file.truncate(0));
+    }
+
     fn relocate(&mut self, may_show_loss: bool, rng: &mut Rng) -> bool {
         let is_allowed = |tmpfs: &MemDisk| may_show_loss || !self.truth.lacks_what_was_seen_by(tmpfs);
         let visited = rng.u32(..=self.elsewhere.len() as u32) as usize;

@@ -75,6 +75,9 @@ impl<H: Host> World<H> {
 
     pub(super) fn fill_disk(&mut self, id: NodeId, until: Time) {
         self.io.tally.count(Count::FullDisks);
+        if self.io.rng.percent(30) {
+            self.machines[id].disk.take_reserve();
+        }
         let most = self.io.rng.pick(&[0, 0, 500, 5_000, 50_000]);
         self.machines[id].disk.set_free_space(Some(self.io.rng.u64(..=most)));
         self.agenda.plan(until, Event::FreeDisk(id));
