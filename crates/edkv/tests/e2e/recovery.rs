@@ -1,6 +1,8 @@
 //! `edkv recover`. `edkv torture` tries it under load, with crashes in the middle, and `edkv-sim cluster` at every step.
 
-use anyhow::{Context, Result, ensure};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::Order;
 use edkv_lab::{Cluster, Flushes, Node, Options, wait_for, wait_until};
 use edkv_server::backup;
@@ -36,17 +38,17 @@ fn registry(node: &Node) -> Result<ReplicaStatus> {
     node.status()?.registry.context("it has no replica of the registry")
 }
 
-/// Whether a file that `node` has set aside holds `value`.
-fn has_set_aside(node: &Node, value: &str) -> Result<bool> {
+/// The file that `node` has set aside with `value` in it.
+fn set_aside(node: &Node, value: &str) -> Result<PathBuf> {
     for path in backup::list(&node.data_dir())? {
         let mut file = backup::Reader::open(&path)?;
         while let Some(chunk) = file.next_chunk()? {
             if chunk.windows(value.len()).any(|bytes| bytes == value.as_bytes()) {
-                return Ok(true);
+                return Ok(path);
             }
         }
     }
-    Ok(false)
+    bail!("{} has not set aside {value:?}", node.id())
 }
 
 #[test]
@@ -133,7 +135,14 @@ fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set
     cluster.wait_ready()?;
     router.sync_from(&marks)?;
     assert_eq!(router.call(&["GET", "fare"])?, Reply::Nil);
-    assert!(has_set_aside(a0, "1250 cents")?);
+
+    // That file is a backup like any other.
+    let from = format!("--from={}", set_aside(a0, "1250 cents")?.display());
+    let shard = format!("--shards={}", Receipt::parse(only_on_two.as_bytes())?.shard);
+    wipe(&[b0, c0])?;
+    wait_until("a0's lease to run out", || Ok(a0.serving()?.is_empty()))?;
+    edkv(&cluster, &["recover", "--yes", &shard, &from], "", 0)?;
+    assert_eq!(router.call(&["GET", "fare"])?, bulk("1250 cents"));
     Ok(())
 }
 
@@ -189,11 +198,14 @@ fn a_backup_replaces_the_keys_of_a_named_shard_only_once_they_are_set_aside() ->
     std::fs::remove_file(&path)?;
     assert!(edkv(&cluster, &restore, "", 1)?.contains("does not hold shard 0"));
     std::fs::rename(aside, path)?;
+    let other = start(Options { shards: 2, ..single() })?;
+    edkv(&other, &["backup", &cluster.dir().join("foreign").to_string_lossy()], "", 0)?;
+    let refusal = edkv(&cluster, &["recover", "--yes", "--shards=0", "--from=foreign"], "", 1)?;
+    assert!(refusal.contains("the backup is of 2 shards"), "{refusal}");
 
     assert!(edkv(&cluster, &restore, "", 0)?.contains("(HAS 1 KEYS)"));
     assert_eq!(router.call(&["GET", &key])?, bulk("early"));
-    assert!(has_set_aside(a0, "the only copy")? && has_set_aside(b0, "the only copy")?);
-    Ok(())
+    [a0, b0].iter().try_for_each(|node| set_aside(node, "the only copy").map(drop))
 }
 
 /// `a0` has the longest log of the registry, but has rebooted, so with `b0` it makes no quorum. `c0` is down.

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use edkv_lab::Node;
 
-use crate::support::{Records, Router, single, small, start};
+use crate::support::{Records, Router, receipt, single, small, start};
 
 /// Gives a stopped node the runtime directory of its other host.
 fn change_host(node: &Node) -> Result<()> {
@@ -28,12 +28,14 @@ fn warns_of(node: &Node, words: &str) -> bool {
 fn intact_disks_that_all_return_to_earlier_hosts_need_no_operator() -> Result<()> {
     let cluster = start(small())?;
     let mut router = Router::new(&cluster);
+    let old = receipt(&router.call(&["ED.SET", "fare", "1250", "DURABLE"])?)?;
     for count in [100, 200, 300] {
         router.save(&Records::small(count - 100..count))?;
         cluster.kill_all();
         cluster.nodes().iter().try_for_each(|node| change_host(node).and_then(|()| node.start()))?;
         cluster.wait_ready()?;
         router.check(&Records::small(0..count))?;
+        assert_eq!(router.call(&["ED.FATE", "fare", &old])?.as_str(), Some("DURABLE"));
     }
     assert!(!cluster.nodes().iter().any(|node| node.log().contains("lost data")));
     Ok(())
