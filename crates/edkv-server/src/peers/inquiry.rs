@@ -128,6 +128,13 @@ impl Outsiders {
         format!("{caller:?} is of the cluster with id {id}, and {:?} of {}", node.me.id, node.placement().cluster_id)
     }
 
+    /// Whether most of the nodes that should hold `shard` are calling as members of another cluster.
+    pub(crate) fn hold_most_of(&self, placement: &Placement, shard: u32) -> bool {
+        let callers = self.other_clusters.lock();
+        let is_foreign = |id| callers.get(id).is_some_and(|(_, at)| at.elapsed() < OTHER_CLUSTERS.0);
+        2 * placement.holders(shard).filter(|node| is_foreign(&node.id)).count() > placement.holders(shard).count()
+    }
+
     /// For the node's status.
     pub(crate) fn problems(&self) -> Vec<String> {
         let callers = self.other_clusters.lock();

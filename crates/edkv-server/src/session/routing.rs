@@ -53,10 +53,13 @@ impl Session<'_> {
         }
 
         let began = self.batch.began.unwrap_or(now.time);
+        let is_among_outsiders = || self.node.outsiders.hold_most_of(&self.node.placement(), number);
         let outcome = self.node.with_shard(number, |shard| {
             let visit = |shard: &mut Shard| visit(shard, now, self.replies.tail());
             let admitted = if writes { shard.admit(now, &mut self.write_rate, visit) } else { Ok(visit(shard)) };
             let (refusal, awaited, until) = match admitted {
+                // No leader can come, and the client's next address may be one of the cluster that it means.
+                Ok(Err(refusal @ Refusal::NotLeader(None))) if is_among_outsiders() => return Err(refusal),
                 Ok(Err(refusal)) if may_pass(refusal) => (refusal, Awaited::EndOf(refusal), began + self.hold),
                 Ok(outcome) => return outcome.map(Some),
                 // To refuse a flood would take about as long as to serve it, so it waits even after `ED.HOLD 0`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use edkv_cluster::Order;
 use edkv_core::bootstrap::{Request, Stage};
-use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
+use edkv_lab::{Cluster, Connection, Node, Options, PATIENCE, wait_for, wait_until};
 use edkv_wire::key_for_shard;
 
 use crate::init::{edkv, is_empty, start_empty, wait_for_status};
@@ -56,6 +56,14 @@ fn a_disk_of_an_earlier_cluster_of_the_same_file_is_refused_named_and_left_alone
     }
     router.check(&live)?;
     assert!(router.check(&Records::small(0..1)).is_err());
+    // It holds no command for a leader that cannot come.
+    wait_until(
+        "both peers to be refused",
+        || Ok(c0.status()?.problems.concat().matches("refuses calls").count() == 2),
+    )?;
+    let mut client = Connection::open_as(c0.addresses().client, PATIENCE / 2, &cluster.credentials())?;
+    client.call(&["ED.HOLD", &PATIENCE.as_millis().to_string()])?;
+    assert!(is_refusal(&client.call(&["GET", "record:0"])?));
     let kept = c0.status()?;
     assert!(!kept.ready && kept.replicas.iter().map(|replica| replica.keys).sum::<u64>() == 100);
 
