@@ -531,7 +531,7 @@ Found by review. Held by `clients/scenarios.txt` and `the_longest_time_that_can_
 
 A transfer waits for the follower's disk every four parts. A small shard's snapshot has fewer, and counted as arrived once it was in memory. The follower
 had flushed nothing, so it was soon behind the log again, and was sent another: one at every heartbeat, 43 windows' worth in six seconds. A hung disk would in time have
-taken all the node's memory. Now a follower begins no transfer while parts of an earlier one are unflushed.
+taken all the node's memory. Now a follower begins no transfer while parts of an earlier one are unflushed, and a leader sends no keys until the first part is flushed.
 
 Found by the simulator, once [bytes took time in it](simulating-half-broken-machines.md). Held by its rule `backlog`, and the shortcut `snapshot-after-snapshot`.
 
