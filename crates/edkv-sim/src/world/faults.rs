@@ -167,6 +167,19 @@ impl<H: Host> World<H> {
         for id in self.scenario.machines().filter(|&id| reaches_all || id == victim) {
             self.feed(id, Input::Configure(config.clone()));
         }
+        if self.io.rng.percent(30) {
+            let soon = self.agenda.now + self.io.rng.up_to(config.lease);
+            self.agenda.plan(soon, Event::RestartFollowers(config.lease));
+        }
+    }
+
+    /// Cuts a leader off for `span`, and restarts all who have promised it a lease.
+    pub(super) fn restart_followers(&mut self, span: Duration) {
+        let shard = self.any_shard();
+        let Some(leader) = self.any_leader(shard) else { return };
+        trace!(self, "FAULT every follower of n{leader} restarts");
+        self.partition(Fault::Isolate, leader, self.agenda.now + span);
+        self.scenario.machines().filter(|&id| id != leader).for_each(|id| self.crash(id));
     }
 
     fn drift(&mut self, id: NodeId) {

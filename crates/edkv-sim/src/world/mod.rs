@@ -105,6 +105,8 @@ enum Event<P> {
     ChangeMembers(usize),
     ReviewMoves,
     Disaster(usize),
+    /// Follows a [`Fault::ChangeLease`], and has the new lease.
+    RestartFollowers(Duration),
     /// The end of a [`Fault::FullDisk`].
     FreeDisk(NodeId),
     /// A fault, and perhaps its victim.
@@ -208,6 +210,8 @@ impl<H: Host> World<H> {
             Event::Stop(id) => self.crash(id),
             Event::Client => self.on_client(),
             Event::Fault(_) | Event::RandomFault | Event::ChangeMembers(_) | Event::Disaster(_) if self.is_healed => {}
+            Event::RestartFollowers(_) if self.is_healed => {}
+            Event::RestartFollowers(span) => self.restart_followers(span),
             Event::Disaster(shard) => self.disaster(shard),
             Event::ReviewMoves => self.review_moves(),
             Event::ChangeMembers(shard) if self.scenario.moves => self.begin_move(shard),
