@@ -781,3 +781,10 @@ A leader was cut off with a tail and sent `SIGTERM`. If a recovery then supersed
 Now the node reports the writes, and still does not wait for a fate that a halted replica cannot learn.
 
 Found by reading. Held by `a_stop_reports_the_unconfirmed_writes_of_a_replica_that_is_superseded_or_deleted_meanwhile`.
+
+## Sessions: a node of another cluster held every command
+
+A node that had started on an earlier cluster's disk held each command for 200 ms, for a leader that could not come. A client that tries nodes at random read only 15 of 16 keys in its 3 s, though no key was lost.
+Now a node refuses at once if most of a shard's nodes are calling it as members of another cluster.
+
+Found by the case that had reported the disk of an earlier cluster. Held by `a_disk_of_an_earlier_cluster_of_the_same_file_is_refused_named_and_left_alone`.

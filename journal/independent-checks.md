@@ -532,3 +532,47 @@ Reading the Rust and Python scopes found nothing.
 
 **Not fixed.** A follower that is sent a snapshot still holds two copies of that shard. With all keys in one shard it peaked at 296 to 352 MiB, and a fast bulk load was enough to cause that, with no fault. A leader under
 heavy overwrites peaked at 279. While thousands of connections arrive that read nothing, about one of a bystander's commands in 180 to 700 gets `OOM` or loses its connection.
+
+## Changes to fault tests, from `0699a59` to `7872596`
+
+2027-01-05. A reader who had written none of them read every fault test that was changed, replaced or deleted. Where reading left a doubt, the rule was broken on purpose, and the test had to fail.
+
+**These had become weaker, and are mended.**
+
+| Test | What it had stopped checking | Now |
+|---|---|---|
+| `a_disk_that_has_not_finished_catching_up_still_counts_as_lost` | Its own rule. An empty disk now gets a snapshot, so the script passed when an admission in memory ended a loss | A second script takes the old steps from an old disk, and fails then |
+| The simulator, with wild clocks | When any key expires, in a fifth of the seeds | Only a node's leader whose own clock has been wild is excused, and its successors for the deadlines that they inherit |
+| `clients/scenarios.txt` | A seed or a leader that refuses connections, and a scope's write that gets `UNKNOWN` | Three more scenarios |
+| Python's refresh of the map | That the client ever asks for one | The test makes a put |
+| `recovery.rs` | That a file that was set aside can be restored, and that a backup of other shards is refused | Both are back |
+| `witness.rs`, beside the case that reported the bug | That an old receipt is confirmed after disks return to earlier hosts | It is checked |
+| The shortcut `snapshot-after-snapshot` | Anything. A later guard had made the patch harmless, so CI would have hunted for hours and failed | The patch removes both guards. Seed 30 |
+| `wait-out-the-configured-lease` | It was not caught in 30,000 seeds | A cut-off leader's followers now all restart. Seed 1,406 |
+| `confirm-what-found-no-room` | It needed 16,952 seeds, since the reserve nearly always held | A full disk may now take the reserve. Seed 35 |
+
+No shortcut's rule was changed.
+
+**These are weaker, and stay so.**
+
+- A leader whose monotonic clock runs wild may expire keys early. Before, only its wall clock mattered. That is the price of [outvoting a wrong wall clock](expiry-by-the-majoritys-clock.md).
+- About a tenth of the seeds of `raft` and `node` are trials with no random faults, and `cargo test` runs no more seeds than it did.
+- The tests of stragglers, turns, the congestion gate, narrow windows, hearings and the rota went with those mechanisms. None checked an answer. What they were for, that a follower catches up in an overload, is now left to the tests of [flow control](one-flow-control.md).
+
+**These are as strict, or stricter.**
+
+| Change | Why |
+|---|---|
+| A late thread gets both clocks of one instant, and the bare host logs expiry | The old simulator gave times that no thread can read. With honest clocks an expiry is still checked to the millisecond, between a call and its answer |
+| Two leases' allowance for small clock errors, and the wait for stops before `progress` | Each applies only to a fault that is new. A stop has a limit of its own |
+| `window` counts padding, and excuses a lone entry | The old bound could not fail for a lone entry |
+| `edkv-sim cluster`, rewritten | Every old rule and fault is there, and one lost disk still gets no operator. It comes to rest on the running nodes' placement, but an order follows the last fault, so `placement` catches a version that was lost |
+| Scripts that begin with first snapshots | The same steps. With the check of histories removed, both scripts on other histories fail. A replica that has lost its log no longer knows the voters, so it no longer says that it suspects a loss; `recovery.rs` checks what `edkv status` says instead |
+| `a_follower_is_sent_only_so_much…`, and a stop without a majority exits with 1 | Stricter |
+| `a_huge_entry_on_a_slow_link…`, and its test on real nodes | Both were new, and demanded that a leader stay behind its own slow link, which breaks `outage`. Two tests replace them, for one slow link and for all |
+| The shorter lease, on real nodes | With `wait-out-the-configured-lease` it fails by a stale read |
+| `init.rs`, `recovery.rs`, `bad_start.rs`, and torture's `backup`, `restore` and `recover` | Every other case has a successor. A restore over a shard that serves is now refused, and the tests require that |
+
+**`a_waiting_sync_does_not_outlive_its_term` failed once.** It is deterministic. It passes before `8188087`, fails from there on, and passes again from `259d2fe`, two minutes later, which mended the system and not the script.
+
+**The twelve reported cases on operations and security** all take their steps unchanged, so none needed a port. In their one run eleven passed. The other found [a needless wait](bugs-found.md#sessions-a-node-of-another-cluster-held-every-command).
