@@ -18,6 +18,7 @@
 mod fairness;
 mod limit;
 mod load;
+mod rounds;
 mod scaler;
 pub mod tuning;
 
@@ -31,6 +32,7 @@ pub(crate) use self::fairness::Writers;
 use self::limit::Limit;
 pub use self::load::Load;
 pub(crate) use self::load::{Sample, Traffic};
+pub use self::rounds::Rounds;
 pub use self::scaler::{Scaler, Utilization};
 use self::tuning::PACKET_BYTES;
 #[cfg(doc)]

@@ -1,15 +1,12 @@
 //! How other threads tell a lane that it has work, and when the lane gets to it.
 //!
-//! A packet or a flush costs far more than the puts that it carries, so a leader lets writes gather. All the lane's shards
-//! send at the same moments: at the next [`BATCH_INTERVAL`] when nobody is waiting, and sooner when a sync is. A put never
-//! wakes the lane. At most it brings the lane's alarm forward.
+//! [`Rounds`] decides when. A put never wakes the lane. At most it brings the lane's alarm forward.
 
 use std::io;
 use std::time::Duration;
 
 use ed_raft::Time;
-use edkv_core::flow::Load;
-use edkv_core::flow::tuning::{BATCH_INTERVAL, SYNC_INTERVAL};
+use edkv_core::flow::{Load, Rounds};
 use edkv_core::replica::{FlushToken, Urgency};
 use edkv_timer::{Alarm, Timer};
 use parking_lot::Mutex;
@@ -35,51 +32,29 @@ struct Mail {
     /// When the timer will ring.
     timer_at: Time,
     is_asleep: bool,
-    /// The latest round that somebody waits for, which may be yet to come.
-    sync_round: Time,
-    sync_interval: Duration,
-}
-
-impl Mail {
-    fn next_sync_round(&mut self, now: Time) -> Time {
-        if self.sync_round < now {
-            self.sync_round = now.max(self.sync_round + self.sync_interval);
-        }
-        self.sync_round
-    }
+    rounds: Rounds,
 }
 
 impl Inbox {
     pub(super) fn new() -> io::Result<Self> {
-        let (stirred, flushed, sync_round) = Default::default();
-        let mail = Mail {
-            stirred,
-            flushed,
-            due: Time::NEVER,
-            timer_at: Time::NEVER,
-            is_asleep: false,
-            sync_interval: SYNC_INTERVAL,
-            sync_round,
-        };
+        let (stirred, flushed, rounds) = Default::default();
+        let mail = Mail { stirred, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false, rounds };
         Ok(Self { mail: Mutex::new(mail), bell: Notify::new(), timer: Timer::new()? })
     }
 
     /// Asks for `shard` to be collected from.
     pub(super) fn stir(&self, shard: u32, urgency: Urgency) {
-        let mut mail = self.mail.lock();
-        let due = match urgency {
-            Urgency::Idle => return,
-            Urgency::Writes => clock::now().time.next_multiple_of(BATCH_INTERVAL),
-            Urgency::Awaited => mail.next_sync_round(clock::now().time),
-            Urgency::News => Time::ZERO,
-        };
-        mail.stirred.push((shard, due));
-        self.wake_by(mail, due);
+        if urgency > Urgency::Idle {
+            let mut mail = self.mail.lock();
+            let due = mail.rounds.due(urgency, clock::now().time);
+            mail.stirred.push((shard, due));
+            self.wake_by(mail, due);
+        }
     }
 
     /// Spaces the rounds that somebody waits for by the lane's `load`.
     pub(super) fn pace(&self, load: Load) {
-        self.mail.lock().sync_interval = load.sync_interval();
+        self.mail.lock().rounds.pace(load);
     }
 
     /// Passes on tokens that are now on disk.
