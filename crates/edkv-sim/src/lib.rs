@@ -18,6 +18,7 @@ mod dice;
 mod hardware;
 mod host;
 mod model;
+pub mod overload;
 mod scenario;
 mod sweep;
 mod tally;

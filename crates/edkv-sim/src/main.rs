@@ -3,14 +3,19 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
+use clap::{Parser, Subcommand, ValueEnum};
+use edkv_sim::overload::{self, Scenario};
 use edkv_sim::{Rule, Target, Until};
 
 /// Runs simulated clusters through faults, and checks every promise. Exits with 1 if one is broken.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The code to test.
-    target: Target,
+    #[arg(required = true)]
+    target: Option<Target>,
     /// How many seeds to run.
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
@@ -31,17 +36,36 @@ struct Arguments {
     replay: Option<u64>,
 }
 
+#[derive(Subcommand)]
+enum Command {
+    /// Measures flow control, over links that are limited in bytes and packets.
+    Overload {
+        /// The scenarios to run [default: all]
+        scenarios: Vec<Scenario>,
+        /// Decides the clients' keys and the replicas' timers.
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if let Some(Command::Overload { scenarios, seed }) = &arguments.command {
+        for &scenario in if scenarios.is_empty() { Scenario::value_variants() } else { scenarios } {
+            println!("{scenario:?}\n{}", overload::run(scenario, *seed));
+        }
+        return ExitCode::SUCCESS;
+    }
+    let target = arguments.target.expect("it is required without a command");
     let failure = match arguments.replay {
-        Some(seed) => Some(edkv_sim::run(arguments.target, seed, true)).filter(|report| !report.violations.is_empty()),
+        Some(seed) => Some(edkv_sim::run(target, seed, true)).filter(|report| !report.violations.is_empty()),
         None => {
             // A panic in the code under test is reported as a violation.
             std::panic::set_hook(Box::new(|_| {}));
             let (began, seeds) = (Instant::now(), arguments.from..arguments.from.saturating_add(arguments.seeds));
             let usual = if arguments.keep_going { Until::End } else { Until::Failure };
             let until = arguments.seek.map_or(usual, Until::Breach);
-            let sweep = edkv_sim::sweep(arguments.target, seeds, arguments.threads, until);
+            let sweep = edkv_sim::sweep(target, seeds, arguments.threads, until);
             println!("{}in {:.1?}", sweep.tally, began.elapsed());
             for (rule, mut seeds) in sweep.failures.into_iter().filter(|_| arguments.keep_going) {
                 seeds.sort_unstable();

@@ -6,8 +6,8 @@ use std::collections::BinaryHeap;
 use ed_raft::Time;
 
 /// Events in order of time, and then of planning.
-pub(super) struct Agenda<E> {
-    pub(super) now: Time,
+pub(crate) struct Agenda<E> {
+    pub(crate) now: Time,
     /// The events stay where they are, because they are large and the heap moves its items about.
     order: BinaryHeap<Reverse<(Time, u32, u32)>>,
     events: Vec<Option<E>>,
@@ -16,11 +16,11 @@ pub(super) struct Agenda<E> {
 }
 
 impl<E> Agenda<E> {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { now: Time::ZERO, order: BinaryHeap::new(), events: Vec::new(), vacant: Vec::new(), planned: 0 }
     }
 
-    pub(super) fn plan(&mut self, at: Time, event: E) {
+    pub(crate) fn plan(&mut self, at: Time, event: E) {
         let place = self.vacant.pop().unwrap_or_else(|| {
             self.events.push(None);
             self.events.len() as u32 - 1
@@ -31,7 +31,7 @@ impl<E> Agenda<E> {
     }
 
     /// Moves time on to the next event, or to `limit` if that comes first.
-    pub(super) fn next_until(&mut self, limit: Time) -> Option<E> {
+    pub(crate) fn next_until(&mut self, limit: Time) -> Option<E> {
         if self.order.peek().is_none_or(|Reverse((at, ..))| *at > limit) {
             self.now = limit;
             return None;

@@ -28,7 +28,7 @@ use std::time::Duration;
 use ed_raft::{NodeId, Replica, Time};
 use fastrand::Rng;
 
-use self::agenda::Agenda;
+pub(crate) use self::agenda::Agenda;
 use self::clients::ShardRecord;
 pub(crate) use self::faults::Fault;
 use self::inputs::Input;

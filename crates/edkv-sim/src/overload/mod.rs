@@ -1,0 +1,193 @@
+//! Overload: the node's shards and flow control, on machines whose links are limited in bytes and packets.
+//!
+//! The other targets look for broken promises in small groups. This one measures how a large cluster shares what is
+//! scarce, in simulated time. It has no processor: work takes no time, and only links and disks are ever busy.
+
+mod clients;
+mod network;
+mod node;
+mod outcome;
+mod scenarios;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ed_raft::{Index, Time};
+use fastrand::Rng;
+
+use self::clients::Client;
+use self::network::{Network, Packet, Route};
+use self::node::Node;
+pub use self::outcome::Outcome;
+pub use self::scenarios::Scenario;
+use self::scenarios::{Change, Plan};
+
+/// How often tails and lags are sampled. It is in step with no round and no heartbeat.
+const SAMPLE_INTERVAL: Duration = Duration::from_micros(7_300);
+/// A replica is behind if it lacks an entry that committed this long ago.
+const BEHIND_AFTER: Duration = Duration::from_millis(500);
+
+type Agenda = crate::world::Agenda<Event>;
+
+enum Event {
+    /// A packet has reached its machine.
+    Arrived(Packet),
+    /// It has passed that machine's queue.
+    Delivered(Packet),
+    Round(usize),
+    Flushed(usize),
+    Tick(usize),
+    Change(usize, Change),
+    Sample,
+}
+
+/// All that lies outside a node.
+struct Io {
+    plan: Plan,
+    agenda: Agenda,
+    network: Network,
+    rng: Rng,
+    outcome: Outcome,
+    value: Vec<u8>,
+    /// Until when a connection's probes need no padding.
+    padded_until: BTreeMap<Route, Time>,
+}
+
+struct World {
+    io: Io,
+    nodes: Vec<Node>,
+    clients: Vec<Client>,
+    /// For each node and shard, an entry that the replica should come to have, and when that had committed.
+    owed: BTreeMap<(usize, u32), (Index, Time)>,
+    returned_at: Time,
+    last_behind: Time,
+}
+
+/// Runs a scenario. The `seed` decides the clients' keys and the replicas' timers.
+pub fn run(scenario: Scenario, seed: u64) -> Outcome {
+    let mut world = World::new(scenario.plan(), seed);
+    let (begin, end) = (at(world.io.plan.measured.0), at(world.io.plan.measured.1));
+    world.run_until(begin);
+    world.io.outcome.restart();
+    (world.io.network.peer_packets, world.returned_at) = (0, begin);
+    world.run_until(end);
+
+    let mut outcome = world.io.outcome;
+    outcome.peer_packets = world.io.network.peer_packets;
+    outcome.catch_up = (end - world.last_behind > SAMPLE_INTERVAL).then(|| world.last_behind - world.returned_at);
+    outcome.shards.iter_mut().for_each(|shard| shard.end_outage(end));
+    outcome.latencies.iter_mut().for_each(|latencies| latencies.sort_unstable());
+    outcome
+}
+
+fn at(milliseconds: u64) -> Time {
+    Time::ZERO + Duration::from_millis(milliseconds)
+}
+
+impl World {
+    fn new(plan: Plan, seed: u64) -> Self {
+        let (mut rng, mut agenda) = (Rng::with_seed(seed), Agenda::new());
+        let nodes = (0..plan.nodes()).map(|number| Node::start(number, 1, &plan, Time::ZERO, rng.u64(..))).collect();
+        let clients = (plan.nodes()..).zip(&plan.clients).map(|(number, &it)| Client::new(number, it, &plan)).collect();
+        plan.changes.iter().for_each(|&(ms, zone, change)| agenda.plan(at(ms), Event::Change(zone, change)));
+        for client in 0..plan.clients.len() {
+            agenda.plan(Plan::LOAD_BEGINS + Duration::from_micros(rng.u64(..1000)), Event::Tick(client));
+        }
+        agenda.plan(Time::ZERO, Event::Sample);
+        let outcome = Outcome { shards: vec![Default::default(); plan.shards as usize], ..Outcome::default() };
+        let (network, value) = (Network::new(plan.zones, plan.nodes_per_machine), vec![0; plan.value_bytes as usize]);
+        let io = Io { plan, agenda, network, rng, outcome, value, padded_until: BTreeMap::new() };
+        let mut world =
+            Self { io, nodes, clients, owed: BTreeMap::new(), returned_at: Time::ZERO, last_behind: Time::ZERO };
+        world.nodes.iter_mut().for_each(|node| node.go_on(&mut world.io));
+        world
+    }
+
+    fn run_until(&mut self, end: Time) {
+        while let Some(event) = self.io.agenda.next_until(end) {
+            if let Some(node) = self.handle(event) {
+                self.nodes[node].go_on(&mut self.io);
+            }
+            self.io.network.send(&mut self.io.agenda);
+        }
+    }
+
+    /// Returns the node that the event was for.
+    fn handle(&mut self, event: Event) -> Option<usize> {
+        let (now, io) = (self.io.agenda.now, &mut self.io);
+        match event {
+            Event::Arrived(packet) => io.network.arrive(packet, &mut io.agenda),
+            Event::Delivered(packet) => {
+                let (Route { from, to, .. }, frames) = (packet.route, io.network.deliver(&packet));
+                let Some(client) = to.checked_sub(self.nodes.len()) else {
+                    self.nodes[to].receive(from, frames, io);
+                    return Some(to);
+                };
+                frames.iter().for_each(|frame| self.clients[client].hear(now, &io.plan, from, frame, &mut io.outcome));
+            }
+            Event::Round(node) => {
+                return (self.nodes[node].round_at == now).then(|| self.nodes[node].round(io)).and(Some(node));
+            }
+            Event::Flushed(node) => {
+                self.nodes[node].flushed(now);
+                return Some(node);
+            }
+            Event::Tick(client) => {
+                self.clients[client].tick(now, &io.plan, &mut io.rng, &mut io.network, &mut io.outcome);
+                io.agenda.plan(now + clients::TICK, Event::Tick(client));
+            }
+            Event::Change(zone, change) => self.change(zone, change),
+            Event::Sample => self.sample(),
+        }
+        None
+    }
+
+    fn change(&mut self, zone: usize, change: Change) {
+        let (now, io) = (self.io.agenda.now, &mut self.io);
+        let (machine, nodes) =
+            (&mut io.network.machines[zone], zone * io.plan.nodes_per_machine..(zone + 1) * io.plan.nodes_per_machine);
+        match change {
+            Change::CutOff => io.network.cut(zone),
+            Change::Return => {
+                (machine.is_cut_off, self.returned_at) = (false, now);
+                nodes.for_each(|node| self.clients.iter_mut().for_each(|client| client.reconnect(node)));
+            }
+            Change::Wipe => nodes.for_each(|node| {
+                self.nodes[node] = Node::start(node, 2, &io.plan, now, io.rng.u64(..));
+                self.nodes[node].go_on(io);
+            }),
+            Change::Sending(rate) => machine.sending.rate = Some(rate),
+            Change::Receiving(rate) => machine.receiving.rate = Some(rate),
+            Change::FlushTime(latency) => nodes.for_each(|node| self.nodes[node].disk.latency = latency),
+            Change::Hiccup(length) => {
+                for queue in [&mut machine.sending, &mut machine.receiving] {
+                    queue.empty_at = queue.empty_at.max(now) + length;
+                }
+                nodes.for_each(|node| self.nodes[node].disk.stalled_until = now + length);
+            }
+        }
+    }
+
+    fn sample(&mut self) {
+        let Io { plan, agenda, network, outcome, .. } = &mut self.io;
+        let queues = network.machines.iter().map(|it| it.sending.empty_at.max(it.receiving.empty_at) - agenda.now);
+        outcome.longest_queue = queues.fold(outcome.longest_queue, Duration::max);
+        for shard in 0..plan.shards {
+            let (nodes, replica) = (plan.replicas(shard), |node: &usize| self.nodes[*node].shards[&shard].0.replica());
+            let latest = nodes.iter().map(replica).max_by_key(|it| (it.leading(), it.ledger().last()));
+            let latest = latest.expect("a shard has replicas");
+            if let Some(tail) = latest.tail(agenda.now) {
+                outcome.tails = (outcome.tails.0 + tail.entries, outcome.tails.1 + tail.age, outcome.tails.2 + 1);
+            }
+            for node in &nodes {
+                let (index, since) = self.owed.entry((*node, shard)).or_default();
+                if replica(node).ledger().last().index >= *index {
+                    (*index, *since) = (latest.ledger().last().index, agenda.now);
+                } else if agenda.now - *since > BEHIND_AFTER {
+                    self.last_behind = agenda.now;
+                }
+            }
+        }
+        agenda.plan(agenda.now + SAMPLE_INTERVAL, Event::Sample);
+    }
+}

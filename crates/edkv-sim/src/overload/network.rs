@@ -1,0 +1,156 @@
+//! Connections that keep order and lose nothing, over links that are limited in bytes and in packets.
+//!
+//! A machine has one queue for all that it sends and one for all that it receives. Nothing passes anything in either.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ed_raft::{NodeId, Time};
+use edkv_core::replica::Letter;
+
+use super::clients::Call;
+use super::{Agenda, Event};
+
+/// The most that one connection has in the network, as TCP's window. The rest waits at the sender.
+const WINDOW_BYTES: u64 = 256 << 10;
+const PACKET_BYTES: u64 = 16 << 10;
+const HEADER_BYTES: u64 = 80;
+const BETWEEN_ZONES: Duration = Duration::from_micros(2500);
+const TO_A_CLIENT: Duration = Duration::from_micros(200);
+
+pub(super) enum Frame {
+    Letter(u32, Box<Letter>),
+    Call(Call),
+    /// Whether the call succeeded, and who leads its shard as far as the node knows.
+    Reply(Call, bool, Option<NodeId>),
+}
+
+/// One direction of a connection. Clients are numbered after the nodes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Route {
+    pub(super) from: usize,
+    pub(super) to: usize,
+    pub(super) is_control: bool,
+}
+
+/// The size of a queue's outlet, in each second.
+#[derive(Clone, Copy)]
+pub(super) struct Rate {
+    pub(super) bytes: u64,
+    pub(super) packets: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Queue {
+    pub(super) rate: Option<Rate>,
+    pub(super) empty_at: Time,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Machine {
+    pub(super) sending: Queue,
+    pub(super) receiving: Queue,
+    pub(super) is_cut_off: bool,
+}
+
+/// The counts are of bytes since the start of the run.
+#[derive(Default)]
+struct Connection {
+    /// Each with the count at its end.
+    frames: VecDeque<(u64, Frame)>,
+    written: u64,
+    sent: u64,
+    delivered: u64,
+}
+
+/// The bytes of a connection up to `end`.
+pub(super) struct Packet {
+    pub(super) route: Route,
+    bytes: u64,
+    end: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Network {
+    /// One for each zone, and a last for the clients.
+    pub(super) machines: Vec<Machine>,
+    nodes_per_machine: usize,
+    connections: BTreeMap<Route, Connection>,
+    unsent: Vec<Route>,
+    pub(super) peer_packets: u64,
+}
+
+impl Queue {
+    /// When a packet that joins the queue at `now` leaves it.
+    fn pass(&mut self, now: Time, bytes: u64) -> Time {
+        let nanos =
+            |rate: Rate| ((bytes + HEADER_BYTES) * 1_000_000_000 / rate.bytes).max(1_000_000_000 / rate.packets);
+        self.empty_at = self.empty_at.max(now) + Duration::from_nanos(self.rate.map_or(0, nanos));
+        self.empty_at
+    }
+}
+
+impl Network {
+    pub(super) fn new(zones: usize, nodes_per_machine: usize) -> Self {
+        Self { machines: vec![Machine::default(); zones + 1], nodes_per_machine, ..Self::default() }
+    }
+
+    fn machine_of(&self, end: usize) -> usize {
+        (end / self.nodes_per_machine).min(self.machines.len() - 1)
+    }
+
+    /// Adds a frame to what the next [`Self::send`] sends.
+    pub(super) fn write(&mut self, route: Route, bytes: u64, frame: Frame) {
+        if [route.from, route.to].iter().all(|&end| !self.machines[self.machine_of(end)].is_cut_off) {
+            let connection = self.connections.entry(route).or_default();
+            self.unsent.extend((connection.sent == connection.written).then_some(route));
+            connection.written += bytes;
+            connection.frames.push_back((connection.written, frame));
+        }
+    }
+
+    pub(super) fn send(&mut self, agenda: &mut Agenda) {
+        for route in std::mem::take(&mut self.unsent) {
+            let (from, to) = (self.machine_of(route.from), self.machine_of(route.to));
+            let is_between_peers = from.max(to) < self.machines.len() - 1;
+            let connection = self.connections.get_mut(&route).expect("it was written to");
+            while connection.sent < connection.written && connection.sent - connection.delivered < WINDOW_BYTES {
+                let bytes = PACKET_BYTES.min(connection.written - connection.sent);
+                connection.sent += bytes;
+                self.peer_packets += u64::from(is_between_peers);
+                let left_at = self.machines[from].sending.pass(agenda.now, bytes);
+                let delay = if is_between_peers { BETWEEN_ZONES } else { TO_A_CLIENT };
+                agenda.plan(left_at + delay, Event::Arrived(Packet { route, bytes, end: connection.sent }));
+            }
+        }
+    }
+
+    /// Queues a packet that has reached its machine.
+    pub(super) fn arrive(&mut self, packet: Packet, agenda: &mut Agenda) {
+        let machine = self.machine_of(packet.route.to);
+        agenda.plan(self.machines[machine].receiving.pass(agenda.now, packet.bytes), Event::Delivered(packet));
+    }
+
+    /// The frames that `packet` completes.
+    pub(super) fn deliver(&mut self, Packet { route, end, .. }: &Packet) -> Vec<Frame> {
+        let connection = self.connections.get_mut(route).expect("it was written to");
+        connection.delivered = connection.delivered.max(*end);
+        self.unsent.extend((connection.sent < connection.written).then_some(*route));
+        std::iter::from_fn(|| connection.frames.pop_front_if(|(at, _)| *at <= *end)).map(|(_, frame)| frame).collect()
+    }
+
+    /// How many bytes of entries and answers have come from one node to another.
+    pub(super) fn received(&self, from: usize, to: usize) -> u64 {
+        self.connections.get(&Route { from, to, is_control: false }).map_or(0, |connection| connection.delivered)
+    }
+
+    /// Cuts a machine off, and loses all that is on its way to it or from it.
+    pub(super) fn cut(&mut self, machine: usize) {
+        self.machines[machine].is_cut_off = true;
+        let nodes = machine * self.nodes_per_machine..(machine + 1) * self.nodes_per_machine;
+        for (_, it) in self.connections.iter_mut().filter(|(it, _)| nodes.contains(&it.from) || nodes.contains(&it.to))
+        {
+            *it = Connection { frames: VecDeque::new(), written: it.written, sent: it.written, delivered: it.written };
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! A node with one replication thread, whose work takes no time, and a disk that keeps nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Wake;
+use std::time::Duration;
+
+use ed_raft::{Boot, Config, History, NodeId, Refusal, Time};
+use edkv_core::flow::tuning::{LONGEST_THROTTLE, MAX_TRANSFERS};
+use edkv_core::flow::{Limits, Load, Rounds, WriteRate};
+use edkv_core::replica::{
+    Awaited, FirstReplica, FlushToken, Letter, Now, Output, Question, Shard, Start, Throttled, Wait, create_replicas,
+};
+use edkv_log::{Batch, MemDisk, Options, Owner, Witness};
+use edkv_wire::resp::Writer;
+
+use super::clients::{CALL_BYTES, Call, Kind};
+use super::network::{Frame, Route};
+use super::scenarios::Plan;
+use super::{Event, Io};
+
+/// For how long a node waits for a sync's verdict.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
+/// What a frame adds to a letter.
+const FRAME_BYTES: u64 = 10;
+
+pub(super) struct Node {
+    number: usize,
+    /// Each with the time at which to collect from it.
+    pub(super) shards: BTreeMap<u32, (Shard, Time)>,
+    limits: Limits,
+    rounds: Rounds,
+    pub(super) round_at: Time,
+    pub(super) disk: Disk,
+    sessions: BTreeMap<usize, Session>,
+    waiting: Vec<Waiter>,
+}
+
+/// A call that waits for its shard.
+struct Waiter {
+    alarm: Arc<Alarm>,
+    client: usize,
+    /// A put is not here, since it stays in its session.
+    sync: Option<(Call, Wait)>,
+}
+
+#[derive(Default)]
+pub(super) struct Disk {
+    pub(super) latency: Duration,
+    pub(super) bytes_per_second: u64,
+    pub(super) stalled_until: Time,
+    batch: Batch,
+    tokens: Vec<(u32, FlushToken)>,
+    flushing: Vec<(u32, FlushToken)>,
+    /// How long the flush under way takes and its size, and the same of the last.
+    flush: (Duration, u64),
+    last_flush: (Duration, u64),
+}
+
+/// A client's connection, whose calls run in order.
+#[derive(Default)]
+struct Session {
+    /// The calls that were read together, and when.
+    batch: VecDeque<Call>,
+    began: Time,
+    /// The shards that have refused a put of the batch, and so refuse the rest.
+    refusing: Vec<u32>,
+    unread: VecDeque<Call>,
+    is_held: bool,
+    write_rate: WriteRate,
+}
+
+#[derive(Default)]
+struct Alarm(AtomicBool);
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+fn clocks(time: Time) -> Now {
+    Now { time, unix_ms: (1 << 40) + time.0 / 1_000_000 }
+}
+
+impl Node {
+    /// Starts a node, with the log that an init leaves if this is its first `incarnation`, and otherwise with none.
+    pub(super) fn start(number: usize, incarnation: u64, plan: &Plan, now: Time, seed: u64) -> Self {
+        let id = |node: usize| NodeId(node as u32);
+        let held = || (0..plan.shards).filter(|&shard| plan.replicas(shard).contains(&number));
+        let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "overload".into(), node: 0 });
+        let open = || edkv_log::open(disk.clone(), Witness::on(&MemDisk::new()), &owner, Options::default(), 1);
+        let first = |shard| FirstReplica {
+            shard,
+            voters: plan.replicas(shard).into_iter().map(id).collect(),
+            chunks: Vec::new(),
+        };
+        open().and_then(|(mut log, _)| create_replicas(&mut log, History(1), held().map(first))).expect("a disk works");
+        let log = Some(open().expect("a disk works").1).filter(|_| incarnation == 1);
+        let start = |shard: u32| {
+            let boot = Boot { disk_incarnation: incarnation, loss: None, seed: seed ^ u64::from(shard) };
+            let start = Start { shard, node: id(number), config: Config::default(), boot };
+            let mut replica = Shard::recover(start, log.as_ref(), || clocks(now)).expect("the log is whole");
+            replica.set_home(id(plan.replicas(shard)[0]));
+            (shard, (replica, now))
+        };
+        let disk = Disk { latency: Duration::from_micros(500), bytes_per_second: 400 << 20, ..Disk::default() };
+        let (limits, rounds, sessions, waiting) = Default::default();
+        Self {
+            number,
+            shards: held().map(start).collect(),
+            limits,
+            rounds,
+            round_at: Time::NEVER,
+            disk,
+            sessions,
+            waiting,
+        }
+    }
+
+    /// Runs `visit` on a shard, and brings the shard's next collection forward if it has become more urgent.
+    fn visit<T>(&mut self, shard: u32, now: Time, visit: impl FnOnce(&mut Shard) -> T) -> T {
+        let (shard, due) = self.shards.get_mut(&shard).expect("replicas do not move");
+        let before = shard.urgency();
+        let result = visit(shard);
+        shard.take_woken().into_iter().for_each(|waker| waker.wake());
+        if shard.urgency() > before {
+            *due = self.rounds.due(shard.urgency(), now).min(*due);
+        }
+        result
+    }
+
+    pub(super) fn receive(&mut self, from: usize, frames: Vec<Frame>, io: &mut Io) {
+        let (now, received) = (io.agenda.now, io.network.received(from, self.number));
+        for frame in frames {
+            match frame {
+                Frame::Letter(number, letter) => {
+                    let is_express = letter.is_express();
+                    let answers = self.visit(number, now, |shard| {
+                        shard.note_received(received);
+                        shard.receive(clocks(now), NodeId(from as u32), *letter);
+                        if is_express { shard.take_express() } else { Vec::new() }
+                    });
+                    answers.into_iter().for_each(|(to, letter)| send(self.number, to, number, letter, io));
+                }
+                Frame::Call(call) => self.sessions.entry(from).or_default().unread.push_back(call),
+                Frame::Reply(..) => unreachable!("only clients make calls"),
+            }
+        }
+        self.serve(from, io);
+    }
+
+    /// Runs a connection's calls until one is held.
+    fn serve(&mut self, client: usize, io: &mut Io) {
+        let (Some(mut session), now) = (self.sessions.remove(&client), io.agenda.now) else { return };
+        while !session.is_held && session.batch.len() + session.unread.len() > 0 {
+            if session.batch.is_empty() {
+                (session.batch, session.began, session.refusing) =
+                    (std::mem::take(&mut session.unread), now, Vec::new());
+            }
+            let call = session.batch[0];
+            match call.kind {
+                Kind::Put => self.put(client, call, &mut session, io),
+                Kind::Sync => self.sync(client, call, Wait::new(Question::Sync(None)), io),
+                Kind::Survey => self.reply(client, call, true, io),
+            }
+            session.batch.pop_front_if(|_| !session.is_held);
+        }
+        self.sessions.insert(client, session);
+    }
+
+    fn put(&mut self, client: usize, call: Call, session: &mut Session, io: &mut Io) {
+        if session.refusing.contains(&call.shard) {
+            return self.reply(client, call, false, io);
+        }
+        let (now, until) = (clocks(io.agenda.now), session.began + LONGEST_THROTTLE);
+        let (set, key) = (edkv_store::lookup(b"set").expect("a command"), io.rng.u32(..io.plan.keys).to_le_bytes());
+        let arguments = [b"set".as_slice(), &key, &io.value];
+        let run =
+            |shard: &mut Shard| shard.execute(now, &mut Writer::default(), |keys, out| keys.run(set, &arguments, out));
+        let outcome = match self.visit(call.shard, now.time, |shard| shard.admit(now, &mut session.write_rate, run)) {
+            Err(Throttled) if now.time < until => {
+                (session.is_held, io.outcome.throttled) = (true, io.outcome.throttled + 1);
+                return self.wait(client, call.shard, Awaited::Admission, until, None, now.time);
+            }
+            outcome => outcome.unwrap_or(Err(Refusal::WindowFull)),
+        };
+        session.refusing.extend(outcome.is_err().then_some(call.shard));
+        self.reply(client, call, outcome.is_ok(), io);
+    }
+
+    fn sync(&mut self, client: usize, call: Call, mut wait: Wait, io: &mut Io) {
+        let (now, until) = (io.agenda.now, call.made_at + SYNC_TIMEOUT);
+        match self.visit(call.shard, now, |shard| shard.ask(clocks(now), &mut wait)) {
+            Ok(None) if now < until => {
+                self.wait(client, call.shard, Awaited::Verdict(wait), until, Some((call, wait)), now)
+            }
+            outcome => self.reply(client, call, matches!(outcome, Ok(Some(_))), io),
+        }
+    }
+
+    fn wait(
+        &mut self,
+        client: usize,
+        shard: u32,
+        awaited: Awaited,
+        until: Time,
+        sync: Option<(Call, Wait)>,
+        now: Time,
+    ) {
+        let alarm = Arc::<Alarm>::default();
+        self.visit(shard, now, |shard| shard.wake_for(client as u64, awaited, until, alarm.clone().into()));
+        self.waiting.push(Waiter { alarm, client, sync });
+    }
+
+    fn reply(&self, to: usize, call: Call, has_succeeded: bool, io: &mut Io) {
+        let frame = Frame::Reply(call, has_succeeded, self.shards[&call.shard].0.replica().leader());
+        io.network.write(Route { from: self.number, to, is_control: false }, CALL_BYTES / 2, frame);
+    }
+
+    /// Collects from every shard that is due.
+    pub(super) fn round(&mut self, io: &mut Io) {
+        let (now, mut output) = (io.agenda.now, Output::default());
+        let load = Load::new(Duration::ZERO, self.disk.last_flush.0, self.disk.last_flush.1);
+        let mut transfers = self.shards.values().filter(|(shard, _)| shard.is_transferring()).count();
+        for (&number, (shard, due)) in self.shards.iter_mut().filter(|(_, (_, due))| *due <= now) {
+            let may_transfer = transfers < MAX_TRANSFERS;
+            transfers -= usize::from(shard.is_transferring());
+            shard.set_load(load);
+            *due = shard.collect(clocks(now), may_transfer, &mut self.limits, &mut output);
+            transfers += usize::from(shard.is_transferring());
+            let token = output.deliver(number, &mut self.disk.batch, |to, it| send(self.number, to, number, it, io));
+            self.disk.tokens.extend(token.map(|token| (number, token)));
+            output.take_garbage();
+            io.outcome.note_leading(number, shard.replica().leading());
+        }
+        self.rounds.pace(load);
+        self.round_at = Time::NEVER;
+    }
+
+    pub(super) fn flushed(&mut self, now: Time) {
+        self.disk.last_flush = self.disk.flush;
+        for (shard, token) in std::mem::take(&mut self.disk.flushing) {
+            self.visit(shard, now, |shard| shard.flushed(clocks(now), token));
+        }
+    }
+
+    /// Follows any event: serves the clients that have been woken, and plans the next flush and the next round.
+    pub(super) fn go_on(&mut self, io: &mut Io) {
+        for Waiter { client, sync, .. } in
+            self.waiting.extract_if(.., |it| it.alarm.0.load(Relaxed)).collect::<Vec<_>>()
+        {
+            if let Some((call, wait)) = sync {
+                self.sync(client, call, wait, io);
+            } else {
+                self.sessions.entry(client).or_default().is_held = false;
+                self.serve(client, io);
+            }
+        }
+        let (disk, now) = (&mut self.disk, io.agenda.now);
+        if disk.flushing.is_empty() && !disk.tokens.is_empty() {
+            let bytes = std::mem::take(&mut disk.batch).len() as u64;
+            let writing = Duration::from_nanos(bytes * 1_000_000_000 / disk.bytes_per_second);
+            let end = disk.stalled_until.max(now) + disk.latency + writing;
+            (disk.flush, disk.flushing) = ((end - now, bytes), std::mem::take(&mut disk.tokens));
+            io.agenda.plan(end, Event::Flushed(self.number));
+        }
+        let due = self.shards.values().map(|&(_, due)| due.max(now)).fold(Time::NEVER, Time::min);
+        if due < self.round_at {
+            self.round_at = due;
+            io.agenda.plan(due, Event::Round(self.number));
+        }
+    }
+}
+
+fn send(from: usize, to: NodeId, shard: u32, letter: Letter, io: &mut Io) {
+    let (route, config) = (Route { from, to: to.0 as usize, is_control: letter.is_express() }, Config::default());
+    let mut bytes = FRAME_BYTES + postcard::experimental::serialized_size(&letter).expect("it can be encoded") as u64;
+    // The probes of one lease share their padding.
+    if letter.is_probe() && io.padded_until.get(&route).is_none_or(|&until| io.agenda.now >= until) {
+        io.padded_until.insert(route, io.agenda.now + config.lease);
+        bytes += config.probe_bytes();
+    }
+    io.network.write(route, bytes, Frame::Letter(shard, Box::new(letter)));
+}

@@ -1,0 +1,215 @@
+//! The clusters, their loads, and what befalls them.
+
+use std::time::Duration;
+
+use ed_raft::Time;
+use fastrand::Rng;
+
+use super::clients::Kind;
+use super::network::Rate;
+
+/// A way to be overloaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// A zone is lost from machines of 21 nodes, and for 2 s after the failover one of the others passes 7,000 packets a second.
+    /// Clients do not back off.
+    Stall,
+    /// A zone is lost and returns, while one of the others passes 12,000 packets a second.
+    ZoneLoss,
+    /// A zone returns to machines of 21 nodes whose links are nearly full of bytes.
+    ZoneReturn,
+    /// The same, with empty disks.
+    ZoneRebuilt,
+    /// For 12 s, both followers' links carry a quarter of the load.
+    NarrowLinks,
+    /// One follower's disk takes 1.5 s to flush, and the other nodes have hiccups of 50 ms.
+    SlowFollower,
+    /// One follower is rebuilt over a narrow link, with the same hiccups.
+    RebuildingFollower,
+    /// Two of five disks take 1.5 s to flush, and the other three take 80 ms.
+    SlowDisks,
+    /// A follower that was away for a second catches up from the log, while the load takes 90% of the leader's link.
+    CatchUpByLog,
+    /// The same for a follower that has lost its disk.
+    CatchUpBySnapshot,
+    /// A follower that was away for a second returns to a leader whose link is too narrow for the load.
+    CatchUpOverloaded,
+    /// One client floods a leader whose followers' links are narrow, beside a quiet client.
+    Flood,
+    /// Each node takes 300 puts a second.
+    Trickle,
+    /// Nothing goes wrong, under the load that three nodes are sized for.
+    Calm,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Workload {
+    pub(super) kind: Kind,
+    pub(super) per_second: u64,
+    /// Whether its latencies are reported.
+    pub(super) is_quiet: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Change {
+    CutOff,
+    Return,
+    /// Its nodes start again with empty disks.
+    Wipe,
+    Sending(Rate),
+    Receiving(Rate),
+    FlushTime(Duration),
+    /// Its links and disks stand still for so long.
+    Hiccup(Duration),
+}
+
+pub(super) struct Plan {
+    /// Each is one machine, and has one replica of every shard.
+    pub(super) zones: usize,
+    /// The shards' homes are in the first so many.
+    home_zones: usize,
+    pub(super) nodes_per_machine: usize,
+    pub(super) shards: u32,
+    /// In each shard.
+    pub(super) keys: u32,
+    pub(super) value_bytes: u64,
+    pub(super) clients: Vec<Workload>,
+    pub(super) clients_back_off: bool,
+    /// Each with its time in milliseconds, and its zone.
+    pub(super) changes: Vec<(u64, usize, Change)>,
+    /// From when until when it is measured, in milliseconds.
+    pub(super) measured: (u64, u64),
+}
+
+impl Plan {
+    /// The first leaders have been elected by then.
+    pub(super) const LOAD_BEGINS: Time = Time(500_000_000);
+
+    pub(super) fn nodes(&self) -> usize {
+        self.zones * self.nodes_per_machine
+    }
+
+    /// The nodes that hold `shard`, with its home first.
+    pub(super) fn replicas(&self, shard: u32) -> Vec<usize> {
+        let (home, row) = (shard as usize % self.home_zones, shard as usize / self.home_zones);
+        let node = |step| {
+            (home + step) % self.zones * self.nodes_per_machine + (row + step * (home + 1)) % self.nodes_per_machine
+        };
+        (0..self.zones).map(node).collect()
+    }
+
+    /// Keys are uneven: the last shard has about three times the calls of the first.
+    pub(super) fn draw_shard(&self, rng: &mut Rng) -> u32 {
+        let shard = rng.u32(..self.shards);
+        if rng.bool() { shard } else { shard.max(rng.u32(..self.shards)) }
+    }
+
+    /// One node leads 64 shards, under so many `puts` a second from four clients, beside a quiet one.
+    fn one_leader(puts: u64, measured: (u64, u64), changes: Vec<(u64, usize, Change)>) -> Self {
+        let clients = [vec![loud(puts / 4); 4], quiet(200, 500)].concat();
+        let (zones, home_zones, nodes_per_machine, shards, keys, value_bytes) = (3, 1, 1, 64, 500, 1000);
+        Self {
+            zones,
+            home_zones,
+            nodes_per_machine,
+            shards,
+            keys,
+            value_bytes,
+            clients,
+            clients_back_off: true,
+            changes,
+            measured,
+        }
+    }
+
+    /// Three of the 48 machines that held 1,000 nodes and 1,024 shards, with their part of 1,500,000 puts a second.
+    fn crowded(link: Rate, measured: (u64, u64), mut changes: Vec<(u64, usize, Change)>) -> Self {
+        changes.extend((0..3).flat_map(|zone| [(0, zone, Change::Sending(link)), (0, zone, Change::Receiving(link))]));
+        let clients = [vec![loud(18_000); 5], quiet(500, 1_800)].concat();
+        Self {
+            home_zones: 3,
+            nodes_per_machine: 21,
+            shards: 63,
+            value_bytes: 250,
+            clients,
+            ..Self::one_leader(0, measured, changes)
+        }
+    }
+}
+
+fn loud(per_second: u64) -> Workload {
+    Workload { kind: Kind::Put, per_second, is_quiet: false }
+}
+
+fn quiet(puts: u64, syncs: u64) -> Vec<Workload> {
+    [(Kind::Put, puts), (Kind::Sync, syncs)]
+        .map(|(kind, per_second)| Workload { kind, per_second, is_quiet: true })
+        .into()
+}
+
+fn megabytes(per_second: u64) -> Rate {
+    Rate { bytes: per_second * 1_000_000, packets: 1_000_000 }
+}
+
+impl Scenario {
+    pub(super) fn plan(self) -> Plan {
+        use Change::*;
+        let ms = Duration::from_millis;
+        let tunnel = Rate { packets: 38_000, ..megabytes(1000) };
+        let slowed = |at, packets| [Sending, Receiving].map(|queue| (at, 1, queue(Rate { packets, ..tunnel })));
+        let zone_return = |change| {
+            let changes = vec![(2000, 2, CutOff), (5000, 2, change), (5000, 2, Return)];
+            Plan { keys: 4000, ..Plan::crowded(megabytes(33), (5000, 20_000), changes) }
+        };
+        let narrow = |at, rate| [1, 2].map(|zone| (at, zone, Receiving(megabytes(rate)))).to_vec();
+        let with_hiccups = |changes: &[_]| {
+            let hiccups = (0..8).map(|count| (3000 + 700 * count, count as usize % 2, Hiccup(ms(50))));
+            Plan::one_leader(10_000, (2000, 9000), hiccups.chain(changes.iter().copied()).collect())
+        };
+        let catch_up = |link, change| {
+            let changes =
+                vec![(0, 0, Sending(megabytes(link))), (3000, 2, CutOff), (4000, 2, change), (4000, 2, Return)];
+            Plan::one_leader(20_000, (4000, 24_000), changes)
+        };
+        match self {
+            Self::Stall => {
+                let changes = [&[(2000, 2, CutOff)][..], &slowed(2500, 7_000), &slowed(4500, tunnel.packets)].concat();
+                Plan { clients_back_off: false, ..Plan::crowded(tunnel, (2000, 7000), changes) }
+            }
+            Self::ZoneLoss => {
+                let changes = [[(2000, 2, CutOff), (5000, 2, Return)], slowed(2000, 12_000)].concat();
+                Plan::crowded(tunnel, (2000, 20_000), changes)
+            }
+            Self::ZoneReturn => zone_return(Return),
+            Self::ZoneRebuilt => zone_return(Wipe),
+            Self::NarrowLinks => Plan::one_leader(20_000, (2000, 14_000), narrow(2000, 5)),
+            Self::SlowFollower => with_hiccups(&[(2000, 2, FlushTime(ms(1500)))]),
+            Self::RebuildingFollower => with_hiccups(&[(2000, 2, Receiving(megabytes(16))), (2000, 2, Wipe)]),
+            Self::SlowDisks => {
+                let disks = (0..5).map(|zone| (2000, zone, FlushTime(ms(if zone < 3 { 80 } else { 1500 }))));
+                Plan { zones: 5, home_zones: 3, ..Plan::one_leader(10_000, (2000, 8000), disks.collect()) }
+            }
+            Self::CatchUpByLog => catch_up(48, Return),
+            Self::CatchUpOverloaded => catch_up(30, Return),
+            Self::CatchUpBySnapshot => catch_up(48, Wipe),
+            Self::Flood => {
+                let clients = [vec![loud(100_000)], quiet(1_000, 3_000)].concat();
+                Plan { clients, ..Plan::one_leader(0, (3000, 6000), narrow(0, 20)) }
+            }
+            Self::Trickle => {
+                let clients = quiet(900, 18);
+                Plan {
+                    home_zones: 3,
+                    shards: 3,
+                    value_bytes: 250,
+                    clients,
+                    ..Plan::one_leader(0, (1000, 11_000), Vec::new())
+                }
+            }
+            Self::Calm => {
+                let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
+                Plan { home_zones: 3, value_bytes: 250, clients, ..Plan::one_leader(0, (1000, 2000), Vec::new()) }
+            }
+        }
+    }
+}
