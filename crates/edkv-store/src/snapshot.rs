@@ -29,10 +29,16 @@ impl Snapshot {
     /// Replaces the contents of `chunk` with about 256 KiB for [`Store::load_chunk`](crate::Store::load_chunk).
     /// Returns false, leaving it empty, when nothing is left.
     pub fn next_chunk(&mut self, chunk: &mut Vec<u8>) -> bool {
+        self.next_chunk_of(CHUNK_BYTES, chunk)
+    }
+
+    /// The same, with about so many `bytes` if that is fewer.
+    pub fn next_chunk_of(&mut self, bytes: usize, chunk: &mut Vec<u8>) -> bool {
+        let bytes = bytes.clamp(1, CHUNK_BYTES);
         chunk.clear();
-        while chunk.len() < CHUNK_BYTES {
+        while chunk.len() < bytes {
             if let Some((hash, mut fields)) = self.unfinished.take() {
-                if write_fields(&hash, &mut fields, chunk) {
+                if write_fields(&hash, &mut fields, bytes, chunk) {
                     self.unfinished = Some((hash, fields));
                 }
                 continue;
@@ -51,9 +57,9 @@ impl Snapshot {
 }
 
 /// Fills `chunk` with some of the fields of `hash`. Returns false if there were none left.
-fn write_fields(hash: &Record, fields: &mut Reader, chunk: &mut Vec<u8>) -> bool {
+fn write_fields(hash: &Record, fields: &mut Reader, bytes: usize, chunk: &mut Vec<u8>) -> bool {
     let mut body = Vec::new();
-    while chunk.len() + body.len() < CHUNK_BYTES
+    while chunk.len() + body.len() < bytes
         && let Some(field) = fields.next()
     {
         let (name, value) = as_pair(field);

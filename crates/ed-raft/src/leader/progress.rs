@@ -24,6 +24,10 @@ pub struct FollowerState {
     pub in_flight_bytes: u64,
     /// The least time that it has taken to answer.
     pub round_trip: Duration,
+    /// When the latest message that it has answered was sent.
+    pub answered: Time,
+    /// The same, leaving out pulses.
+    pub answered_append: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -101,7 +105,8 @@ impl Progress {
 
     pub(super) fn state(&self, id: NodeId) -> FollowerState {
         let Self { sent, flushed, in_flight_bytes, round_trip, .. } = *self;
-        FollowerState { id, sent, flushed, in_flight_bytes, round_trip }
+        let (answered, answered_append) = (self.answered.unwrap_or_default().sent, self.followed.sent);
+        FollowerState { id, sent, flushed, in_flight_bytes, round_trip, answered, answered_append }
     }
 
     /// Whether the next entries that it needs are no longer in memory.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ed_raft::Time;
 
-use super::load::Sample;
+use super::load::{Sample, Traffic};
 use super::tuning::{FAIR_STEP_BYTES, INTERVAL, PACKET_BYTES, TARGET_QUEUE};
 
 /// The most bytes that any one shard may have in flight. All shards have the same limit, so a busy shard cannot take
@@ -15,6 +15,8 @@ pub(super) struct Limit {
     pub(super) bytes: Option<u64>,
     /// The queue that the last round trip met.
     pub(super) queue: Duration,
+    /// The bytes that all shards together had in flight in that round trip.
+    pub(super) in_flight: u64,
     /// Since when every sample has met a queue.
     queued_since: Option<Time>,
     adjusted_at: Time,
@@ -44,13 +46,14 @@ impl Limit {
         };
         // Only what was sent after the last adjustment shows its effect.
         if sample.sent_at >= self.adjusted_at {
-            self.adjust(answered_at, most);
+            self.adjust(answered_at, sample.traffic, most);
         }
     }
 
-    fn adjust(&mut self, now: Time, most: u64) {
+    fn adjust(&mut self, now: Time, traffic: Traffic, most: u64) {
         let Sum { bytes, round_trip, queue, most_in_flight } = std::mem::take(&mut self.sum);
         (self.adjusted_at, self.queue) = (now, Duration::from_secs_f64(queue / bytes.max(1.0)));
+        self.in_flight = bytes as u64;
         // By Little's law, this part of the bytes in flight would have met just the target.
         let ratio = ((round_trip - queue + bytes * TARGET_QUEUE.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
         // The samples are noisy, so a limit goes only half of the way there.
@@ -60,6 +63,10 @@ impl Limit {
             None => return,
             // A limit that nobody came near caused no queue.
             Some(limit) if ratio < 1.0 => limit.min(2 * most_in_flight) as f64 * ratio.sqrt(),
+            // The ratio is near 1 wherever round trips are long, and catching up has to grow from the least.
+            Some(limit) if traffic == Traffic::CatchUp && self.queue < TARGET_QUEUE * 3 / 4 => {
+                limit as f64 * ratio.max(2.0).sqrt()
+            }
             Some(limit) => limit as f64 * ratio.sqrt(),
         };
         self.bytes = Some(PACKET_BYTES.max(next as u64 + FAIR_STEP_BYTES)).filter(|&limit| limit < most);

@@ -10,14 +10,16 @@
 //! 3. While a shard's uncommitted tail is at the limit of a quorum, its writers wait. One slow follower delays nobody.
 //! 4. A connection that writes less than the others does not wait: see [`WriteRate`].
 //! 5. Catching up has a limit of its own, which starts at the least, and falls at a shorter queue. But a follower may
-//!    always have twice the tail in flight, so it gains on its leader.
+//!    always have half as much again as the tail in flight, so it gains on its leader.
 //! 6. Heartbeats and votes have a connection of their own, and none of this delays them.
+//! 7. A follower whose answers are overdue is sent fewer packets: see `Packets`.
 //!
 //! All the numbers are in [`tuning`].
 
 mod fairness;
 mod limit;
 mod load;
+mod packets;
 mod rounds;
 mod scaler;
 pub mod tuning;
@@ -32,11 +34,12 @@ pub(crate) use self::fairness::Writers;
 use self::limit::Limit;
 pub use self::load::Load;
 pub(crate) use self::load::{Sample, Traffic};
+pub(crate) use self::packets::Packets;
 pub use self::rounds::Rounds;
 pub use self::scaler::{Scaler, Utilization};
-use self::tuning::PACKET_BYTES;
 #[cfg(doc)]
 use self::tuning::{INTERVAL, TARGET_QUEUE};
+use self::tuning::{MAX_TRANSFERS, PACKET_BYTES};
 
 /// The limits on one replication thread's traffic to each peer. All the thread's shards share them.
 #[derive(Debug, Default)]
@@ -53,6 +56,19 @@ impl Limits {
         } else {
             limit.observe(sample, most);
         }
+    }
+
+    /// Forgets how fast `peer` could catch up before an outage. It may be back together with its whole zone.
+    pub(crate) fn restart_catch_up(&mut self, peer: NodeId) {
+        self.0.remove(&(peer, Traffic::CatchUp));
+    }
+
+    /// The bytes that one snapshot may have in flight to `peer`. Few shards send one at a time, so their guaranteed share
+    /// is taken from all the thread's shards: together, half as much as the live entries to another peer.
+    pub(crate) fn snapshot_bytes(&self, peer: NodeId) -> u64 {
+        let live = self.0.iter().filter(|((_, traffic), _)| *traffic == Traffic::Live).map(|(_, it)| it.in_flight);
+        let share = live.max().unwrap_or_default() / 2 / MAX_TRANSFERS as u64;
+        self.bytes(peer, Traffic::CatchUp).unwrap_or_default().max(share)
     }
 
     /// The bytes that each shard may have in flight to `peer`, if there is a limit.

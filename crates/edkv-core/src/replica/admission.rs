@@ -1,20 +1,20 @@
 //! A leader's part of [flow control](crate::flow): it times round trips, and makes writers wait.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ed_raft::{FollowerState, Index, NodeId};
+use ed_raft::{FollowerState, Index, NodeId, Time};
 use smallvec::SmallVec;
 
 use super::{Now, Shard, Urgency};
 use crate::flow::tuning::PACKET_BYTES;
-use crate::flow::{Limits, Sample, Traffic, WriteRate, Writers};
+use crate::flow::{Limits, Packets, Sample, Traffic, WriteRate, Writers};
 
 /// A leader's state of flow control, for one term.
 #[derive(Debug, Default)]
 pub(super) struct Flow {
-    /// For each follower, the append whose round trip is being timed, with its last index.
-    timed: Vec<(NodeId, Index, Sample)>,
-    /// The round trips that have ended since the last collection: at most one for each follower.
+    streams: BTreeMap<NodeId, Stream>,
+    /// The round trips that have ended since the last collection: for each follower, at most an append's and a snapshot's.
     samples: Vec<(NodeId, Sample)>,
     /// The tail at which writers wait.
     pub(super) limit: Option<u64>,
@@ -23,6 +23,18 @@ pub(super) struct Flow {
     writers: Writers,
     /// The bytes appended since the last collection.
     unsent: u64,
+}
+
+/// The traffic to one follower.
+#[derive(Debug, Default)]
+struct Stream {
+    /// The append whose round trip is being timed, with its last index.
+    timed: Option<(Index, Sample)>,
+    packets: Packets,
+    /// [`FollowerState::answered`] as of the last round. A long step in it is the end of an outage.
+    answered: Time,
+    /// The commit index at the last round that the follower took part in. Short of that, the follower is catching up.
+    committed: Index,
 }
 
 /// A write must wait until more of the tail has committed.
@@ -93,26 +105,44 @@ impl Shard {
     }
 
     fn traffic_to(&self, follower: &FollowerState) -> Traffic {
-        if follower.sent < self.replica.ledger().last().index { Traffic::CatchUp } else { Traffic::Live }
+        let committed =
+            self.flow.streams.get(&follower.id).map_or(self.replica.ledger().last().index, |it| it.committed);
+        if follower.sent < committed { Traffic::CatchUp } else { Traffic::Live }
     }
 
-    /// Gathers the protocol's messages. As a leader, it sends entries only within `limits`.
+    /// Gathers the protocol's messages. As a leader, it sends only within `limits` and the bound on [`Packets`].
     pub(super) fn send_within(&mut self, now: Now, limits: &mut Limits) {
-        let most = self.replica.config().in_flight_bytes;
-        self.flow.samples.drain(..).for_each(|(follower, sample)| limits.observe(follower, sample, most));
+        let config = self.replica.config().clone();
+        self.flow.samples.drain(..).for_each(|(id, sample)| limits.observe(id, sample, config.in_flight_bytes));
         let before: SmallVec<[_; 4]> = self.replica.followers().map(|it| (it, self.traffic_to(&it))).collect();
+        self.flow.streams.retain(|&id, _| before.iter().any(|(it, _)| it.id == id));
         let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
-        for &(FollowerState { id, .. }, traffic) in &before {
-            self.replica.limit_in_flight(id, limits.bytes(id, traffic).map(|limit| limit.max(2 * tail)));
+        for (follower, traffic) in &before {
+            let stream = self.flow.streams.entry(follower.id).or_default();
+            let earlier = std::mem::replace(&mut stream.answered, follower.answered);
+            if earlier > Time::ZERO && follower.answered - earlier > config.lease {
+                limits.restart_catch_up(follower.id);
+            }
+            stream.packets.begin_round(now.time, follower, &config);
+            // With more than the tail in flight, a follower gains on its leader.
+            let limit = limits.bytes(follower.id, *traffic).map(|limit| limit.max(tail + tail / 2));
+            self.replica.limit_in_flight(follower.id, if stream.packets.is_paused() { Some(0) } else { limit });
         }
 
         self.replica.poll_messages(now.time, &mut self.output.messages);
         self.flow.unsent = 0;
-        for (after, &(before, traffic)) in self.replica.followers().zip(&before) {
+        for (after, (before, traffic)) in self.replica.followers().zip(&before) {
+            let Stream { timed, packets, committed, .. } = self.flow.streams.entry(after.id).or_default();
+            self.output
+                .messages
+                .retain(|it| it.to != after.id || packets.passes(now.time, &it.body, [before, &after], &config));
+            if !packets.is_paused() {
+                *committed = self.replica.ledger().last().index;
+            }
             // After a rewind, the answer would be to another append.
-            self.flow.timed.retain(|&(id, last, _)| id != after.id || last <= before.sent);
-            if after.sent > before.sent && self.flow.timed.iter().all(|&(id, ..)| id != after.id) {
-                self.flow.timed.push((after.id, after.sent, Sample::begin(now.time, traffic, after.in_flight_bytes)));
+            timed.take_if(|(last, _)| *last > before.sent);
+            if after.sent > before.sent {
+                timed.get_or_insert((after.sent, Sample::begin(now.time, *traffic, after.in_flight_bytes)));
             }
         }
 
@@ -130,9 +160,16 @@ impl Shard {
     /// Ends the timing of an append, if `from` has just said that it is flushed.
     pub(super) fn time_answer(&mut self, now: Now, from: NodeId) {
         let Some(follower) = self.replica.followers().find(|it| it.id == from) else { return };
-        let [own, theirs] = self.reports.loads(from);
-        let ended = self.flow.timed.extract_if(.., |(id, last, _)| *id == from && *last <= follower.flushed);
-        let end = |(id, _, sample): (_, _, Sample)| (id, sample.end(now.time, follower.round_trip, own, theirs));
-        self.flow.samples.extend(ended.map(end));
+        let Some(stream) = self.flow.streams.get_mut(&from) else { return };
+        if let Some((_, sample)) = stream.timed.take_if(|(last, _)| *last <= follower.flushed) {
+            self.end_sample(now, from, sample);
+        }
+    }
+
+    /// Ends the timing of a round trip to follower `id`.
+    pub(super) fn end_sample(&mut self, now: Now, id: NodeId, sample: Sample) {
+        let Some(follower) = self.replica.followers().find(|it| it.id == id) else { return };
+        let [own, theirs] = self.reports.loads(id);
+        self.flow.samples.push((id, sample.end(now.time, follower.round_trip, own, theirs)));
     }
 }

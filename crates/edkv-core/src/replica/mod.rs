@@ -331,7 +331,7 @@ impl Shard {
         self.steer(now);
         self.level_keys(self.slice(false));
         let expire_at = self.expire(now);
-        let next_part_at = self.drive_transfers(now, may_transfer);
+        let next_part_at = self.drive_transfers(now, may_transfer, limits);
         self.gather_writes();
         self.send_within(now, limits);
         let (mut messages, mut letters) = (take(&mut self.output.messages), take(&mut self.output.letters));

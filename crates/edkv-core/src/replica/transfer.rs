@@ -1,9 +1,9 @@
 //! Bringing a snapshot to a follower that is too far behind for the log.
 //!
 //! The leader reads it from its keys in memory. The follower adds each part to a second store and to its log, and says
-//! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Nothing is
-//! sent twice: a transfer that stalls is given up, and the protocol asks for a new one. A transfer for a
-//! [move](super::moving) is in no hurry, and also keeps to a rate.
+//! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Parts are cut
+//! to fit [flow control](crate::flow)'s limit for catching up. Nothing is sent twice: a transfer that stalls is given up,
+//! and the protocol asks for a new one. A transfer for a [move](super::moving) is in no hurry, and also keeps to a rate.
 //!
 //! The leader takes the snapshot only once the follower has flushed the first part, which holds no keys. A snapshot keeps
 //! old versions alive, and writes wait when those fill the memory, so none is kept for a disk that has hung.
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::output::LogEntry;
 use super::records::Record;
 use super::{FlushToken, Letter, Now, Shard};
+use crate::flow::{Limits, Sample, Traffic};
 
 /// How many parts may be sent that the follower has not yet flushed.
 pub(super) const PARTS_IN_FLIGHT: u64 = 4;
@@ -50,6 +51,8 @@ pub(super) struct Outgoing {
     rate: Option<u64>,
     /// When the rate allows another part.
     next_part_at: Time,
+    /// The part whose round trip is being timed, as a count of the parts up to it.
+    timed: Option<(u64, Sample)>,
 }
 
 /// Makes a snapshot's parts, in order. Reading keys takes a while, so it is done away from the shard's lock.
@@ -57,6 +60,8 @@ pub(super) struct Outgoing {
 pub(super) struct Source {
     to: NodeId,
     transfer: TransferId,
+    /// The size to aim for.
+    part_bytes: u64,
     rest: Arc<Mutex<Rest>>,
 }
 
@@ -89,7 +94,7 @@ impl Source {
     pub(super) fn next_part(&self) -> Option<(NodeId, Letter)> {
         let rest = &mut *self.rest.lock();
         let mut chunk = Vec::new();
-        let has_keys = rest.made > 0 && rest.snapshot.as_mut()?.0.next_chunk(&mut chunk);
+        let has_keys = rest.made > 0 && rest.snapshot.as_mut()?.0.next_chunk_of(self.part_bytes as usize, &mut chunk);
         rest.last_bytes = chunk.len() as u64;
         let part = match rest.made {
             0 => Part::Begin,
@@ -110,6 +115,8 @@ impl Outgoing {
             }
             self.ordered += 1;
             parts.push(self.source.clone());
+            let in_flight = PARTS_IN_FLIGHT * self.source.part_bytes;
+            self.timed.get_or_insert((self.ordered, Sample::begin(now, Traffic::CatchUp, in_flight)));
             // A part's size is known only once it is made, so each waits for the one before. The least pause makes sure
             // that it has been.
             if let Some(rate) = self.rate {
@@ -135,7 +142,7 @@ impl Shard {
 
     /// Ends the transfers that are finished or have stalled, starts one if it may, and orders the parts that are due.
     /// Returns when more will be.
-    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool) -> Time {
+    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &Limits) -> Time {
         let patience: Duration = self.replica.config().lease * PATIENCE_IN_LEASES;
         if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > patience) {
             self.output.garbage.push(Box::new(stalled));
@@ -160,7 +167,9 @@ impl Shard {
             outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), offer));
             outgoing.has_snapshot = true;
         }
-        self.outgoing.as_mut().map_or(Time::NEVER, |outgoing| outgoing.order(now.time, &mut self.output.parts))
+        let Some(outgoing) = &mut self.outgoing else { return Time::NEVER };
+        outgoing.source.part_bytes = limits.snapshot_bytes(outgoing.source.to) / PARTS_IN_FLIGHT;
+        outgoing.order(now.time, &mut self.output.parts)
     }
 
     fn start_transfer(&mut self, now: Now) -> Option<Outgoing> {
@@ -168,7 +177,7 @@ impl Shard {
         // This offer only tells the protocol of the transfer. The one that is sent is made with the snapshot.
         self.replica.offer_snapshot(to, 0)?;
         let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, snapshot: None }));
-        let source = Source { to, transfer: TransferId(self.rng.u64(..)), rest };
+        let source = Source { to, transfer: TransferId(self.rng.u64(..)), part_bytes: 0, rest };
         let rate = self.next_copy_rate(to);
         Some(Outgoing {
             source,
@@ -178,6 +187,7 @@ impl Shard {
             progressed_at: now.time,
             rate,
             next_part_at: now.time,
+            timed: None,
         })
     }
 
@@ -187,6 +197,10 @@ impl Shard {
         };
         if parts > outgoing.stored && parts <= outgoing.ordered {
             (outgoing.stored, outgoing.progressed_at) = (parts, now.time);
+            if let Some((_, sample)) = outgoing.timed.take_if(|(count, _)| *count <= parts) {
+                let to = outgoing.source.to;
+                self.end_sample(now, to, sample);
+            }
         }
     }
 

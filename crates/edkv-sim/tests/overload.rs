@@ -1,0 +1,93 @@
+//! What flow control must achieve in each scenario. The times are simulated, so they are the same on any machine.
+//! `journal/overload-in-the-simulator.md` has the same figures for the mechanisms that flow control replaced.
+
+use std::time::Duration;
+
+use edkv_sim::overload::{self, Outcome, Scenario};
+
+/// The shards of one zone, in the scenarios with 21 nodes on a machine. Each needs an election when it moves.
+const SHARDS_OF_A_ZONE: u64 = 21;
+
+fn run(scenario: Scenario) -> Outcome {
+    let outcome = overload::run(scenario, 0);
+    println!("{scenario:?}\n{outcome}");
+    outcome
+}
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[test]
+fn every_shard_gets_its_share_of_narrow_links() {
+    let outcome = run(Scenario::NarrowLinks);
+    // The links have room for 22% of the puts. A window's worth is taken before the first answer is late, and needs 1 s.
+    assert!(100 * outcome.carried() > 20 * outcome.offered());
+    assert!(outcome.longest_outage() < ms(1500));
+    assert!(outcome.least_share() > 80);
+    assert_eq!(outcome.elections, 0);
+}
+
+#[test]
+fn a_quiet_client_does_not_wait_behind_a_flood_over_narrow_links() {
+    let outcome = run(Scenario::Flood);
+    assert!(outcome.put_latency(99) < ms(1));
+    assert!(outcome.sync_latency(99) < ms(250));
+}
+
+#[test]
+fn a_slow_or_rebuilding_minority_and_hiccups_in_the_rest_hold_no_put() {
+    for scenario in [Scenario::SlowFollower, Scenario::RebuildingFollower, Scenario::SlowDisks] {
+        let outcome = run(scenario);
+        assert_eq!((outcome.refused, outcome.throttled, outcome.elections), (0, 0, 0));
+    }
+}
+
+#[test]
+fn a_follower_catches_up_under_full_load_and_holds_no_put() {
+    for scenario in [Scenario::CatchUpByLog, Scenario::CatchUpBySnapshot] {
+        let outcome = run(scenario);
+        assert!(outcome.catch_up.is_some_and(|time| time < ms(6000)));
+        assert_eq!((outcome.refused, outcome.throttled, outcome.elections), (0, 0, 0));
+    }
+}
+
+#[test]
+fn a_zone_returns_with_no_needless_election_and_no_long_queue() {
+    for scenario in [Scenario::ZoneReturn, Scenario::ZoneRebuilt] {
+        let outcome = run(scenario);
+        assert_eq!((outcome.elections, outcome.throttled), (SHARDS_OF_A_ZONE, 0));
+        assert!(outcome.catch_up.is_some());
+        assert!(outcome.longest_queue < ms(100));
+    }
+}
+
+#[test]
+fn a_zone_is_lost_and_returns_beside_a_machine_that_is_short_of_packets() {
+    let outcome = run(Scenario::ZoneLoss);
+    assert!(outcome.elections <= 2 * SHARDS_OF_A_ZONE);
+    assert!(outcome.longest_outage() < ms(1000));
+}
+
+#[test]
+fn shards_serve_while_the_way_to_their_only_majority_is_full_of_packets() {
+    let outcome = run(Scenario::Stall);
+    assert_eq!(outcome.elections, SHARDS_OF_A_ZONE);
+    assert!(outcome.longest_outage() < ms(1000));
+}
+
+#[test]
+fn a_trickle_of_puts_takes_under_half_the_packets_of_a_round_for_each() {
+    // With a round every 10 ms, this scenario takes 1.82 packets for each put.
+    let outcome = run(Scenario::Trickle);
+    assert!(outcome.packets_per_put() < 0.9);
+    assert!(outcome.typical_tail().1 < ms(20));
+}
+
+#[test]
+fn full_load_is_sent_in_every_round() {
+    let outcome = run(Scenario::Calm);
+    assert_eq!((outcome.refused, outcome.throttled), (0, 0));
+    assert!(outcome.typical_tail().1 < ms(12));
+    assert!(outcome.sync_latency(99) < ms(8));
+}
