@@ -32,7 +32,15 @@ fn must_reach(target: Target, count: Count) -> bool {
     let is_of_salvage = matches!(count, Backups | Restores | Recoveries | Supersessions);
     let is_of_node = matches!(
         count,
-        FullDisks | WritesWithoutRoom | Moves | Deletions | WallClockJumps | LateExpiries | CleanStops | LossyStops
+        FullDisks
+            | WritesWithoutRoom
+            | Moves
+            | Deletions
+            | WallClockJumps
+            | LateExpiries
+            | CleanStops
+            | LossyStops
+            | ThrottledWrites
     );
     match target {
         Target::Raft => !is_of_cluster && !is_of_salvage && !is_of_node,
