@@ -1,10 +1,12 @@
-//! The memory allocator: mimalloc, with a count of what it has handed out.
+//! The memory allocator: mimalloc, behind a [`cache`] of small blocks, with a count of what has been handed out.
 //!
 //! Left to itself, mimalloc gives memory back to the system a second after it was freed, on whichever thread next
 //! allocates. That is usually one with a put to answer, and it can take tens of milliseconds. So a node has a thread for it.
 //!
 //! And it gives each page back to the thread that first filled it, as soon as that frees something there. But a node's
 //! threads go off duty, and nobody could then use the room in their pages. So a page goes to whoever next needs one.
+
+mod cache;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -42,9 +44,21 @@ struct Counting;
 
 /// What mimalloc sets aside for `size` bytes. It has four sizes to each power of two, and then counts in 64 KiB.
 #[inline]
-fn block_bytes(size: usize) -> i64 {
+fn block_bytes(size: usize) -> usize {
     let step = (size.next_power_of_two() / 8).clamp(8, 64 << 10);
-    ((size + step - 1) & !(step - 1)) as i64
+    (size + step - 1) & !(step - 1)
+}
+
+#[inline]
+fn is_cached(layout: Layout) -> bool {
+    layout.size() <= cache::MAX_BLOCK_BYTES && layout.align() <= align_of::<usize>()
+}
+
+/// What to ask mimalloc for. A block that may be cached must have room for any layout of its size class.
+#[inline]
+fn padded(layout: Layout) -> Layout {
+    let whole_block = || Layout::array::<usize>(block_bytes(layout.size()) / size_of::<usize>()).ok();
+    is_cached(layout).then(whole_block).flatten().unwrap_or(layout)
 }
 
 #[inline]
@@ -56,31 +70,38 @@ fn count(bytes: i64) {
     UNCOUNTED.set(uncounted);
 }
 
-// SAFETY: every call is passed to mimalloc unchanged, and counting neither allocates nor panics.
+// SAFETY: every block is mimalloc's, and is at least as large and as aligned as its layout. Neither counting nor the
+// cache allocates or panics.
+//
+// Nothing here is inlined: with thin LTO, LLVM 22 crashes if it is.
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
 unsafe impl GlobalAlloc for Counting {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(block_bytes(layout.size()));
-        unsafe { MiMalloc.alloc(layout) }
+        count(block_bytes(layout.size()) as i64);
+        let cached = is_cached(layout).then(|| cache::take(layout.size())).flatten();
+        cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(padded(layout)) })
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        count(block_bytes(layout.size()));
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        count(block_bytes(layout.size()) as i64);
+        unsafe { MiMalloc.alloc_zeroed(padded(layout)) }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        count(-block_bytes(layout.size()));
-        unsafe { MiMalloc.dealloc(block, layout) }
+        count(-(block_bytes(layout.size()) as i64));
+        if !(is_cached(layout) && unsafe { cache::keep(block, layout.size()) }) {
+            unsafe { MiMalloc.dealloc(block, padded(layout)) }
+        }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        count(block_bytes(size) - block_bytes(layout.size()));
-        unsafe { MiMalloc.realloc(block, layout, size) }
+        count(block_bytes(size) as i64 - block_bytes(layout.size()) as i64);
+        let new = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        unsafe { MiMalloc.realloc(block, padded(layout), padded(new).size()) }
     }
 }
 
@@ -92,8 +113,12 @@ pub(crate) fn tune() -> Allocator {
         mi_option_set(PURGE_DELAY, LONG_DELAY_MS);
         mi_option_set(RECLAIM_ON_FREE, NEVER);
     }
-    // SAFETY: it has no preconditions, and touches only memory that is free.
-    Allocator { heap_bytes: &HEAP_BYTES.0, release: || unsafe { mi_collect(true) } }
+    let release = || {
+        cache::release();
+        // SAFETY: it has no preconditions, and touches only memory that is free.
+        unsafe { mi_collect(true) }
+    };
+    Allocator { heap_bytes: &HEAP_BYTES.0, release }
 }
 
 #[cfg(test)]
@@ -103,7 +128,7 @@ mod tests {
     fn blocks_are_counted_at_their_real_size() {
         for size in [8, 64, 65, 130, 1000, 4097, 65_600] {
             // SAFETY: it has no preconditions.
-            assert_eq!(super::block_bytes(size), unsafe { libmimalloc_sys::mi_good_size(size) } as i64, "{size}");
+            assert_eq!(super::block_bytes(size), unsafe { libmimalloc_sys::mi_good_size(size) }, "{size}");
         }
     }
 
@@ -115,5 +140,30 @@ mod tests {
         let default = |option| unsafe { libmimalloc_sys::mi_option_get(option) };
         assert_eq!(default(super::PURGE_DELAY), 1000);
         assert_eq!([-1, 0, 1].map(|beside| default(super::RECLAIM_ON_FREE + beside)), [10_000, 0, 2]);
+    }
+
+    /// A block that is reused for a larger size of its class, or that is handed out twice, would spoil another's bytes.
+    #[test]
+    fn blocks_that_cross_threads_and_change_size_keep_their_bytes() {
+        let (sender, receiver) = std::sync::mpsc::sync_channel::<Vec<Vec<u8>>>(4);
+        let filled = |len: usize| {
+            let mut bytes = if len.is_multiple_of(3) { vec![0; len / 2] } else { Vec::new() };
+            bytes.reserve_exact(len - bytes.len());
+            bytes.clear();
+            bytes.resize(len, len as u8);
+            bytes
+        };
+        let producer = std::thread::spawn(move || {
+            for round in 0..200 {
+                sender.send((1..1200).map(|len| filled((len * 7 + round) % 1200 + 1)).collect()).unwrap();
+            }
+        });
+        for (round, blocks) in receiver.into_iter().enumerate() {
+            assert!(blocks.iter().all(|bytes| *bytes == filled(bytes.len())));
+            if round % 50 == 0 {
+                super::cache::release();
+            }
+        }
+        producer.join().unwrap();
     }
 }
