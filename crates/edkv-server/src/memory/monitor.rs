@@ -25,9 +25,7 @@ pub(crate) fn monitor_for_ever(memory: &Memory) {
         let (shares, began, resident) = (memory.shares(), Instant::now(), resident_bytes());
         let (is_short, waited) = (resident > shares.heap(), began - released_at);
         let is_wanted = waited >= RELEASE_WHEN_SHORT_EVERY || resident > left + shares.overhead / 16;
-        // The allocator moves what a release leaves onto huge pages, and a heap that has grown should not wait for those.
-        let has_grown = resident > left + left / 4 && waited >= LONGEST_PAUSE;
-        if (is_short && is_wanted) || has_grown || waited >= RELEASE_EVERY {
+        if (is_short && is_wanted) || waited >= RELEASE_EVERY {
             (memory.allocator.release)();
             (released_at, left) = (began, resident_bytes());
             let unused = if left > shares.heap() { left.saturating_sub(memory.heap_bytes()) } else { 0 };

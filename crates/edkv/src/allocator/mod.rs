@@ -7,14 +7,11 @@
 //! threads go off duty, and nobody could then use the room in their pages. So a page goes to whoever next needs one.
 
 mod cache;
-mod huge_pages;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::c_long;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::thread::{self, Thread};
 
 use edkv_server::Allocator;
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
@@ -27,12 +24,6 @@ static ALLOCATOR: Counting = Counting;
 #[repr(align(64))]
 struct HeapBytes(AtomicI64);
 static HEAP_BYTES: HeapBytes = HeapBytes(AtomicI64::new(0));
-
-/// Started by the first release.
-static COLLAPSER: LazyLock<Option<Thread>> = LazyLock::new(|| {
-    let start = || thread::Builder::new().name("huge-pages".into()).spawn(huge_pages::collapse_for_ever).ok();
-    huge_pages::are_available().then(start)?.map(|handle| handle.thread().clone())
-});
 
 thread_local! {
     /// What this thread has allocated, less what it has freed, since it last told [`HEAP_BYTES`].
@@ -125,8 +116,7 @@ pub(crate) fn tune() -> Allocator {
     let release = || {
         cache::release();
         // SAFETY: it has no preconditions, and touches only memory that is free.
-        unsafe { mi_collect(true) };
-        COLLAPSER.as_ref().inspect(|thread| thread.unpark());
+        unsafe { mi_collect(true) }
     };
     Allocator { heap_bytes: &HEAP_BYTES.0, release }
 }
