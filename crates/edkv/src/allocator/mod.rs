@@ -14,7 +14,7 @@ use std::ffi::c_long;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use edkv_server::Allocator;
-use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_malloc, mi_option_set, mi_option_t, mi_realloc, mi_zalloc};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
@@ -49,16 +49,15 @@ fn block_bytes(size: usize) -> usize {
     (size + step - 1) & !(step - 1)
 }
 
+/// Whether every block of mimalloc's is aligned enough. Its calls that take an alignment may choose a larger block.
 #[inline]
-fn is_cached(layout: Layout) -> bool {
-    layout.size() <= cache::MAX_BLOCK_BYTES && layout.align() <= align_of::<usize>()
+fn is_plain(layout: Layout) -> bool {
+    layout.align() <= align_of::<usize>()
 }
 
-/// What to ask mimalloc for. A block that may be cached must have room for any layout of its size class.
 #[inline]
-fn padded(layout: Layout) -> Layout {
-    let whole_block = || Layout::array::<usize>(block_bytes(layout.size()) / size_of::<usize>()).ok();
-    is_cached(layout).then(whole_block).flatten().unwrap_or(layout)
+fn is_cached(layout: Layout) -> bool {
+    layout.size() <= cache::MAX_BLOCK_BYTES && is_plain(layout)
 }
 
 #[inline]
@@ -70,38 +69,49 @@ fn count(bytes: i64) {
     UNCOUNTED.set(uncounted);
 }
 
-// SAFETY: every block is mimalloc's, and is at least as large and as aligned as its layout. Neither counting nor the
-// cache allocates or panics.
+// SAFETY: every block is mimalloc's, and a plain one has all of `block_bytes`, so it fits any plain layout of its size
+// class. Neither counting nor the cache allocates or panics.
 //
 // Nothing here is inlined: with thin LTO, LLVM 22 crashes if it is.
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
 unsafe impl GlobalAlloc for Counting {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(block_bytes(layout.size()) as i64);
-        let cached = is_cached(layout).then(|| cache::take(layout.size())).flatten();
-        cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(padded(layout)) })
+        let bytes = block_bytes(layout.size());
+        count(bytes as i64);
+        match is_cached(layout).then(|| cache::take(layout.size())).flatten() {
+            Some(block) => block,
+            None if is_plain(layout) => unsafe { mi_malloc(bytes).cast() },
+            None => unsafe { MiMalloc.alloc(layout) },
+        }
     }
 
     #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        count(block_bytes(layout.size()) as i64);
-        unsafe { MiMalloc.alloc_zeroed(padded(layout)) }
+        let bytes = block_bytes(layout.size());
+        count(bytes as i64);
+        unsafe { if is_plain(layout) { mi_zalloc(bytes).cast() } else { MiMalloc.alloc_zeroed(layout) } }
     }
 
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count(-(block_bytes(layout.size()) as i64));
         if !(is_cached(layout) && unsafe { cache::keep(block, layout.size()) }) {
-            unsafe { MiMalloc.dealloc(block, padded(layout)) }
+            unsafe { MiMalloc.dealloc(block, layout) }
         }
     }
 
     #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        count(block_bytes(size) as i64 - block_bytes(layout.size()) as i64);
-        let new = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
-        unsafe { MiMalloc.realloc(block, padded(layout), padded(new).size()) }
+        let bytes = block_bytes(size);
+        count(bytes as i64 - block_bytes(layout.size()) as i64);
+        unsafe {
+            if is_plain(layout) {
+                mi_realloc(block.cast(), bytes).cast()
+            } else {
+                MiMalloc.realloc(block, layout, size)
+            }
+        }
     }
 }
 
