@@ -64,6 +64,8 @@ pub(crate) struct Interregnum {
     pub(crate) waits_until: Time,
     /// Whether it would have won, but for the disks that have lost their data.
     pub(crate) data_lost: bool,
+    /// See [`Replica::guess`](crate::Replica::guess): the term that it led, the follower, and from when to name it.
+    pub(crate) guess: Option<(Term, NodeId, Time)>,
 }
 
 impl Local {

@@ -413,6 +413,16 @@ impl Replica {
         }
     }
 
+    /// What to tell a client that cannot look for a leader by itself, if this replica has stepped down for want of a
+    /// quorum and has heard of no term since: at first to wait, and then to ask a follower.
+    ///
+    /// Guesses cannot form a loop. The follower has answered in this replica's term, and did not lead that term. So if
+    /// it has a guess of its own, or knows of a leader, that is of a later term.
+    pub fn guess(&self, now: Time) -> Option<Refusal> {
+        let (_, follower, from) = self.local.interregnum.guess.filter(|&(term, ..)| term == self.term())?;
+        Some(if now < from { Refusal::NoLease } else { Refusal::NotLeader(Some(follower)) })
+    }
+
     /// The committed state, as far as this replica knows.
     pub fn ledger(&self) -> &Ledger {
         self.local.log.ledger()

@@ -110,7 +110,12 @@ impl Role {
 
     pub(crate) fn tick(&mut self, local: &mut Local, now: Time) {
         match self {
-            Self::Leader(leader) if now >= leader.step_down_at(local) => self.abdicate(local, now),
+            Self::Leader(leader) if now >= leader.step_down_at(local) => {
+                // Until a follower's promise has run out and it has campaigned, it would send clients back here.
+                let forgotten_at = now + local.config.patience();
+                local.interregnum.guess = leader.missing_for_quorum(local).map(|id| (local.term(), id, forgotten_at));
+                self.abdicate(local, now)
+            }
             Self::Leader(leader) => {
                 local.store_lease(now, local.config.lease);
                 if leader.review_stall(local, now) {

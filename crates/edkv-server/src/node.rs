@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Term};
+use ed_raft::{NodeId, Refusal, Term};
 use edkv_cluster::{Duty, Placement, Settings};
 use edkv_core::rebalance::{Availability, Detector, Host, Leaders, repair_status};
 use edkv_core::replica::{Letter, Now, Shard, Shortage, Urgency, Usage};
@@ -245,15 +245,23 @@ impl Node {
             let (replica, epoch) = (shard.replica(), shard.replica().ledger().epoch());
             let leader = replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term());
             // A replica that the shard has moved away from hears no leader, however well all is.
-            (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader))
+            (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader, replica.term()))
         });
         match (local.flatten(), self.leaders.of(shard)) {
-            (Some((epoch, leader)), Some(heard)) if heard.epoch <= epoch || heard.leader == self.id() => {
-                (epoch, leader)
+            (Some((epoch, leader, term)), Some(heard)) if heard.epoch <= term || heard.leader == self.id() => {
+                (epoch.max(heard.epoch), leader)
             }
             (_, Some(heard)) => (heard.epoch, Some(heard.leader)),
-            (local, None) => local.unwrap_or_default(),
+            (local, None) => local.map(|(epoch, leader, _)| (epoch, leader)).unwrap_or_default(),
         }
+    }
+
+    /// Where a stock client should go for `shard`: to its leader, or else by this replica's
+    /// [guess](ed_raft::Replica::guess).
+    pub(crate) fn redirection(&self, shard: u32, now: Now) -> Refusal {
+        let leader = self.reign(shard).1;
+        let guess = leader.is_none().then(|| self.with_shard(shard, |shard| shard.replica().guess(now.time))?);
+        guess.flatten().unwrap_or(Refusal::NotLeader(leader))
     }
 
     /// Whether it is safe to restart another node. A replica that is on its way here counts, and one that has moved

@@ -210,6 +210,16 @@ impl Leader {
         then - without_it < local.config.lease
     }
 
+    /// The follower whose silence has cost this leader its majority. Those that answered later may be on this side of
+    /// a partition, and those that answered earlier may have been down before it.
+    pub(crate) fn missing_for_quorum(&self, local: &Local) -> Option<NodeId> {
+        let voters = || local.log.roster().voters();
+        let answered = |id| Some((self.followers.get(&id)?.answered?.sent, id));
+        let mut by_last_answer: Vec<_> = voters().filter_map(|member| answered(member.id)).collect();
+        by_last_answer.sort_unstable();
+        by_last_answer.iter().rev().take(voters().count() / 2).next_back().map(|&(_, id)| id)
+    }
+
     pub(crate) fn heartbeat_at(&self) -> Time {
         self.heartbeat_at
     }

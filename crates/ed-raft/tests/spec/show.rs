@@ -66,7 +66,8 @@ pub(crate) fn disk(host: &Host) -> String {
 
 /// What a client would be told to do.
 pub(crate) fn redirection(host: &Host) -> String {
-    match host.get() {
+    let guess = host.process.as_ref().and_then(|process| process.replica.guess(host.clock));
+    match guess.map_or(host.get(), Err) {
         Ok(_) => "serves".to_owned(),
         Err(Refusal::NotLeader(Some(leader))) => format!("sends clients to {}", name(leader)),
         Err(refusal) => refusal.to_string(),

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::ops::RangeInclusive;
 
+use ed_raft::Refusal;
 use edkv_cluster::{Node, Placement};
 use edkv_wire::resp::Writer;
 use edkv_wire::{NodeInfo, SLOTS, ShardInfo, slot, slots_of};
@@ -73,21 +74,27 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// For each shard, whom a stock client should ask. It needs a node for every slot, even during an election.
+    /// For each shard, whom a stock client should ask. It needs a node for every slot, even during an election. Some
+    /// libraries follow this and not the address in a `MOVED`, so a node that is partitioned must not name itself.
     fn masters<'p>(&self, placement: &'p Placement) -> Vec<&'p Node> {
         let mut homes = placement.homes();
         let master = |shard| {
-            let leader = self.node.reign(shard).1.and_then(|leader| placement.node(leader.0));
+            let leader = match self.node.redirection(shard, self.now) {
+                Refusal::NotLeader(Some(leader)) => Some(leader),
+                _ => self.node.leaders.of(shard).map(|last| last.leader),
+            };
             let here = placement.holders(shard).find(|replica| replica.number == self.node.me.number);
-            leader.or(here).unwrap_or_else(|| homes.node_of(shard))
+            leader.and_then(|leader| placement.node(leader.0)).or(here).unwrap_or_else(|| homes.node_of(shard))
         };
         (0..self.node.shards).map(master).collect()
     }
 
-    /// The shards for which that is this node.
+    /// The shards for which that is this node, and those of its replicas that know of no leader. A client may have been
+    /// sent here for any of them, and an answer that left one out would look complete.
     pub(super) fn shards_mastered(&self) -> Vec<u32> {
-        let placement = self.node.placement();
-        let is_me = |(shard, master): (u32, &Node)| (master.number == self.node.me.number).then_some(shard);
+        let (placement, me) = (self.node.placement(), self.node.me.number);
+        let is_leaderless = |shard| placement.group(shard).is_held_by(me) && self.node.reign(shard).1.is_none();
+        let is_me = |(shard, master): (u32, &Node)| (master.number == me || is_leaderless(shard)).then_some(shard);
         (0..).zip(self.masters(&placement)).filter_map(is_me).collect()
     }
 

@@ -60,7 +60,9 @@ impl Session<'_> {
             let (refusal, awaited, until) = match admitted {
                 // No leader can come, and the client's next address may be one of the cluster that it means.
                 Ok(Err(refusal @ Refusal::NotLeader(None))) if is_among_outsiders() => return Err(refusal),
-                Ok(Err(refusal)) if may_pass(refusal) => (refusal, Awaited::EndOf(refusal), began + self.hold),
+                Ok(Err(refusal)) if may_pass(shard, now, refusal) => {
+                    (refusal, Awaited::EndOf(refusal), began + self.hold)
+                }
                 Ok(outcome) => return outcome.map(Some),
                 // To refuse a flood would take about as long as to serve it, so it waits even after `ED.HOLD 0`.
                 Err(Throttled) => (Refusal::WindowFull, Awaited::Admission, began + self.hold.max(LONGEST_THROTTLE)),
@@ -83,7 +85,13 @@ impl Session<'_> {
 
     /// The error for a refusal. All of them mean that the command was certainly not applied.
     pub(super) fn explain(&self, slot: u16, refusal: Refusal) -> ErrorReply {
-        self.explain_for(self.shard_of(slot), slot, refusal)
+        let shard = self.shard_of(slot);
+        // A client that has said `ED.HOLD 0` looks for leaders by itself, and takes a `MOVED` to name one.
+        let refusal = match refusal {
+            Refusal::NotLeader(None) if !self.hold.is_zero() => self.node.redirection(shard, self.now),
+            other => other,
+        };
+        self.explain_for(shard, slot, refusal)
     }
 
     pub(super) fn explain_for(&self, shard: u32, slot: u16, refusal: Refusal) -> ErrorReply {
@@ -104,6 +112,6 @@ impl Session<'_> {
 }
 
 /// Whether waiting here might do better than going elsewhere.
-pub(super) fn may_pass(refusal: Refusal) -> bool {
-    !matches!(refusal, Refusal::NotLeader(Some(_)))
+pub(super) fn may_pass(shard: &Shard, now: Now, refusal: Refusal) -> bool {
+    !matches!(shard.replica().guess(now.time).unwrap_or(refusal), Refusal::NotLeader(Some(_)))
 }

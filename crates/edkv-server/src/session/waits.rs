@@ -174,7 +174,7 @@ impl Waiter {
             Ok(None) => Err((Awaited::Verdict(self.wait), self.deadline)),
             Err(refusal) => {
                 let until = self.deadline.min(*self.held_until.get_or_insert(now.time + hold));
-                if may_pass(refusal) && now.time < until {
+                if may_pass(shard, now, refusal) && now.time < until {
                     Err((Awaited::EndOf(refusal), until))
                 } else {
                     Ok(End::Refused(refusal))

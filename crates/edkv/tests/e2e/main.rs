@@ -20,6 +20,7 @@ mod impostors;
 mod init;
 mod keyspace;
 mod libraries;
+mod library_defaults;
 mod memory;
 mod monitoring;
 mod python;

@@ -2,12 +2,12 @@
 
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use edkv_lab::{Cluster, Node, Options, State, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, SLOTS, key_for_shard, slot};
 
-use crate::support::{small, start};
+use crate::support::{is_refusal, led_by_a0, small, start, wait_until};
 
 /// Fails unless every running node names the true leader of every shard, in `ED.SHARDS` and in `MOVED`.
 fn check_all_name_the_leaders(cluster: &Cluster) -> Result<()> {
@@ -44,6 +44,37 @@ fn any_node_names_any_leader_even_of_shards_that_it_has_no_part_in() -> Result<(
     cluster.node("a1").start()?;
     cluster.wait_ready()?;
     all_agree()
+}
+
+/// A client may follow `MOVED` for ever, and with a new connection each time.
+#[test]
+fn redirections_end_even_if_every_node_is_alone_and_two_have_led() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let key = key_for_shard(0, cluster.file().shards);
+    let next_after = |node: &Node| match node.connect()?.call(&["SET", &key, "v"])? {
+        Reply::Error(ErrorReply::Moved { address, .. }) => {
+            Ok(cluster.nodes().iter().find(|other| other.addresses().client.to_string() == address))
+        }
+        Reply::Error(ErrorReply::ClusterDown(_)) => Ok(None),
+        other => bail!("{} answers {other:?}", node.id()),
+    };
+    let first = cluster.node("a0");
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    wait_until("a0 to send clients on", || Ok(next_after(first)?.is_some()))?;
+    let second = cluster.wait_for_leader(0)?;
+    cluster.change_network(|network| network.cut_off(&[second.id()]));
+    let third = wait_for("the second leader to send clients on", || next_after(second)?.context("it does not"))?;
+    assert!(![first.id(), second.id()].contains(&third.id()));
+    assert!(next_after(third)?.is_none());
+    assert!(next_after(first)?.is_some());
+
+    // Only a stock client is given a guess, and a list of keys never leaves out a shard that has no leader.
+    let mut connection = first.connect()?;
+    assert!(is_refusal(&connection.call(&["KEYS", "*"])?));
+    connection.call(&["ED.HOLD", "0"])?;
+    assert!(matches!(connection.call(&["GET", &key])?, Reply::Error(ErrorReply::ClusterDown(_))));
+    assert!(first.shards()?.iter().all(|shard| shard.leader.is_none()));
+    Ok(())
 }
 
 #[test]

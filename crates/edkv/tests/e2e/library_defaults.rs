@@ -1,0 +1,187 @@
+//! Seven Redis libraries, each given one seed and no other setting, beside torture's load and under its checker.
+//!
+//! Each library has a *writer*, which sets one key of each shard in turn, for ever. After each call it prints the key,
+//! or else `error` and the reason. The writers that are not in Rust are in `clients/stock/defaults`.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::Timing;
+use edkv_lab::{Cluster, Options, wait_for};
+use edkv_torture::check::check;
+use edkv_torture::load::{Load, Workload};
+use edkv_wire::key_for_shard;
+use fred::prelude::{ClientLike, KeysInterface};
+use redis::AsyncCommands;
+use tokio::sync::oneshot;
+
+use crate::support::{CLIENTS, Process, address, led_by_a0, small, start};
+
+const LIBRARIES: [&str; 7] = ["redis-py", "ioredis", "node-redis", "redis-rs", "valkey-glide", "fred", "phpredis"];
+
+#[test]
+fn every_library_leaves_a_partitioned_node_that_led_every_shard() -> Result<()> {
+    leave_and_return(led_by_a0())
+}
+
+#[test]
+fn every_library_leaves_a_partitioned_node_that_led_some_shards_and_followed_others() -> Result<()> {
+    leave_and_return(small())
+}
+
+fn leave_and_return(options: Options) -> Result<()> {
+    with_writers(options, Workload::LIGHT, |cluster, writers| {
+        cluster.change_network(|network| network.cut_off(&["a0"]));
+        wait_for("a0 to give up its shards", || {
+            ensure!(cluster.node("a0").shards()?.iter().all(|shard| shard.leader.is_none()));
+            Ok(())
+        })?;
+        all_write(writers)?;
+        cluster.heal();
+        cluster.wait_ready()?;
+        all_write(writers)
+    })
+}
+
+/// Prints the figures for `docs/redis-clients.md`: the longest time for which some shard took no write from a library.
+#[test]
+#[ignore = "a measurement, which takes three minutes"]
+fn measure_gaps() -> Result<()> {
+    let workload = Workload { puts: 15_000, charges: 300, ..Workload::FULL };
+    println!("{LIBRARIES:?}");
+    for (layout, options) in [("a0 leads all", led_by_a0()), ("a0 leads a third", small())] {
+        for fault in ["partition", "kill"] {
+            with_writers(Options { timing: Timing::default(), ..options.clone() }, workload, |cluster, writers| {
+                for (phase, seconds) in [(fault, 20), ("return", 15)] {
+                    let began = Instant::now();
+                    match (fault, phase) {
+                        (_, "partition") => cluster.change_network(|network| network.cut_off(&["a0"])),
+                        (_, "kill") => cluster.node("a0").kill(),
+                        ("partition", _) => cluster.heal(),
+                        _ => cluster.node("a0").start()?,
+                    }
+                    thread::sleep(Duration::from_secs(seconds));
+                    let gaps: Vec<_> = writers.iter().map(|writer| writer.longest_gap(began)).collect();
+                    println!("{layout}, {phase} for {seconds} s: {gaps:.1?}");
+                    for (writer, _) in writers.iter().zip(gaps).filter(|&(_, gap)| gap > 2.0) {
+                        println!("    {}: {}", writer.library, writer.progress.lock().unwrap().last_error);
+                    }
+                }
+                Ok(())
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn with_writers(options: Options, workload: Workload, act: impl Fn(&Cluster, &[Writer]) -> Result<()>) -> Result<()> {
+    let cluster = start(options)?;
+    let writers = LIBRARIES.map(|library| Writer::start(&cluster, library)).into_iter().collect::<Result<Vec<_>>>()?;
+    all_write(&writers)?;
+    let load = Load::start(cluster.file(), 0..cluster.file().shards, Vec::new(), cluster.credentials(), workload);
+    act(&cluster, &writers)?;
+    let broken = check(&load.finish("library defaults".to_owned())?).verdicts.broken();
+    ensure!(broken.is_empty(), "the checker found {broken:?} broken");
+    Ok(())
+}
+
+/// Waits until every writer has written to every shard twice more. The first write may have been under way.
+fn all_write(writers: &[Writer]) -> Result<()> {
+    let since = Instant::now();
+    wait_for("every library to write to every shard", || {
+        let stuck = writers.iter().filter_map(|Writer { library, progress, .. }| {
+            let progress = progress.lock().unwrap();
+            let is_stuck = progress.written.values().any(|times| times.iter().rev().nth(1) < Some(&since));
+            is_stuck.then(|| format!("{library} is stuck: {}", progress.last_error))
+        });
+        let stuck: Vec<_> = stuck.collect();
+        ensure!(stuck.is_empty(), "{stuck:#?}");
+        Ok(())
+    })
+}
+
+struct Writer {
+    library: &'static str,
+    progress: Arc<Mutex<Progress>>,
+    /// Dropping these ends a writer in a process, and one in a thread.
+    _running: (Option<Process>, oneshot::Sender<()>),
+}
+
+struct Progress {
+    /// For each key, when each write succeeded.
+    written: BTreeMap<String, Vec<Instant>>,
+    last_error: String,
+}
+
+impl Writer {
+    fn start(cluster: &Cluster, library: &'static str) -> Result<Self> {
+        let (shards, seed) = (cluster.file().shards, address(cluster, "b0"));
+        let keys: Vec<_> = (0..shards).map(|shard| format!("{{{}}}{library}", key_for_shard(shard, shards))).collect();
+        let written = keys.iter().map(|key| (key.clone(), Vec::new())).collect();
+        let progress = Arc::new(Mutex::new(Progress { written, last_error: "no error".to_owned() }));
+        let (shared, (stop, stopped)) = (progress.clone(), oneshot::channel());
+        let note = move |line: String| {
+            let progress = &mut *shared.lock().unwrap();
+            match progress.written.get_mut(&line) {
+                Some(times) => times.push(Instant::now()),
+                None => progress.last_error = line,
+            }
+        };
+        let (interpreter, script) = match library {
+            "redis-py" | "valkey-glide" => (format!("{CLIENTS}/stock/python"), "writer.py"),
+            "ioredis" | "node-redis" => (format!("{CLIENTS}/stock/node"), "writer.js"),
+            "phpredis" => ("php".to_owned(), "writer.php"),
+            _ => {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                let writing = move || async move {
+                    tokio::select! {
+                        Err(error) = write_in_rust(library, &seed, &keys, &note) => note(format!("error {error}")),
+                        _ = stopped => {}
+                    }
+                };
+                thread::spawn(move || runtime.block_on(writing()));
+                return Ok(Self { library, progress, _running: (None, stop) });
+            }
+        };
+        let mut command = Command::new(interpreter);
+        command.arg(format!("{CLIENTS}/stock/defaults/{script}")).arg(library).args(seed.split(':')).args(keys);
+        let mut process = Process(command.stdout(Stdio::piped()).spawn().context(library)?);
+        let lines = BufReader::new(process.0.stdout.take().context("it was asked for")?).lines();
+        thread::spawn(move || lines.map_while(Result::ok).for_each(note));
+        Ok(Self { library, progress, _running: (Some(process), stop) })
+    }
+
+    fn longest_gap(&self, since: Instant) -> f64 {
+        let longest = |times: &Vec<Instant>| {
+            let times = [&[since], &times[times.partition_point(|&time| time < since)..], &[Instant::now()]].concat();
+            times.windows(2).map(|pair| pair[1] - pair[0]).max()
+        };
+        self.progress.lock().unwrap().written.values().filter_map(longest).max().unwrap_or_default().as_secs_f64()
+    }
+}
+
+async fn write_in_rust(library: &str, seed: &str, keys: &[String], note: &impl Fn(String)) -> Result<()> {
+    if library == "fred" {
+        let config = fred::prelude::Config::from_url(&format!("redis-cluster://{seed}"))?;
+        let client = fred::prelude::Builder::from_config(config).build()?;
+        client.init().await?;
+        write_in_turn(keys, note, async |key| Ok(client.set(key, "amsterdam", None, None, false).await?)).await;
+    } else {
+        let mut client =
+            redis::cluster::ClusterClient::new([format!("redis://{seed}")])?.get_async_connection().await?;
+        write_in_turn(keys, note, async |key| Ok(client.set(key, "amsterdam").await?)).await;
+    }
+    Ok(())
+}
+
+async fn write_in_turn(keys: &[String], note: &impl Fn(String), mut set: impl AsyncFnMut(String) -> Result<()>) {
+    for key in keys.iter().cycle() {
+        note(set(key.clone()).await.map_or_else(|error| format!("error {error}"), |()| key.clone()));
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
