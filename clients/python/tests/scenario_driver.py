@@ -32,6 +32,19 @@ def numbers(text):
     return range(int(first), int(end) if end else int(first) + 1)
 
 
+def read(client, reads, steps):
+    found = []
+    for step, word in zip(steps[::2], steps[1::2]):
+        if step == "get":
+            found.append(short(reads.get(word).receipt))
+        elif step == "adopt":
+            reads.adopt(receipt(word))
+        else:
+            reads.mark(word)
+            found.append(str(client.command("HGET", word, "fare")))
+    return " ".join(found)
+
+
 def make(client, scope, call, *args):
     match call, *args:
         case "put", key, value, *ttl:
@@ -52,6 +65,8 @@ def make(client, scope, call, *args):
             return FATES[client.survived(receipt(about))]
         case "command", *words:
             return client.command(*words)
+        case "durably", *steps:
+            return client.durably(lambda reads: read(client, reads, steps))
         case "scope.adopt", receipts, *history:
             for fields in itertools.product(*map(numbers, receipts.split("-"))):
                 scope.adopt(edkv.Receipt(int(*history) if history else 0xF, *fields))

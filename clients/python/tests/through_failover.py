@@ -38,7 +38,18 @@ def lose_a_put_in_a_crash():
     do_to_leader("cut off")
     tip = writer.put("{981}tip", "200")
     check.assertEqual(reader.get("{981}tip").value, b"200")
-    do_to_leader("crash")
+    seen = []
+
+    def read_tip(reads):
+        seen.append(reads.get("{981}tip").value)
+        if seen[-1]:
+            do_to_leader("crash")
+        return seen[-1]
+
+    check.assertIsNone(client.durably(read_tip))
+    check.assertEqual(seen, [b"200", None])
+    with check.assertRaises(edkv.Lost):
+        client.durably(lambda reads: reads.adopt(tip))
 
     for scope, survivors in ((writer, [True, False]), (reader, [False]), (reader, [False])):
         with check.assertRaises(edkv.Lost) as caught:

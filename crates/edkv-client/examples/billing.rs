@@ -7,11 +7,11 @@
 //! ```
 //!
 //! and kill a leader while it runs. The trip service writes each fare without waiting for replication, and queues the
-//! trip with its receipt. Billing reads the fare, syncs, and only then charges.
+//! trip with its receipt. Billing reads the fare durably, and only then charges.
 
 use std::time::Duration;
 
-use edkv_client::{Client, Error, Fate, Options, Receipt};
+use edkv_client::{Client, Error, Options, Receipt};
 use tokio::sync::mpsc;
 
 const TRIP_INTERVAL: Duration = Duration::from_millis(2);
@@ -75,16 +75,13 @@ async fn bill(client: Client, mut finished: mpsc::Receiver<Finished>) -> Result<
 }
 
 async fn permanent_fare(client: &Client, trip: &Finished) -> Result<Option<Vec<u8>>, Error> {
-    loop {
-        let scope = client.scope();
-        let fare = scope.get(&trip.key).await?;
-        match scope.sync().await {
-            // What we read may be gone. This scope will never succeed, so read again in a new one.
-            Err(Error::Lost(_)) => continue,
-            synced => synced?,
-        }
-        // The fare that we read is permanent. But if the trip service's write was erased, it is an older one, or none.
-        let written = client.fate(trip.receipt).await?.value == Fate::Durable;
-        return Ok(fare.value.filter(|_| written));
+    let fare = client.durably(|reads| {
+        // Without this, an erased write would leave us with an older fare.
+        reads.adopt(trip.receipt);
+        reads.get(&trip.key)
+    });
+    match fare.await {
+        Err(Error::Lost(_)) => Ok(None),
+        fare => Ok(fare?.value),
     }
 }

@@ -179,11 +179,12 @@ impl Client {
     pub(crate) fn start<T>(&self, request: Request, ticket: Option<Ticket>, convert: Convert<T>) -> Pending<T> {
         let (caller, outcome) = oneshot::channel();
         let (shard, now) = (shard_of(request.slot, self.shard_count()), Instant::now());
-        self.0
-            .router
-            .lock()
-            .submit(Call { request, shard, deadline: now + self.0.options.timeout, caller, ticket }, now);
+        self.0.router.lock().submit(Call { request, shard, deadline: self.deadline(now), caller, ticket }, now);
         Pending { outcome, convert }
+    }
+
+    pub(crate) fn deadline(&self, began: Instant) -> Instant {
+        began + self.0.options.timeout
     }
 }
 

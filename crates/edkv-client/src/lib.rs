@@ -1,17 +1,17 @@
 //! An async client for edkv.
 //!
-//! A [`Client`] is shared and long-lived. A [`Scope`] belongs to one piece of work, and remembers what that work read
-//! and wrote, so that one [`sync`](Scope::sync) can make all of it permanent:
+//! A [`Client`] is shared and long-lived. Before acting on what you read, read it [`durably`](Client::durably):
 //!
 //! ```no_run
 //! # async fn bill(charge: fn(Option<Vec<u8>>)) -> Result<(), edkv_client::Error> {
 //! let client = edkv_client::Client::connect(["127.0.0.1:7000"]).await?;
-//! let scope = client.scope();
-//! let trip = scope.get("trip:981").await?;
-//! scope.sync().await?; // `Error::Lost` if a failover may have erased the trip
-//! charge(trip.value);
+//! let trip = client.durably(|reads| reads.get("trip:981")).await?;
+//! charge(trip.value); // no failover can erase the trip now
 //! # Ok(()) }
 //! ```
+//!
+//! Work that also writes needs a [`Scope`]. That remembers what the work read and wrote, so that one
+//! [`sync`](Scope::sync) can make all of it permanent.
 //!
 //! # The way of a call
 //!
@@ -24,6 +24,7 @@ mod call;
 mod client;
 mod connection;
 mod driver;
+mod durably;
 mod error;
 mod options;
 mod router;
@@ -32,6 +33,7 @@ mod scope;
 pub use answer::{Answer, Fate, Pending, Response};
 pub use client::{Client, Put};
 pub use connection::Connection;
+pub use durably::Reads;
 pub use edkv_secure::{Authorities, Connector, Credentials, Password};
 pub use edkv_wire::resp::Reply;
 pub use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt, ShardInfo};

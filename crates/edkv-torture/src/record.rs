@@ -136,6 +136,8 @@ pub enum Call {
     Sync(Option<OpId>),
     /// `ED.FATE` of this put's receipt.
     Fate(OpId),
+    /// The end of an attempt of the client's `durably`, which must not return this get's value unless that is durable.
+    Durably(OpId),
 }
 
 /// An answer.
@@ -267,6 +269,7 @@ impl fmt::Display for Call {
             Self::Delete(key) => write!(f, "delete {key}"),
             Self::Get(key) => write!(f, "get {key}"),
             Self::Mark => write!(f, "mark"),
+            Self::Durably(get) => write!(f, "make get #{get} durable"),
             Self::Sync(Some(from)) => write!(f, "sync from #{from}"),
             Self::Sync(None) => write!(f, "sync from the shard's birth"),
             Self::Fate(put) => write!(f, "fate of #{put}"),

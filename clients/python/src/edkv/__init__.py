@@ -1,14 +1,13 @@
 """A client for edkv, on top of redis-py.
 
 client = edkv.Client("127.0.0.1:7000")
-scope = client.scope()
-trip = scope.get("trip:981").value
-scope.sync()  # raises edkv.Lost if a failover may have erased the trip
-charge(trip)
+trip = client.durably(lambda reads: reads.get("trip:981"))
+charge(trip.value)  # no failover can erase the trip now
 """
 
 from ._client import Client
 from ._errors import Error, Lost, Rejected, Unavailable, Unknown
+from ._reads import Reads
 from ._scope import Scope
 from ._types import Answer, Loss, Operation, Receipt
 
@@ -19,6 +18,7 @@ __all__ = [
     "Loss",
     "Lost",
     "Operation",
+    "Reads",
     "Receipt",
     "Rejected",
     "Scope",

@@ -3,14 +3,16 @@
 import functools
 import itertools
 import math
+import time
 from collections.abc import Callable
 from typing import Any, Self, TypeVar
 
 from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
 
-from ._errors import Lost, Rejected
+from ._errors import Lost, Rejected, Unavailable
 from ._map import Map
 from ._pool import Args, Pool
+from ._reads import Reads
 from ._router import Call, Router
 from ._scope import Scope
 from ._types import Answer, Data, Receipt, encode
@@ -51,6 +53,7 @@ class Client:
         self._pool = Pool(reply_timeout, suspect_after, password, tls_ca)
         self._map = Map(seeds or ("127.0.0.1:7000",), self._pool, suspect_after, dial)
         self._router = Router(self._map, self._pool, timeout, dial)
+        self._timeout = timeout
         # Short enough that a healthy node never seems silent.
         self._verdict_timeout = ("TIMEOUT", math.ceil(1000 * min(timeout, reply_timeout / 2)))
 
@@ -67,6 +70,22 @@ class Client:
     def scope(self) -> Scope:
         """A new scope, for one piece of work."""
         return Scope(self)
+
+    def durably(self, read: Callable[[Reads], T]) -> T:
+        """Runs `read`, and returns its result once all that it read is durable.
+
+        If a failover erases any of that first, `read` runs again, so it should have no other effect. No attempt begins
+        after `timeout`: the call is then `Unavailable`. `Lost` means that an adopted write is lost. Unlike a sync,
+        this says nothing about any other write.
+        """
+        deadline = time.monotonic() + self._timeout
+        while True:
+            reads = Reads(self)
+            value = read(reads)
+            if not (lost := reads._first_loss()):
+                return value
+            if time.monotonic() >= deadline:
+                raise Unavailable(f"there is no time left to read again: {lost}")
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None, durable: bool = False) -> Receipt:
         """Stores a value, for `ttl` seconds if given. Unless `durable`, it is answered before it is durable."""

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_client::{Client, Error, Fate, Options, Put, Receipt, Reply, Scope};
+use edkv_client::{Client, Error, Fate, Options, Put, Reads, Receipt, Reply, Scope};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::fake::receipt;
@@ -96,12 +96,33 @@ async fn make(client: &Client, scope: &Scope, call: &[&str]) -> Result<String, E
         ["mark", key] => short(client.mark(key).await?.receipt),
         ["sync", from] => short(client.sync(receipt(from)).await?.receipt),
         ["fate", about] => fate(Some(client.fate(receipt(about)).await?.value == Fate::Durable)).to_owned(),
-        ["command", name, key, argument] => match client.command(name, key, &[argument.as_bytes()]).await?.value {
-            Reply::Int(number) => number.to_string(),
-            other => format!("{other:?}"),
-        },
+        ["command", name, key, argument] => command(client, name, key, argument).await?,
+        ["durably", ref steps @ ..] => client.durably(|reads| read(client, reads, steps)).await?,
         _ => make_in_scope(scope, call).await.map(|()| "ok".to_owned())?,
     })
+}
+
+async fn command(client: &Client, name: &str, key: &str, argument: &str) -> Result<String, Error> {
+    Ok(match client.command(name, key, &[argument.as_bytes()]).await?.value {
+        Reply::Int(number) => number.to_string(),
+        other => format!("{other:?}"),
+    })
+}
+
+async fn read(client: &Client, reads: Reads, steps: &[&str]) -> Result<String, Error> {
+    let mut found = Vec::new();
+    for step in steps.chunks(2) {
+        match *step {
+            ["get", key] => found.push(short(reads.get(key).await?.receipt)),
+            ["adopt", written] => reads.adopt(receipt(written)),
+            ["hget", key] => {
+                reads.mark(key).await?;
+                found.push(command(client, "HGET", key, "fare").await?);
+            }
+            _ => panic!("there is no step {step:?}"),
+        }
+    }
+    Ok(found.join(" "))
 }
 
 async fn make_in_scope(scope: &Scope, call: &[&str]) -> Result<(), Error> {

@@ -49,6 +49,7 @@ pub(super) fn check(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdicts) {
             Call::Sync(None) => syncs.push(Sync { op, start: None }),
             Call::Sync(Some(start)) => syncs.extend(evidence.op(start).map(|start| Sync { op, start: Some(start) })),
             Call::DurablePut(_) => check_durable_put(op, evidence, verdicts),
+            Call::Durably(get) => check_own_start(&Sync { op, start: evidence.op(get) }, evidence, verdicts),
             _ => {}
         }
     }
@@ -79,6 +80,7 @@ fn earliest_from_each<'a>(syncs: &[Sync<'a>], start: impl Fn(&Sync<'a>) -> u64) 
 }
 
 /// A sync covers the very value that its starting operation wrote or read. Billing charges on the strength of that.
+/// `durably` covers that value and nothing else.
 fn check_own_start(sync: &Sync, evidence: &Evidence, verdicts: &mut Verdicts) {
     let Some(write) = sync.start.and_then(|start| evidence.sighted_by(start)) else { return };
     let is_charge = matches!(sync.op.caller, Caller::Billing(_));

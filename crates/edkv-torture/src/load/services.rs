@@ -1,6 +1,7 @@
 //! Kestrel's services, written as an application would write them, with the client library. So the record puts the
 //! library to the test too: its retries, and its scopes.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use crate::record::{Call, Caller, Found, Key, Outcome};
 
 /// The puts a second that a quiet shard gets: fewer than one in each default window.
 const QUIET_PUTS: f64 = 3.0;
-/// The auditor asks for one fate for every so many charges.
+/// For every so many charges, the auditor asks for one fate, and billing makes one more charge by `durably`.
 const CHARGES_PER_FATE: f64 = 4.0;
 /// The longest that the auditor waits before it asks about the same put again.
 const FATE_PAUSE: Duration = Duration::from_secs(1);
@@ -50,6 +51,8 @@ pub(super) async fn start(desk: &Rc<Desk>) -> Result<()> {
             spawn_local(track(desk.clone(), tracker.clone(), open));
         }
     });
+    let client = billing.clone();
+    desk.repeat(charges / CHARGES_PER_FATE, move |desk| _ = spawn_local(charge_durably(desk.clone(), client.clone())));
     desk.repeat(charges, move |desk| _ = spawn_local(charge(desk.clone(), billing.scope())));
     desk.repeat(charges / CHARGES_PER_FATE, move |desk| _ = spawn_local(follow_up(desk.clone(), auditor.clone())));
     Ok(())
@@ -65,7 +68,7 @@ async fn track(desk: Rc<Desk>, client: Client, open: OpenOp) {
         Call::DurablePut(key) => heard(put(key, true).await, |()| Found::Unasked),
         Call::Delete(key) => heard(client.del(name(key)).await, found_by_delete),
         Call::Get(key) => desk.heard_value(client.get(name(key)).await),
-        Call::Mark | Call::Sync(_) | Call::Fate(_) => unreachable!("the tracker only writes and reads"),
+        Call::Mark | Call::Sync(_) | Call::Fate(_) | Call::Durably(_) => unreachable!("it only writes and reads"),
     };
     desk.close(open, answer);
 }
@@ -84,6 +87,27 @@ async fn charge(desk: Rc<Desk>, scope: Scope) {
         let sync = desk.open(caller, shard, Call::Sync(Some(start)));
         desk.close(sync, synced(&scope).await);
     }
+}
+
+/// Reads a trip with the call that tries again by itself. An attempt that it gives up is recorded as of unknown outcome.
+async fn charge_durably(desk: Rc<Desk>, client: Client) {
+    let (caller, shard) = (Caller::Billing(desk.seat.zone as u16), desk.pick_shard());
+    let Some(trip) = desk.shared.board.pick_recent(shard).map(|put| Key::Trip(put.id)) else { return };
+    let (desk, attempt) = (&desk, &Cell::new(None));
+    let end_attempt = |heard| attempt.take().map(|open| desk.close(open, heard));
+    let charged = client.durably(|reads| async move {
+        let is_first = end_attempt(Err(Outcome::Unknown)).is_none();
+        let get = desk.open(caller, shard, Call::Get(trip));
+        let (id, answer) = (get.op.id, reads.get(desk.shared.keys.name(shard, trip)).await);
+        desk.close(get, desk.heard_value(answer.clone()));
+        answer?;
+        if is_first {
+            pause_up_to(desk.shared.workload.billing_pause).await;
+        }
+        attempt.set(Some(desk.open(caller, shard, Call::Durably(id))));
+        Ok((Found::Unasked, None))
+    });
+    end_attempt(charged.await.map_err(failure));
 }
 
 /// Keeps one scope on a shard for as long as it can, so that its syncs cover everybody's puts without a gap.

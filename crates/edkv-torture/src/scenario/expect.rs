@@ -96,6 +96,11 @@ pub(super) fn a_charge_is_stopped(report: &Report) -> Line {
     Line::new("A loss between get and sync stops the charge", stopped > 0, format!("{stopped} charges stopped so"))
 }
 
+pub(super) fn durable_reads_meet_no_loss(report: &Report) -> Line {
+    let is_lost = |op: &Op| matches!(op.outcome, Outcome::Lost(_));
+    none_of(report, "A durable read never fails as lost", |op| matches!(op.call, Call::Durably(_)), is_lost)
+}
+
 fn charges_stopped(ops: &[Op]) -> usize {
     let vanished: HashSet<Key> =
         ops.iter().filter_map(Op::reading).filter(|&(_, found)| found == Found::Absent).map(|(key, _)| key).collect();

@@ -151,6 +151,7 @@ pub(super) fn for_billing(setup: &mut Setup) {
 pub(super) fn billing(stage: &mut Stage) -> Result<()> {
     stage.expect(expect::faults_bite);
     stage.expect(expect::a_charge_is_stopped);
+    stage.expect(expect::durable_reads_meet_no_loss);
     let mut trapped = Vec::new();
     for _ in 0..MAX_REPEATS {
         for node in stage.nodes() {

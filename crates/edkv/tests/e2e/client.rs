@@ -4,12 +4,14 @@
 #[path = "../../../edkv-client/examples/billing.rs"]
 mod billing;
 
+use std::cell::RefCell;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use edkv_client::{Client, Error, Fate, Options, Put, Reply};
+use anyhow::{Context, Result};
+use edkv_client::{Answer, Client, Error, Fate, Options, Put, Reads, Receipt, Reply};
 use edkv_lab::{Cluster, PATIENCE};
+use tokio::task::JoinSet;
 
 use crate::support::{address, ready_to_lose, small, start, wait_until};
 
@@ -88,6 +90,87 @@ async fn a_scope_reports_a_real_loss_and_what_survived_it() -> Result<()> {
     assert_eq!(again.get("{981}tip").await?.value, None);
     assert_eq!(again.get("{981}fare").await?.value, Some(b"1250".to_vec()));
     Ok(again.sync().await?)
+}
+
+#[tokio::test]
+async fn a_durable_read_of_a_fare_that_a_crash_erases_is_made_again() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let client = connect(&cluster).await?;
+    client.sync(client.put("fare", "1250").await?.receipt).await?;
+    cluster.change_network(|network| network.cut_off(&["a0"]));
+    client.put("fare", "9900").await?;
+
+    let (cluster, seen) = (&cluster, &RefCell::new(Vec::new()));
+    let charged = client.durably(|reads| async move {
+        let fare = reads.get("fare").await?.value.unwrap_or_default();
+        seen.borrow_mut().push(fare.clone());
+        cluster.node("a0").kill();
+        Ok(fare)
+    });
+    assert_eq!(charged.await?, b"1250");
+    assert_eq!(seen.take(), [b"9900", b"1250"]);
+    Ok(())
+}
+
+/// Billing is 3,000 trips behind when a crash loses two. `--nocapture` prints what each way of charging then costs.
+#[tokio::test]
+async fn after_a_cut_only_the_trips_that_were_lost_get_an_answer_of_lost() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let client = &connect(&cluster).await?;
+    let (mut queue, written) = (Vec::new(), client.scope());
+    for trip in 0..3002 {
+        if trip == 3000 {
+            written.sync().await?;
+            cluster.change_network(|network| network.cut_off(&["a0"]));
+        }
+        let key = format!("trip:{trip}");
+        queue.push((written.put(&key, "1250").await?.receipt, key));
+    }
+    cluster.node("a0").kill();
+    assert!(matches!(written.sync().await, Err(Error::Lost(_))));
+
+    // Bills every trip, ten at a time. Returns how many charges failed as lost, and how often a node said `LOST`.
+    let bill_all = async |name: &str, is_durably: bool| {
+        let said_lost = || -> Result<f64> {
+            let of = |node| cluster.node(node).metrics()?.get("edkv_losses_reported_total").context("no such metric");
+            Ok(of("b0")? + of("c0")?)
+        };
+        let (before, mut lost, mut times) = (said_lost()?, 0, Vec::new());
+        for trips in queue.chunks(10) {
+            let charges = trips.iter().cloned().map(|(receipt, key)| {
+                let (client, began) = (client.clone(), Instant::now());
+                async move { (charge(&client, receipt, &key, is_durably).await, began.elapsed()) }
+            });
+            for (charged, took) in JoinSet::from_iter(charges).join_all().await {
+                times.push(took);
+                match charged {
+                    Err(Error::Lost(_)) => lost += 1,
+                    fare => assert_eq!(fare?.value.as_deref(), Some(&b"1250"[..])),
+                }
+            }
+        }
+        times.sort();
+        let (said, median) = (said_lost()? - before, times[times.len() / 2]);
+        println!("{name}: {lost} errors, {said} answers of LOST, and a median of {median:?}");
+        anyhow::Ok((lost, said))
+    };
+    assert_eq!(bill_all("a scope", false).await?.0, 3002);
+    assert_eq!(bill_all("durably", true).await?, (2, 2.0));
+    Ok(())
+}
+
+async fn charge(client: &Client, trip: Receipt, key: &str, is_durably: bool) -> Result<Answer<Option<Vec<u8>>>, Error> {
+    if is_durably {
+        let read = |reads: Reads| {
+            reads.adopt(trip);
+            reads.get(key)
+        };
+        return client.durably(read).await;
+    }
+    let scope = client.scope();
+    scope.adopt(trip);
+    let fare = scope.get(key).await?;
+    scope.sync().await.map(|()| fare)
 }
 
 #[tokio::test]

@@ -308,6 +308,20 @@ fn billing_charges_for_a_trip_that_vanishes() {
 }
 
 #[test]
+fn a_trip_that_was_read_durably_vanishes() {
+    let mut story = Story::new();
+    let put = story.put(A);
+    story.put(B);
+    story.caller = Caller::Billing(0);
+    let get = story.get(A, Some(put));
+    story.ok(Call::Durably(get));
+    story.get(B, None);
+    story.is_fine();
+    story.get(A, None);
+    story.breaks(&[SyncedSurvives, NoChargeForVanished]);
+}
+
+#[test]
 fn a_fate_is_false_or_changes() {
     let ending = |tell: fn(&mut Story, OpId)| {
         let mut story = Story::in_epoch(1);
