@@ -107,6 +107,9 @@ Each page begins where the one before fell short.
 - [What `CLUSTER INFO` says](what-cluster-info-says.md): silence means failure, and a third state keeps ioredis connecting.
 - [An audit log that cannot be flooded](audit-log.md): an allowance for each kind of line, and one guess for each connection.
 - [One list of scenarios for both clients](one-list-for-both-clients.md): and a Python sync that pipelines, with one timeout for all its shards.
+- [Sending stock clients on from a partitioned leader](sending-stock-clients-on.md): a guess that leads only to later terms. Three libraries are **not helped** after a kill.
+- [Outliving every node](outliving-every-node.md): the seeds are asked again after a second, and only a replica's word says that a leader is up.
+- [Reading durably](reading-durably.md): by the fates of what was read, so a cut that spared a record is no error.
 - [Where strangers wait](where-strangers-wait.md): passwords and TLS are dealt with off the path of a put.
 
 ## Measuring

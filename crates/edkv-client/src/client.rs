@@ -8,12 +8,11 @@ use edkv_wire::resp::Reply;
 use edkv_wire::{NodeInfo, Receipt, ShardInfo, key_for_shard, shard_of, slot};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 
 use crate::call::{Call, CallKind, Decoded, Request, Shape};
-use crate::router::{Map, Router};
+use crate::router::Router;
 use crate::scope::Ticket;
-use crate::{Answer, Connection, Credentials, Error, Fate, Options, Pending, Response, Scope, driver};
+use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver, seeds};
 
 /// A client of one cluster. Clones share its connections, and may be used from any task or thread.
 ///
@@ -53,20 +52,20 @@ impl Client {
     }
 
     /// Learns the cluster's layout from whichever of `seeds` (`host:port`) answers first. Other nodes are dialled when
-    /// they are needed. The client's tasks run on the current runtime.
+    /// they are needed, and the seeds are asked again if those all go. The client's tasks run on the current runtime.
     pub async fn connect_with(
         seeds: impl IntoIterator<Item = impl Into<String>>,
         options: Options,
     ) -> Result<Self, Error> {
-        let options = options.capped();
-        let map = first_map(seeds.into_iter().map(Into::into).collect(), &options).await?;
+        let (options, seeds): (_, Vec<_>) = (options.capped(), seeds.into_iter().map(Into::into).collect());
+        let map = seeds::first_map(&seeds, &options).await?;
         let shared = Shared {
             shard_keys: vec![OnceLock::new(); map.shard_count()].into(),
             verdict_timeout_ms: options.timeout.min(options.reply_timeout / 2).as_millis().max(1).to_string(),
             router: Arc::new(Mutex::new(Router::new(map, options.clone()))),
             options,
         };
-        driver::spawn(shared.router.clone());
+        driver::spawn(shared.router.clone(), seeds, shared.options.credentials.clone());
         Ok(Self(Arc::new(shared)))
     }
 
@@ -218,30 +217,4 @@ fn maybe_durable(args: &[&[u8]], durable: bool, shape: Shape) -> Request {
     } else {
         Request::new(&args[..args.len() - 1], shape, CallKind::Prompt)
     }
-}
-
-/// Asks all seeds at once, so that a silent one costs no time.
-async fn first_map(seeds: Vec<String>, options: &Options) -> Result<Map, Error> {
-    let mut attempts = JoinSet::new();
-    for seed in seeds {
-        let (patience, credentials) = (options.reply_timeout, options.credentials.clone());
-        attempts.spawn(async move {
-            let map = driver::within(patience, fetch_map(&seed, &credentials)).await;
-            map.map_err(|error| format!("{seed}: {error}"))
-        });
-    }
-    let mut failures = Vec::new();
-    while let Some(Ok(attempt)) = attempts.join_next().await {
-        match attempt {
-            Ok(map) => return Ok(map),
-            Err(failure) => failures.push(failure),
-        }
-    }
-    Err(Error::Connect(if failures.is_empty() { "no address was given".into() } else { failures.join("; ") }))
-}
-
-async fn fetch_map(seed: &str, credentials: &Credentials) -> io::Result<Map> {
-    let mut connection = Connection::open(seed, credentials).await?;
-    let (nodes, shards) = (connection.nodes().await?, connection.shards().await?);
-    Map::new(nodes, shards).ok_or_else(|| io::Error::other("it described a cluster that cannot exist"))
 }

@@ -9,15 +9,18 @@ use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::Connection;
 use crate::connection::read_more;
 use crate::router::{BATCH_BYTES, Dial, RETRY, Router, TICK};
+use crate::{Connection, Credentials, seeds};
 
 /// The kernel retries a lost SYN only after a second, so starting afresh finds a healed network sooner.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most seeds that are asked again at one time, and how long each may take, with the lookup of its name.
+const SEEDS_AT_ONCE: usize = 3;
+const SEED_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) fn spawn(router: Arc<Mutex<Router>>) {
-    tokio::spawn(Driver(router).run());
+pub(crate) fn spawn(router: Arc<Mutex<Router>>, seeds: Vec<String>, credentials: Credentials) {
+    tokio::spawn(Driver(router).run(seeds, credentials));
 }
 
 /// Fails the router's calls when it is dropped, so that nobody waits for a runtime that has gone.
@@ -30,24 +33,33 @@ impl Drop for Driver {
 }
 
 impl Driver {
-    async fn run(self) {
+    async fn run(self, seeds: Vec<String>, credentials: Credentials) {
         let bell = self.0.lock().bell();
-        let mut links = JoinSet::new();
+        let (mut links, mut maps) = (JoinSet::new(), JoinSet::new());
+        let mut next_seeds = seeds.iter().cycle().skip(fastrand::usize(..seeds.len()));
         let (mut ticks, mut retries) = (interval(TICK), interval(RETRY));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         retries.set_missed_tick_behavior(MissedTickBehavior::Skip);
         while !self.0.lock().is_finished() {
-            let (dials, busy, hopeful) = {
+            let (dials, needs_seeds, busy, hopeful) = {
                 let mut router = self.0.lock();
-                (router.take_dials(), router.is_busy(), router.is_hopeful())
+                (router.take_dials(), router.take_need_for_seeds(), router.is_busy(), router.is_hopeful())
             };
             for dial in dials {
                 links.spawn(run_link(self.0.clone(), dial));
+            }
+            if needs_seeds {
+                for seed in next_seeds.by_ref().take(SEEDS_AT_ONCE.min(seeds.len())) {
+                    maps.spawn(seeds::ask(seed.clone(), credentials.clone(), SEED_TIMEOUT));
+                }
             }
             tokio::select! {
                 () = bell.notified() => {}
                 _ = ticks.tick(), if busy => self.0.lock().tick(Instant::now()),
                 _ = retries.tick(), if hopeful => self.0.lock().retry(Instant::now()),
+                Some(asked) = maps.join_next() => if let Ok(Ok(map)) = asked {
+                    self.0.lock().learn_from_seed(&map, Instant::now());
+                },
                 Some(ended) = links.join_next() => if ended.is_err() { return },
             }
         }

@@ -1,8 +1,9 @@
 //! Errors, sorted by what the caller may assume.
 
 use std::fmt;
+use std::sync::Arc;
 
-use edkv_wire::{ErrorReply, Loss, Receipt};
+use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt};
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,6 +51,19 @@ pub enum Cause {
     /// No leader could be reached before the timeout.
     #[error("no leader could be reached in time")]
     NoLeader,
+    /// The shard has a leader, by the word of another replica, but this client's own network does not reach it.
+    #[error(
+        "{} says that the leader {} is up, but this client cannot reach it at {}: {why}",
+        named_by.id, leader.id, leader.address
+    )]
+    Unreachable {
+        /// The leader, with the address that it advertises.
+        leader: Arc<NodeInfo>,
+        /// The replica that named it.
+        named_by: Arc<NodeInfo>,
+        /// What came of dialling it.
+        why: String,
+    },
     /// The last thing that a node said about it.
     #[error("the node said \"{0}\"")]
     Node(ErrorReply),

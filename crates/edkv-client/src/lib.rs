@@ -29,6 +29,7 @@ mod error;
 mod options;
 mod router;
 mod scope;
+mod seeds;
 
 pub use answer::{Answer, Fate, Pending, Response};
 pub use client::{Client, Put};

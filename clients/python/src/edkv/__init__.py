@@ -6,7 +6,7 @@ charge(trip.value)  # no failover can erase the trip now
 """
 
 from ._client import Client
-from ._errors import Error, Lost, Rejected, Unavailable, Unknown
+from ._errors import Error, Lost, Rejected, Unavailable, Unknown, Unreachable
 from ._reads import Reads
 from ._scope import Scope
 from ._types import Answer, Loss, Operation, Receipt
@@ -24,4 +24,5 @@ __all__ = [
     "Scope",
     "Unavailable",
     "Unknown",
+    "Unreachable",
 ]

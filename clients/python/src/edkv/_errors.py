@@ -13,6 +13,10 @@ class Unavailable(Error):
     """A write was certainly not applied; a read, sync or fate got no answer. It is safe to try again."""
 
 
+class Unreachable(Unavailable):
+    """The shard has a leader, by the word of another replica, but this client's own network does not reach it."""
+
+
 class Unknown(Error):
     """A write may have been applied, or may yet be. The client will never send it again."""
 

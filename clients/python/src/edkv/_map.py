@@ -1,10 +1,12 @@
 """Who leads each shard, as far as the client knows, and how it finds out."""
 
+import itertools
 import math
 import random
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -21,6 +23,8 @@ FULL_SURVEY_INTERVAL = 1.0
 REFRESH_INTERVAL = 60.0
 """They are asked for this often in any case. Followers are replaced without a word to any client, and one that knew
 of none of the new ones would have nobody to ask when the leader died."""
+SEEDS_AT_ONCE = 3
+"""The most seeds that are asked again at one time."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +46,12 @@ class Map:
         self._lock = threading.Lock()
         self._next_survey: dict[int, float] = {}
         self._fully_surveyed_at = time.monotonic()
+        self._next_seeds = itertools.cycle(random.sample(seeds, len(seeds)))
+        self._seeds_at_once, self._seeds_asked_at = min(SEEDS_AT_ONCE, len(seeds)), -math.inf
+        self._stuck_since: dict[int, float] = {}
+        """By shard: when it was first in doubt, unless a call has gone through since."""
+        self._confirmed_leaders: dict[int, tuple[str, str]] = {}
+        """By shard: a replica, and the leader that it named although that one had failed the client."""
         failures = []
 
         def ask(seed: str) -> None:
@@ -59,10 +69,19 @@ class Map:
         with self._lock:
             self.shards[shard] = replace(self.shards[shard], leader=leader)
 
+    def note_served(self, shard: int) -> None:
+        self._stuck_since.pop(shard, None)
+        self._confirmed_leaders.pop(shard, None)
+
     def refresh(self, node: str) -> None:
         """Asks a node that is known to be up for the whole map, if nobody has for long."""
         if self._claim_full_survey(REFRESH_INTERVAL):
             self._learn_from(node, None, {})
+
+    def who_confirms(self, shard: int, leader: str) -> str | None:
+        """A replica whose latest word is that `leader` leads the shard."""
+        replica, named = self._confirmed_leaders.get(shard, (None, None))
+        return replica if named == leader else None
 
     def survey(self, doubted: Mapping[int, str | None]) -> None:
         """Asks who leads these shards, each given with the leader that has failed it.
@@ -76,6 +95,7 @@ class Map:
         if not shards:
             return
         try:
+            self._fall_back_on_seeds(doubted)
             asked, shard = None if self._claim_full_survey(FULL_SURVEY_INTERVAL) else shards, random.choice(shards)
             # Its replicas know first. Failing them, any node: the shard may have left them all.
             for nodes in (self.shards[shard].replicas, self._addresses.values()):
@@ -85,6 +105,25 @@ class Map:
         finally:
             with self._lock:
                 self._next_survey.update(dict.fromkeys(shards, time.monotonic() + SURVEY_INTERVAL))
+
+    def _fall_back_on_seeds(self, doubted: Mapping[int, str | None]) -> None:
+        """Every node that the client knows may have been replaced. A seed's name is looked up afresh each time.
+
+        A failover is over before this happens, so the seeds are spared a visit from every client then.
+        """
+        with self._lock:
+            now = time.monotonic()
+            stuck_since = min(self._stuck_since.setdefault(shard, now) for shard in doubted)
+            if now - max(stuck_since, self._seeds_asked_at) < FULL_SURVEY_INTERVAL:
+                return
+            self._seeds_asked_at = now
+            seeds = list(itertools.islice(self._next_seeds, self._seeds_at_once))
+
+        def ask(seed: str) -> None:
+            with suppress(Unanswered):
+                self._learn(self._describe(seed, None, lambda silence: silence > self.patience), doubted)
+
+        side_by_side(ask, seeds)
 
     def _claim_full_survey(self, interval: float) -> bool:
         with self._lock:
@@ -99,7 +138,18 @@ class Map:
         try:
             described = self._describe(self._dial(node), shards, give_up=lambda silence: silence > self.patience)
         except Unanswered:
-            return False
+            described = {}
+        for number in doubted.keys() & (described or doubted):
+            # Only another replica's word counts. Any other node goes on naming a leader that died with its followers.
+            heard = described.get(number)
+            if heard and heard.leader and heard.leader != node and node in heard.replicas:
+                self._confirmed_leaders[number] = (node, heard.leader)
+            elif node in self._confirmed_leaders.get(number, ())[:1]:
+                self._confirmed_leaders.pop(number, None)
+        self._learn(described, doubted)
+        return bool(described)
+
+    def _learn(self, described: Mapping[int, Shard], doubted: Mapping[int, str | None]) -> None:
         with self._lock:
             for number in described.keys() & range(len(self.shards)):
                 known, heard = self.shards[number], described[number]
@@ -108,7 +158,6 @@ class Map:
                     self.shards[number] = heard
                 elif heard.epoch == known.epoch and heard.replicas != known.replicas:
                     self.shards[number] = replace(known, replicas=heard.replicas)
-        return True
 
     def _describe(
         self, address: str, shards: Sequence[int] | None, give_up: Callable[[float], bool]
@@ -120,6 +169,8 @@ class Map:
             if not isinstance(rows, list) or not rows:
                 raise Unanswered(f"no answer to {question[0]!s} from {address}: {rows}")
         if shards is None:
+            if self.shards and len(replies[-1]) != len(self.shards):
+                raise Unanswered(f"{address} is of another cluster")
             self._addresses = {row[0]: row[2].decode() for row in replies[0]}
         known = self._addresses
         return {

@@ -8,7 +8,7 @@ from typing import Any, Generic, TypeVar
 import redis
 from redis.exceptions import MovedError
 
-from ._errors import Error, Lost, Rejected, Unavailable, Unknown
+from ._errors import Error, Lost, Rejected, Unavailable, Unknown, Unreachable
 from ._map import Map
 from ._pool import Args, NotApplied, Pool, Unanswered
 from ._threads import side_by_side
@@ -33,6 +33,8 @@ class Call(Generic[T]):
     """Raises `TypeError` or `ValueError` for a reply of the wrong shape."""
     writes: bool = False
     outcome: T | Exception = NOT_SENT
+    unreached: str | None = None
+    """The node of the last attempt, if that brought no reply."""
 
     def is_pending(self) -> bool:
         """The one place that decides whether a call is sent again."""
@@ -81,8 +83,17 @@ class Router:
                 time.sleep(min(max(PAUSES[0], (time.monotonic() - began) / 8), PAUSES[1]))
                 self._map.survey(doubted)
             if time.monotonic() >= deadline:
-                return
+                return self._blame_the_network(calls)
             is_first_round = False
+
+    def _blame_the_network(self, calls: Sequence[Call[Any]]) -> None:
+        """Fails as `Unreachable` the calls whose shard has a leader that only this client fails to reach."""
+        for call in calls:
+            if call.unreached and (replica := self._map.who_confirms(call.shard, call.unreached)):
+                call.outcome = Unreachable(
+                    f"shard {call.shard} is unavailable, and nothing was changed: {replica} says that the leader "
+                    f"{call.unreached} is up, but this client cannot reach it: {call.outcome}"
+                )
 
     def _have_moved(self, doubted: dict[int, str | None]) -> bool:
         return all(self._map.shards[shard].leader not in (leader, None) for shard, leader in doubted.items())
@@ -100,12 +111,15 @@ class Router:
 
         replies = self._pool.call(self._dial(leader), [call.args for call in calls], is_deposed)
         for call, reply in zip(calls, replies):
+            call.unreached = leader if isinstance(reply, NotApplied | Unanswered) else None
             if isinstance(reply, MovedError):
                 self._map.redirect(call.shard, str(reply).partition(" ")[2])
             try:
                 call.outcome = _classify(reply) if isinstance(reply, Exception) else call.decode(reply)
             except (TypeError, ValueError):
                 call.outcome = Unanswered(f"{leader} gave a malformed reply")
+            if not isinstance(call.outcome, NotApplied | Unanswered):
+                self._map.note_served(call.shard)
         if not isinstance(replies[-1], Exception):
             self._map.refresh(leader)
 

@@ -76,6 +76,8 @@ pub(super) struct Line {
     weight: usize,
     /// Why calls last bounced, unless one has gone through since.
     trouble: Option<Cause>,
+    /// The first tick that found calls here, unless one has gone through since.
+    pub(super) stuck_since: Option<Instant>,
     /// How many rounds in a row have ended with bounced calls.
     bad_rounds: u32,
     /// Whether it sends nothing until it is woken: by the next retry if it is hopeful, and otherwise by a tick.
@@ -95,6 +97,7 @@ impl Line {
             due: false,
             weight: 0,
             trouble: None,
+            stuck_since: None,
             bad_rounds: 0,
             resting: false,
             backoff: Default::default(),
@@ -157,7 +160,7 @@ impl Line {
     /// A call in flight has its outcome.
     pub(super) fn answered(&mut self, call: Call, outcome: Outcome) {
         if self.bounced.is_empty() {
-            (self.trouble, self.bad_rounds, self.backoff) = Default::default();
+            (self.trouble, self.stuck_since, self.bad_rounds, self.backoff) = Default::default();
             self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight + RECOVERY_STEP);
         } else if call.writes() {
             let overtaken: Vec<_> = self.bounced.extract_if(.., |earlier| earlier.uses_key_of(&call)).collect();

@@ -3,19 +3,21 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, NodeInfo, SLOTS, ShardInfo};
 
-use crate::connection::rows;
+use crate::Cause;
 
 /// A position in [`Map::nodes`], from which nothing is ever removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct NodeId(pub(super) usize);
 
+#[derive(Default)]
 pub(crate) struct Map {
     nodes: Vec<Node>,
     by_name: HashMap<String, NodeId>,
     shards: Vec<Shard>,
+    /// By shard: a replica, and the leader that it named while that one was suspect.
+    unreached_leaders: HashMap<u32, (NodeId, NodeId)>,
     /// Whether it has been sent to a node that it does not know, since it last had the list.
     pub(super) lacks_a_node: bool,
 }
@@ -24,6 +26,8 @@ struct Node {
     info: Arc<NodeInfo>,
     /// It is silent, or could not be dialled. It is sent no calls until it is heard again.
     suspect: bool,
+    /// Why it could not be dialled, unless it has been heard since.
+    dial_error: Option<String>,
 }
 
 struct Shard {
@@ -38,8 +42,8 @@ impl Map {
         if nodes.is_empty() || !numbered || !(1..=SLOTS.into()).contains(&shards.len()) {
             return None;
         }
-        let mut map = Self { nodes: Vec::new(), by_name: HashMap::new(), shards: Vec::new(), lacks_a_node: false };
-        nodes.into_iter().for_each(|node| map.learn_node(node));
+        let mut map = Self::default();
+        map.learn_nodes(nodes);
         map.shards = shards.into_iter().map(|info| Shard { leader: map.named_leader(&info), info }).collect();
         Some(map)
     }
@@ -75,7 +79,39 @@ impl Map {
 
     /// Returns whether this is news.
     pub(super) fn set_suspect(&mut self, node: NodeId, suspect: bool) -> bool {
-        std::mem::replace(&mut self.nodes[node.0].suspect, suspect) != suspect
+        let node = &mut self.nodes[node.0];
+        node.dial_error.take_if(|_| !suspect);
+        std::mem::replace(&mut node.suspect, suspect) != suspect
+    }
+
+    pub(super) fn note_failed_dial(&mut self, node: NodeId, cause: &Cause) {
+        self.set_suspect(node, true);
+        if let Cause::Disconnected(why) = cause {
+            self.nodes[node.0].dial_error = Some(why.clone());
+        }
+    }
+
+    /// Only another replica's word counts. Any other node goes on naming a leader that has died with its followers.
+    pub(super) fn note_unreached_leader(&mut self, info: &ShardInfo, from: NodeId) {
+        let is_replica = info.replicas.contains(&self.info(from).id);
+        match self.named_leader(info).filter(|&leader| is_replica && leader != from && self.is_suspect(leader)) {
+            Some(leader) => self.unreached_leaders.insert(info.shard, (from, leader)),
+            None if self.unreached_leaders.get(&info.shard).is_some_and(|&(replica, _)| replica == from) => {
+                self.unreached_leaders.remove(&info.shard)
+            }
+            None => None,
+        };
+    }
+
+    /// Whether the shard has a leader that only this client fails to reach.
+    pub(super) fn unreached_leader(&self, shard: u32) -> Option<Cause> {
+        let &(replica, leader) = self.unreached_leaders.get(&shard)?;
+        let is_still_so = self.trusted_leader(shard).is_none() && self.is_suspect(leader) && !self.is_suspect(replica);
+        is_still_so.then(|| Cause::Unreachable {
+            leader: self.info(leader).clone(),
+            named_by: self.info(replica).clone(),
+            why: self.nodes[leader.0].dial_error.clone().unwrap_or_else(|| "it does not answer".to_owned()),
+        })
     }
 
     /// The node to send the shard's calls to, if there is one that is not suspect.
@@ -111,9 +147,9 @@ impl Map {
         }
     }
 
-    pub(super) fn learn_nodes(&mut self, reply: &Reply) {
+    pub(super) fn learn_nodes(&mut self, nodes: Vec<NodeInfo>) {
         self.lacks_a_node = false;
-        rows(reply, NodeInfo::parse).into_iter().flatten().for_each(|node| self.learn_node(node));
+        nodes.into_iter().for_each(|node| self.learn_node(node));
     }
 
     /// A newer epoch is always believed. For a shard that is getting nowhere, any lead is worth following.
@@ -134,7 +170,7 @@ impl Map {
         let id = *self.by_name.entry(info.id.clone()).or_insert(next);
         match self.nodes.get_mut(id.0) {
             Some(node) => node.info = Arc::new(info),
-            None => self.nodes.push(Node { info: Arc::new(info), suspect: false }),
+            None => self.nodes.push(Node { info: Arc::new(info), suspect: false, dial_error: None }),
         }
     }
 

@@ -14,8 +14,8 @@ mod watch;
 use std::sync::Arc;
 use std::time::Instant;
 
-use edkv_wire::resp::{ProtocolError, Reply, Stop, Tokens};
-use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, ShardInfo};
+use edkv_wire::resp::{ProtocolError, Stop, Tokens};
+use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, NodeInfo, ShardInfo};
 use tokio::sync::Notify;
 
 use self::backoff::Backoff;
@@ -48,6 +48,9 @@ pub(crate) struct Router {
     fully_surveyed_at: Option<Instant>,
     /// When it should next ask for the lists of nodes and shards, though nothing is in doubt.
     refresh_at: Option<Instant>,
+    /// When the seeds were last asked again, and whether the driver has yet to do that.
+    seeds_asked_at: Option<Instant>,
+    needs_seeds: bool,
     /// For each shard, when a survey may next ask about it.
     survey_backoffs: Vec<Backoff>,
 }
@@ -77,6 +80,8 @@ impl Router {
             surveyed_at: None,
             fully_surveyed_at: None,
             refresh_at: None,
+            seeds_asked_at: None,
+            needs_seeds: false,
         }
     }
 
@@ -90,6 +95,10 @@ impl Router {
 
     pub(crate) fn take_dials(&mut self) -> Vec<Dial> {
         self.links.take_dials()
+    }
+
+    pub(crate) fn take_need_for_seeds(&mut self) -> bool {
+        std::mem::take(&mut self.needs_seeds)
     }
 
     pub(crate) fn is_busy(&self) -> bool {
@@ -219,8 +228,10 @@ impl Router {
                     self.bell.notify_one();
                 }
             }
-            (Awaited::Nodes, Ok(decoded)) => self.map.learn_nodes(&decoded.reply),
-            (Awaited::Shards(_), Ok(decoded)) => self.learn_shards(&decoded.reply, now),
+            (Awaited::Nodes, Ok(it)) => self.map.learn_nodes(rows(&it.reply, NodeInfo::parse).unwrap_or_default()),
+            (Awaited::Shards(_), Ok(it)) => {
+                self.learn_shards(rows(&it.reply, ShardInfo::parse).unwrap_or_default(), Some(id.node), now)
+            }
             (Awaited::Nodes | Awaited::Shards(_), Err(_)) => {}
         }
         Ok(())
@@ -244,10 +255,19 @@ impl Router {
         }
     }
 
-    fn learn_shards(&mut self, reply: &Reply, now: Instant) {
+    /// A seed with another number of shards is of another cluster.
+    pub(crate) fn learn_from_seed(&mut self, map: &Map, now: Instant) {
+        if map.shard_count() == self.map.shard_count() {
+            self.map.learn_nodes(map.nodes());
+            self.learn_shards(map.shards(), None, now);
+        }
+    }
+
+    fn learn_shards(&mut self, rows: Vec<ShardInfo>, from: Option<NodeId>, now: Instant) {
         let shards = self.map.shard_count() as u32;
-        for info in rows(reply, ShardInfo::parse).into_iter().flatten().filter(|info| info.shard < shards) {
+        for info in rows.into_iter().filter(|info| info.shard < shards) {
             let shard = info.shard;
+            from.inspect(|&from| self.map.note_unreached_leader(&info, from));
             self.map.learn_shard(info, self.is_in_doubt(shard, now));
             LineId::of_shard(shard).for_each(|id| self.dispatch(id, now));
         }
@@ -269,7 +289,7 @@ impl Router {
         let Some(link) = self.links.remove(id) else { return };
         // A connection that once worked is worth one new attempt. After a failed attempt, only surveys dial.
         if !link.greeted {
-            self.map.set_suspect(id.node, true);
+            self.map.note_failed_dial(id.node, cause);
         }
         for due in link.due {
             let line = &mut self.lines[due];

@@ -38,7 +38,7 @@ impl Router {
         for id in LineId::all(self.map.shard_count()) {
             let line = &mut self.lines[id];
             line.wake(self.map.trusted_leader(id.shard()), now);
-            line.fail_queued(|call| call.deadline <= now, None);
+            line.fail_queued(|call| call.deadline <= now, self.map.unreached_leader(id.shard()));
         }
         for link in self.links.ids() {
             self.watch_link(link, now);
@@ -49,6 +49,7 @@ impl Router {
         self.dispatch_all(now);
         self.survey(now);
         self.refresh(now);
+        self.fall_back_on_seeds(now);
         self.busy = self.lines.iter().any(|line| !line.is_empty());
         if !self.busy {
             // No tick follows, so no survey would find that the doubts have ended.
@@ -136,6 +137,17 @@ impl Router {
         {
             self.refresh_at = Some(now + REFRESH_INTERVAL);
             self.prompt_link(link.node, now).survey(None);
+        }
+    }
+
+    /// Every node that the client knows may have been replaced, or be partitioned from those that replaced the rest. A
+    /// failover is over before this happens, so the seeds are spared a visit from every client then.
+    fn fall_back_on_seeds(&mut self, now: Instant) {
+        let is_long_ago = |time: Instant| now - time >= FULL_SURVEY_INTERVAL;
+        let waiting = self.lines.iter_mut().filter(|line| !line.is_empty());
+        let stuck_since = waiting.map(|line| *line.stuck_since.get_or_insert(now)).min();
+        if stuck_since.is_some_and(is_long_ago) && self.seeds_asked_at.is_none_or(is_long_ago) {
+            (self.seeds_asked_at, self.needs_seeds) = (Some(now), true);
         }
     }
 

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_client::{Client, Error, Fate, Options, Put, Reads, Receipt, Reply, Scope};
+use edkv_client::{Cause, Client, Error, Fate, Options, Put, Reads, Receipt, Reply, Scope};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::fake::receipt;
@@ -164,6 +164,7 @@ fn fate(survived: Option<bool>) -> &'static str {
 fn describe(error: Error) -> String {
     let lost = match error {
         Error::Lost(lost) => lost,
+        Error::Unavailable { cause: Cause::Unreachable { .. }, .. } => return "unreachable".to_owned(),
         Error::Unavailable { .. } | Error::Connect(_) => return "unavailable".to_owned(),
         Error::Unknown { .. } => return "unknown".to_owned(),
         Error::Rejected(_) => return "rejected".to_owned(),

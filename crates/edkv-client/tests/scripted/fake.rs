@@ -86,10 +86,18 @@ impl Fake {
     }
 
     pub(crate) async fn add_node(&self, id: &str) {
+        let address = format!("127.0.0.1:{}", self.listen_as(id).await);
+        self.world.lock().nodes.push(NodeInfo { id: id.into(), zone: id.into(), address });
+    }
+
+    /// A host name that leads to the cluster whatever its nodes are, and that no node advertises.
+    pub(crate) async fn add_name(&self) -> String {
+        format!("localhost:{}", self.listen_as("name").await)
+    }
+
+    async fn listen_as(&self, id: &str) -> u16 {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (id, world) = (id.to_owned(), self.world.clone());
-        let address = listener.local_addr().unwrap().to_string();
-        world.lock().nodes.push(NodeInfo { id: id.clone(), zone: id.clone(), address });
+        let (id, world, port) = (id.to_owned(), self.world.clone(), listener.local_addr().unwrap().port());
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
                 stream.set_nodelay(true).unwrap();
@@ -98,6 +106,7 @@ impl Fake {
                 tokio::spawn(write_replies(writer, replies));
             }
         });
+        port
     }
 
     pub(crate) fn address(&self, id: &str) -> String {
@@ -111,6 +120,11 @@ impl Fake {
     pub(crate) fn elect(&self, shard: usize, id: &str) {
         let shard = &mut self.world.lock().shards[shard];
         (shard.leader, shard.epoch) = (Some(id.into()), shard.epoch + 1);
+    }
+
+    /// Whoever asks is told that the shard has no leader.
+    pub(crate) fn depose(&self, shard: usize) {
+        self.world.lock().shards[shard].leader = None;
     }
 
     pub(crate) fn pause(&self, id: &str) {

@@ -82,8 +82,10 @@ impl Player {
             fake.add_node("d").await;
         }
         options.remove("down").iter().flat_map(|nodes| nodes.split(',')).for_each(|node| fake.take_down(node));
+        let name = fake.add_name().await;
+        let address = |node: &str| if node == "name" { name.clone() } else { fake.address(node) };
         for (_, nodes) in options.iter_mut().filter(|(name, _)| ["seeds", "dial"].contains(&name.as_str())) {
-            *nodes = nodes.split(',').map(|node| fake.address(node)).collect::<Vec<_>>().join(",");
+            *nodes = nodes.split(',').map(address).collect::<Vec<_>>().join(",");
         }
         let (said, calls, unexpected, unanswered) = Default::default();
         Self { language, options, fake, began: Instant::now(), client: None, said, calls, unexpected, unanswered }
@@ -92,6 +94,7 @@ impl Player {
     async fn step(&mut self, words: &[&str]) {
         match *words {
             ["elect", shard, node] => self.fake.elect(shard.parse().unwrap(), node),
+            ["depose", shard] => self.fake.depose(shard.parse().unwrap()),
             ["add", node] => self.fake.add_node(node).await,
             ["pause", node] => self.fake.pause(node),
             ["crash", node] => self.fake.crash(node),

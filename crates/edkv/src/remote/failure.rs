@@ -37,6 +37,10 @@ impl From<Error> for Failure {
             }
             Error::Rejected(reply) => return Self::bad_input(&reply.to_string()),
             Error::Connect(why) => (Exit::Unavailable, how_to_connect(why)),
+            Error::Unavailable { cause: edkv_client::Cause::Unreachable { .. }, .. } => (
+                Exit::Unavailable,
+                "It is safe to try again. Check the route and the firewall from here to that address.",
+            ),
             Error::Unavailable { .. } => {
                 (Exit::Unavailable, "It is safe to try again. `edkv status` shows what the shard lacks.")
             }

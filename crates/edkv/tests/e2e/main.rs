@@ -24,6 +24,7 @@ mod library_defaults;
 mod memory;
 mod monitoring;
 mod python;
+mod reaching;
 mod readme;
 mod recovery;
 mod redis_tools;

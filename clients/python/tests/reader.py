@@ -1,0 +1,16 @@
+"""Reads a key whenever it is given one on a line, and prints the value or the error.
+
+`crates/edkv/tests/e2e/reaching.rs` runs this with a seed, and with `ADDRESS=DETOUR` for each node.
+"""
+
+import sys
+
+import edkv
+
+detours = dict(word.split("=") for word in sys.argv[2:])
+client = edkv.Client(sys.argv[1], suspect_after=0.5, dial=lambda address: detours[address])
+for line in sys.stdin:
+    try:
+        print((client.get(line.strip()).value or b"").decode(), flush=True)
+    except edkv.Error as error:
+        print(type(error).__name__, error, flush=True)

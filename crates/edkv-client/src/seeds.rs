@@ -1,0 +1,47 @@
+//! Asking the addresses that the client was given for a map of the cluster: at the start, and again whenever the nodes
+//! that it knows get it nowhere. A name is looked up afresh each time, so it may stand for other nodes by then.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::net::lookup_host;
+use tokio::task::JoinSet;
+
+use crate::driver::within;
+use crate::router::Map;
+use crate::{Connection, Credentials, Error, Options};
+
+/// The map of whichever seed answers first.
+pub(crate) async fn first_map(seeds: &[String], options: &Options) -> Result<Map, Error> {
+    let attempts = seeds.iter().map(|seed| ask(seed.clone(), options.credentials.clone(), options.reply_timeout));
+    first_success(attempts).await.map_err(|error| Error::Connect(error.to_string()))
+}
+
+/// The map of whichever of the seed's addresses answers first.
+pub(crate) async fn ask(seed: String, credentials: Credentials, patience: Duration) -> io::Result<Map> {
+    let map = within(patience, async {
+        let routes = lookup_host(&seed).await?;
+        first_success(routes.map(|route| fetch_map(seed.clone(), route.to_string(), credentials.clone()))).await
+    });
+    map.await.map_err(|error| io::Error::other(format!("{seed}: {error}")))
+}
+
+/// Makes all attempts at once, so that a silent node costs no time.
+async fn first_success(
+    attempts: impl Iterator<Item = impl Future<Output = io::Result<Map>> + Send + 'static>,
+) -> io::Result<Map> {
+    let (mut attempts, mut failures) = (JoinSet::from_iter(attempts), Vec::new());
+    while let Some(Ok(attempt)) = attempts.join_next().await {
+        match attempt {
+            Ok(map) => return Ok(map),
+            Err(failure) => failures.push(failure.to_string()),
+        }
+    }
+    Err(io::Error::other(if failures.is_empty() { "no address was given".into() } else { failures.join("; ") }))
+}
+
+async fn fetch_map(seed: String, route: String, credentials: Credentials) -> io::Result<Map> {
+    let mut connection = Connection::open_by(&seed, &route, &credentials).await?;
+    let (nodes, shards) = (connection.nodes().await?, connection.shards().await?);
+    Map::new(nodes, shards).ok_or_else(|| io::Error::other("it described a cluster that cannot exist"))
+}

@@ -1,0 +1,119 @@
+//! Both of our clients, when the nodes that they know are gone or out of their reach.
+
+use std::collections::HashMap;
+use std::io::{BufRead, BufReader, Write, copy};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use edkv_client::Client;
+use edkv_cluster::Order;
+use edkv_lab::{Cluster, Options, wait_for};
+
+use crate::support::{CLIENTS, Process, address, led_by_a0, ok, start};
+
+/// Reads the key `fare`, and returns the value or the words of the error.
+type Reader = Box<dyn FnMut() -> Result<String>>;
+
+#[test]
+fn clients_find_a_cluster_whose_every_node_was_replaced_through_the_name_of_their_seed() -> Result<()> {
+    let cluster = with_a_fare(Options { spares_per_zone: 1, ..led_by_a0() })?;
+    let target = Arc::new(Mutex::new(cluster.node("b0").addresses().client));
+    let mut readers = readers_in_zone_b(&cluster, &name_for(target.clone())?)?;
+    all_say(&mut readers, &["1250"])?;
+
+    for old in cluster.nodes() {
+        let new = cluster.start_spare(old.zone())?;
+        cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
+        old.wait_for_exit()?;
+        cluster.wait_ready()?;
+    }
+    *target.lock().unwrap() = cluster.node("c1").addresses().client;
+    all_say(&mut readers, &["1250"])
+}
+
+#[test]
+fn clients_say_that_a_leader_is_up_but_out_of_their_reach() -> Result<()> {
+    let cluster = with_a_fare(led_by_a0())?;
+    let mut readers = readers_in_zone_b(&cluster, &address(&cluster, "b0"))?;
+    all_say(&mut readers, &["1250"])?;
+    cluster.change_network(|network| network.cut("clients-b", "a0"));
+    all_say(&mut readers, &["is up, but this client cannot reach it", &address(&cluster, "a0")])?;
+
+    // Now the shard has no leader, and the clients' network is not to blame.
+    [cluster.node("a0"), cluster.node("c0")].iter().for_each(|node| node.kill());
+    cluster.heal();
+    wait_for("b0 to miss its leader", || {
+        ensure!(cluster.node("b0").shards()?.iter().all(|shard| shard.leader.is_none()));
+        Ok(())
+    })?;
+    for reader in &mut readers {
+        let said = reader()?;
+        ensure!(said.contains("is unavailable") && !said.contains("is up"), "{said}");
+    }
+    Ok(())
+}
+
+fn with_a_fare(options: Options) -> Result<Cluster> {
+    let cluster = start(options)?;
+    assert_eq!(cluster.node("a0").connect()?.call(&["SET", "fare", "1250"])?, ok());
+    Ok(cluster)
+}
+
+fn all_say(readers: &mut [Reader], words: &[&str]) -> Result<()> {
+    readers.iter_mut().zip(["Rust", "Python"]).try_for_each(|(reader, language)| {
+        wait_for(&format!("the {language} client to say {words:?}"), || {
+            let said = reader()?;
+            ensure!(words.iter().all(|word| said.contains(word)), "it said {said:?}");
+            Ok(())
+        })
+    })
+}
+
+fn readers_in_zone_b(cluster: &Cluster, seed: &str) -> Result<[Reader; 2]> {
+    let detours = cluster.client_detours("b")?.into_iter().map(|(node, way)| (node.to_string(), way.to_string()));
+    let detours: HashMap<_, _> = detours.collect();
+    let mut python = Command::new(format!("{CLIENTS}/python/python"));
+    python.arg(format!("{CLIENTS}/python/tests/reader.py")).arg(seed);
+    python.args(detours.iter().map(|(node, way)| format!("{node}={way}")));
+    let mut python = Process(python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(python.0.stdout.take().context("it was asked for")?).lines();
+    let in_python = move || {
+        // The whole process moves in here, and so lives as long as the reader.
+        let python = &mut python;
+        writeln!(python.0.stdin.as_mut().context("it was asked for")?, "fare")?;
+        Ok(lines.next().context("the script has ended")??)
+    };
+
+    let (dial, suspect_after) = (Arc::new(move |node: &str| detours[node].clone()), Duration::from_millis(500));
+    let options = edkv_client::Options { dial, suspect_after, ..Default::default() };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let client = runtime.block_on(Client::connect_with([seed], options))?;
+    let in_rust = move || match runtime.block_on(async { client.get("fare").await }) {
+        Ok(answer) => Ok(String::from_utf8(answer.value.unwrap_or_default())?),
+        Err(error) => Ok(error.to_string()),
+    };
+    Ok([Box::new(in_rust), Box::new(in_python)])
+}
+
+/// A host name and port that lead to whatever `target` is when they are dialled. A test cannot change the DNS.
+fn name_for(target: Arc<Mutex<SocketAddr>>) -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let name = format!("localhost:{}", listener.local_addr()?.port());
+    thread::spawn(move || {
+        for caller in listener.incoming().flatten() {
+            let Ok(node) = TcpStream::connect(*target.lock().unwrap()) else { continue };
+            let ends = Arc::new([caller, node]);
+            for (ends, from) in [(ends.clone(), 0), (ends, 1)] {
+                thread::spawn(move || {
+                    let _ = copy(&mut &ends[from], &mut &ends[1 - from]);
+                    ends[1 - from].shutdown(Shutdown::Both)
+                });
+            }
+        }
+    });
+    Ok(name)
+}
