@@ -788,3 +788,8 @@ A node that had started on an earlier cluster's disk held each command for 200 m
 Now a node refuses at once if most of a shard's nodes are calling it as members of another cluster.
 
 Found by the case that had reported the disk of an earlier cluster. Held by `a_disk_of_an_earlier_cluster_of_the_same_file_is_refused_named_and_left_alone`.
+
+## Not explained: one of a hundred heavy transactions did not count
+
+`a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each` once ended with a counter of 99, on a machine with eight runnable threads for each core. No leader changed after the start.
+The test discards the replies, so it does not show whether that `EXEC` was refused, as a full window or a lapsed lease would allow, or was acknowledged and not applied.
