@@ -91,3 +91,18 @@ fn full_load_is_sent_in_every_round() {
     assert!(outcome.typical_tail().1 < ms(12));
     assert!(outcome.sync_latency(99) < ms(8));
 }
+
+#[test]
+fn a_follower_catches_up_although_writers_could_fill_its_link() {
+    let outcome = run(Scenario::CatchUpOverloaded);
+    assert!(outcome.catch_up.is_some_and(|time| time < ms(6000)));
+    // The link has room for 70% of the puts.
+    assert!(100 * outcome.carried() > 60 * outcome.offered());
+    assert!(outcome.longest_outage() < ms(500));
+}
+
+#[test]
+fn a_follower_that_never_catches_up_holds_no_put_once_an_overload_has_ended() {
+    let outcome = run(Scenario::OverloadEnds);
+    assert_eq!((outcome.catch_up, outcome.refused, outcome.throttled), (None, 0, 0));
+}

@@ -15,6 +15,7 @@ pub(super) struct Limit {
     pub(super) bytes: Option<u64>,
     /// The queue that the last round trip met.
     pub(super) queue: Duration,
+    pub(super) round_trip: Duration,
     /// The bytes that all shards together had in flight in that round trip.
     pub(super) in_flight: u64,
     /// Since when every sample has met a queue.
@@ -53,7 +54,7 @@ impl Limit {
     fn adjust(&mut self, now: Time, traffic: Traffic, most: u64) {
         let Sum { bytes, round_trip, queue, most_in_flight } = std::mem::take(&mut self.sum);
         (self.adjusted_at, self.queue) = (now, Duration::from_secs_f64(queue / bytes.max(1.0)));
-        self.in_flight = bytes as u64;
+        (self.in_flight, self.round_trip) = (bytes as u64, Duration::from_secs_f64(round_trip / bytes.max(1.0)));
         // By Little's law, this part of the bytes in flight would have met just the target.
         let ratio = ((round_trip - queue + bytes * TARGET_QUEUE.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
         // The samples are noisy, so a limit goes only half of the way there.

@@ -10,13 +10,15 @@
 //! 3. While a shard's uncommitted tail is at the limit of a quorum, its writers wait. One slow follower delays nobody.
 //! 4. A connection that writes less than the others does not wait: see [`WriteRate`].
 //! 5. Catching up has a limit of its own, which starts at the least, and falls at a shorter queue. But a follower may
-//!    always have half as much again as the tail in flight, so it gains on its leader.
+//!    always have half as much again as the tail in flight, so it gains on its leader. If writers are waiting
+//!    meanwhile, they leave it room: see `Headroom`.
 //! 6. Heartbeats and votes have a connection of their own, and none of this delays them.
 //! 7. A follower whose answers are overdue is sent fewer packets: see `Packets`.
 //!
 //! All the numbers are in [`tuning`].
 
 mod fairness;
+mod headroom;
 mod limit;
 mod load;
 mod packets;
@@ -27,10 +29,11 @@ pub mod tuning;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Time};
 
 pub use self::fairness::WriteRate;
 pub(crate) use self::fairness::Writers;
+use self::headroom::Headroom;
 use self::limit::Limit;
 pub use self::load::Load;
 pub(crate) use self::load::{Sample, Traffic};
@@ -43,42 +46,56 @@ use self::tuning::{MAX_TRANSFERS, PACKET_BYTES};
 
 /// The limits on one replication thread's traffic to each peer. All the thread's shards share them.
 #[derive(Debug, Default)]
-pub struct Limits(BTreeMap<(NodeId, Traffic), Limit>);
+pub struct Limits {
+    limits: BTreeMap<(NodeId, Traffic), Limit>,
+    headroom: Headroom,
+}
 
 impl Limits {
     /// Takes in a round trip to `peer`. No shard ever has more than `most` bytes in flight.
     pub(crate) fn observe(&mut self, peer: NodeId, sample: Sample, most: u64) {
-        let limit = self.0.entry((peer, sample.traffic)).or_default();
+        let limit = self.limits.entry((peer, sample.traffic)).or_default();
         if sample.traffic == Traffic::CatchUp {
             limit.bytes.get_or_insert(PACKET_BYTES);
             limit.observe(sample, u64::MAX);
             limit.bytes = limit.bytes.min(Some(most));
-        } else {
+        } else if !self.headroom.is_pacing() {
+            // Paced writers meet no queue, so the limit would grow for nothing.
             limit.observe(sample, most);
         }
     }
 
+    /// Takes in whether a shard has both waiting writers and a lagging voter.
+    pub(crate) fn review_headroom(&mut self, now: Time, is_needy: bool, lease: Duration) {
+        self.headroom.review(now, is_needy, lease);
+    }
+
+    /// While writers are paced, the time that one limit's worth of a shard's writes should take on the way to `peer`.
+    pub(crate) fn pace(&self, peer: NodeId) -> Option<Duration> {
+        self.limits.get(&(peer, Traffic::Live)).filter(|_| self.headroom.is_pacing()).map(|limit| 2 * limit.round_trip)
+    }
+
     /// Forgets how fast `peer` could catch up before an outage. It may be back together with its whole zone.
     pub(crate) fn restart_catch_up(&mut self, peer: NodeId) {
-        self.0.remove(&(peer, Traffic::CatchUp));
+        self.limits.remove(&(peer, Traffic::CatchUp));
     }
 
     /// The bytes that one snapshot may have in flight to `peer`. Few shards send one at a time, so their guaranteed share
     /// is taken from all the thread's shards: together, half as much as the live entries to another peer.
     pub(crate) fn snapshot_bytes(&self, peer: NodeId) -> u64 {
-        let live = self.0.iter().filter(|((_, traffic), _)| *traffic == Traffic::Live).map(|(_, it)| it.in_flight);
+        let live = self.limits.iter().filter(|((_, traffic), _)| *traffic == Traffic::Live).map(|(_, it)| it.in_flight);
         let share = live.max().unwrap_or_default() / 2 / MAX_TRANSFERS as u64;
         self.bytes(peer, Traffic::CatchUp).unwrap_or_default().max(share)
     }
 
     /// The bytes that each shard may have in flight to `peer`, if there is a limit.
     pub(crate) fn bytes(&self, peer: NodeId, traffic: Traffic) -> Option<u64> {
-        let limit = self.0.get(&(peer, traffic)).and_then(|limit| limit.bytes);
+        let limit = self.limits.get(&(peer, traffic)).and_then(|limit| limit.bytes);
         limit.or((traffic == Traffic::CatchUp).then_some(PACKET_BYTES))
     }
 
     /// The queue that live entries last met on the way to `peer`.
     pub(crate) fn queue(&self, peer: NodeId) -> Duration {
-        self.0.get(&(peer, Traffic::Live)).map_or(Duration::ZERO, |limit| limit.queue)
+        self.limits.get(&(peer, Traffic::Live)).map_or(Duration::ZERO, |limit| limit.queue)
     }
 }

@@ -18,6 +18,10 @@ pub(super) struct Flow {
     samples: Vec<(NodeId, Sample)>,
     /// The tail at which writers wait.
     pub(super) limit: Option<u64>,
+    /// While writers are paced, the time in which they may write one `limit`, and when they may write next.
+    pace: Option<Duration>,
+    next_write_at: Time,
+    throttled_at: Time,
     /// The longest queue on the way to any follower.
     pub(super) queue: Duration,
     writers: Writers,
@@ -35,6 +39,8 @@ struct Stream {
     answered: Time,
     /// The commit index at the last round that the follower took part in. Short of that, the follower is catching up.
     committed: Index,
+    /// When it last was not.
+    live_at: Time,
 }
 
 /// A write must wait until more of the tail has committed.
@@ -51,7 +57,7 @@ impl Shard {
     ) -> Result<T, Throttled> {
         rate.advance(now.time);
         if self.is_throttling(now) && !self.flow.writers.is_light(rate) {
-            self.throttled += 1;
+            (self.throttled, self.flow.throttled_at) = (self.throttled + 1, now.time);
             return Err(Throttled);
         }
         let before = self.flow.unsent;
@@ -60,14 +66,21 @@ impl Shard {
         rate.add(bytes);
         if let Some(limit) = self.flow.limit {
             self.flow.writers.note(rate, bytes, limit);
+            if let Some(pace) = self.flow.pace {
+                // Paced writers may be woken as late as the next heartbeat, and may then make up for that.
+                let unused = (now.time - self.flow.next_write_at).saturating_sub(self.replica.config().heartbeat);
+                self.flow.next_write_at = self.flow.next_write_at + unused + pace.mul_f64(bytes as f64 / limit as f64);
+            }
         }
         Ok(outcome)
     }
 
-    /// Whether the tail is at the limit. A shard that takes no writes at all refuses them for its own reason.
+    /// Whether the tail is at the limit, or writers are ahead of their pace. A shard that takes no writes at all
+    /// refuses them for its own reason.
     pub(super) fn is_throttling(&self, now: Now) -> bool {
         let is_at = |limit| self.replica.tail(now.time).is_some_and(|tail| tail.bytes >= limit);
-        self.flow.limit.is_some_and(is_at) && self.writable(now).is_ok()
+        let is_early = self.flow.pace.is_some() && now.time < self.flow.next_write_at;
+        (is_early || self.flow.limit.is_some_and(is_at)) && self.writable(now).is_ok()
     }
 
     /// Counts a write of so many `bytes`, and has it sent when it should be.
@@ -123,6 +136,9 @@ impl Shard {
             if earlier > Time::ZERO && follower.answered - earlier > config.lease {
                 limits.restart_catch_up(follower.id);
             }
+            if *traffic == Traffic::Live {
+                stream.live_at = now.time;
+            }
             stream.packets.begin_round(now.time, follower, &config);
             // With more than the tail in flight, a follower gains on its leader.
             let limit = limits.bytes(follower.id, *traffic).map(|limit| limit.max(tail + tail / 2));
@@ -146,15 +162,28 @@ impl Shard {
             }
         }
 
+        self.flow.queue = before.iter().map(|(it, _)| limits.queue(it.id)).max().unwrap_or_default();
+        self.limit_writers(now, &before, limits);
+    }
+
+    /// Sets what writers must keep to, by the limits of the fastest quorum.
+    fn limit_writers(&mut self, now: Now, followers: &[(FollowerState, Traffic)], limits: &mut Limits) {
+        let (roster, lease) = (self.replica.roster(), self.replica.config().lease);
+        let voters = || followers.iter().filter(|(it, _)| roster.is_voter(it.id));
+        let is_lagging =
+            |it: &FollowerState| now.time - self.flow.streams[&it.id].live_at > lease && now.time - it.answered < lease;
+        let is_needy = now.time < self.flow.throttled_at + lease && voters().any(|(it, _)| is_lagging(it));
+        limits.review_headroom(now.time, is_needy, lease);
+
         // The leader's own disk is one of a quorum, and the voters with the highest limits are the rest.
-        let roster = self.replica.roster();
-        let live = before.iter().filter(|(it, traffic)| roster.is_voter(it.id) && *traffic == Traffic::Live);
+        let live = voters().filter(|(_, traffic)| *traffic == Traffic::Live);
         let mut highest: SmallVec<[_; 4]> =
-            live.map(|(it, _)| limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX)).collect();
+            live.map(|(it, _)| (limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX), it.id)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
         highest.truncate(roster.voters().count() / 2);
-        self.flow.limit = highest.last().copied().filter(|&limit| limit < u64::MAX);
-        self.flow.queue = before.iter().map(|(it, _)| limits.queue(it.id)).max().unwrap_or_default();
+        let slowest = highest.last().filter(|(limit, _)| *limit < u64::MAX);
+        self.flow.limit = slowest.map(|&(limit, _)| limit);
+        self.flow.pace = slowest.and_then(|&(_, id)| limits.pace(id));
     }
 
     /// Ends the timing of an append, if `from` has just said that it is flushed.

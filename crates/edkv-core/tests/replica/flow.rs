@@ -118,3 +118,15 @@ fn a_follower_catches_up_under_a_flood() {
     let lag = group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap();
     assert!(lag < 1000, "the follower lacks {lag} entries");
 }
+
+#[test]
+fn a_follower_that_is_no_faster_than_the_quorum_catches_up_under_a_flood() {
+    let (mut group, mut flood) = (with_narrow_disks(&[1, 2]), Client::default());
+    run(&mut group, 1000, &mut [(&mut flood, 200)]);
+    group.cut_off.insert(2);
+    run(&mut group, 150, &mut [(&mut flood, 200)]);
+    group.cut_off.clear();
+    run(&mut group, 3000, &mut [(&mut flood, 200)]);
+    let lag = group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap();
+    assert!(lag < 1000, "the follower lacks {lag} entries");
+}

@@ -34,6 +34,8 @@ pub enum Scenario {
     CatchUpBySnapshot,
     /// A follower that was away for a second returns to a leader whose link is too narrow for the load.
     CatchUpOverloaded,
+    /// Links are too narrow for the load for 6 s, beside a follower whose own link stays far too narrow.
+    OverloadEnds,
     /// One client floods a leader whose followers' links are narrow, beside a quiet client.
     Flood,
     /// Each node takes 300 puts a second.
@@ -192,6 +194,11 @@ impl Scenario {
             Self::CatchUpByLog => catch_up(48, Return),
             Self::CatchUpOverloaded => catch_up(30, Return),
             Self::CatchUpBySnapshot => catch_up(48, Wipe),
+            Self::OverloadEnds => {
+                let changes = [(0, 2, 1), (0, 1, 8), (6000, 1, 12)]
+                    .map(|(at, zone, rate)| (at, zone, Receiving(megabytes(rate))));
+                Plan::one_leader(10_000, (10_000, 16_000), changes.into())
+            }
             Self::Flood => {
                 let clients = [vec![loud(100_000)], quiet(1_000, 3_000)].concat();
                 Plan { clients, ..Plan::one_leader(0, (3000, 6000), narrow(0, 20)) }
