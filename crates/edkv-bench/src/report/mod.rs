@@ -64,7 +64,7 @@ pub struct Sample {
     pub rss_bytes: u64,
     /// The size of their data directories.
     pub disk_bytes: u64,
-    /// Those of `flushes`, `peer_packets` and `elections` that they count, since they started.
+    /// Their counters, such as `flushes` and `elections`, since they started.
     pub counters: BTreeMap<String, f64>,
 }
 

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use edkv_cluster::{Duty, Order};
-use edkv_lab::{Cluster, Node, PATIENCE};
+use edkv_lab::{Cluster, Flushes, LinkLimit, Node, PATIENCE};
 use serde::{Deserialize, Serialize};
 
 /// How often a repair is looked at. More often would be a load of its own.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const HICCUP: Duration = Duration::from_millis(50);
 
 /// A fault, or a piece of planned work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -32,6 +33,12 @@ pub enum Event {
     Repair,
     /// The cluster is backed up
     Backup,
+    /// For 12 s, each connection from a leading node to its peers carries 500 kB a second
+    Narrow,
+    /// For 6 s, flushes take 1.5 s in the zones that lead nothing, and 80 ms in the others
+    SlowDisks,
+    /// For 6 s, flushes take 1.5 s in the zones that lead nothing, and the other nodes each freeze for 50 ms a second
+    Hiccups,
 }
 
 impl Event {
@@ -69,6 +76,21 @@ impl Event {
             Event::Drain => timed(|| drain(cluster, leader)),
             Event::Repair => repair(cluster, leader),
             Event::Backup => timed(|| back_up(cluster)),
+            Event::Narrow => timed(|| narrow(cluster, leader)),
+            Event::SlowDisks => beside_slow_disks(cluster, |nodes| {
+                nodes.iter().try_for_each(|node| node.set_flushes(Flushes::Slow(Duration::from_millis(80))))?;
+                thread::sleep(Duration::from_secs(6));
+                Ok(())
+            }),
+            Event::Hiccups => beside_slow_disks(cluster, |nodes| {
+                for node in nodes.iter().cycle().take(6 * nodes.len()) {
+                    thread::sleep((Duration::from_secs(1) / nodes.len() as u32).saturating_sub(HICCUP));
+                    node.pause();
+                    thread::sleep(HICCUP);
+                    node.resume();
+                }
+                Ok(())
+            }),
         }
     }
 }
@@ -82,6 +104,30 @@ fn follower(cluster: &Cluster) -> anyhow::Result<&Node> {
     let mut replicas = cluster.replicas(0);
     let found = replicas.find(|node| !cluster.file().leader_zones.iter().any(|zone| zone == node.zone()));
     found.context("every zone leads some shards: leave one out of --leader-zones")
+}
+
+fn narrow(cluster: &Cluster, node: &Node) -> anyhow::Result<()> {
+    let limit = LinkLimit { bytes_per_second: Some(500_000), largest_write: None };
+    cluster.change_network(|network| cluster.nodes().iter().for_each(|to| network.limit(node.id(), to.id(), limit)));
+    thread::sleep(Duration::from_secs(12));
+    cluster.heal();
+    cluster.wait_ready()
+}
+
+/// Slows the disks of the zones that lead nothing, for as long as `trouble` takes with the other nodes.
+fn beside_slow_disks(
+    cluster: &Cluster,
+    trouble: impl FnOnce(&[&Node]) -> anyhow::Result<()>,
+) -> anyhow::Result<Option<Range<Instant>>> {
+    let leads = |node: &&Node| cluster.file().leader_zones.iter().any(|zone| zone == node.zone());
+    let (leading, slow): (Vec<_>, Vec<_>) = cluster.members().into_iter().partition(leads);
+    ensure!(!slow.is_empty(), "every zone leads some shards: leave one out of --leader-zones");
+    timed(|| {
+        slow.iter().try_for_each(|node| node.set_flushes(Flushes::Slow(Duration::from_millis(1500))))?;
+        trouble(&leading)?;
+        cluster.members().iter().try_for_each(|node| node.set_flushes(Flushes::Normal))?;
+        cluster.wait_ready()
+    })
 }
 
 fn start(node: &Node) -> anyhow::Result<()> {

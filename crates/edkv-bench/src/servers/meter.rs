@@ -9,7 +9,7 @@ use crate::Target;
 use crate::report::Sample;
 
 /// Each is `edkv_<name>_total` in a node's metrics.
-const COUNTERS: [&str; 3] = ["flushes", "peer_packets", "elections"];
+const COUNTERS: [&str; 5] = ["flushes", "peer_packets", "elections", "shard_backpressure", "shard_throttled_writes"];
 
 /// Remembers the last reading of every process, so that totals do not fall when a node dies or starts again.
 #[derive(Default)]
