@@ -551,7 +551,8 @@ heavy overwrites peaked at 279. While thousands of connections arrive that read 
 | `wait-out-the-configured-lease` | It was not caught in 30,000 seeds | A cut-off leader's followers now all restart. Seed 1,406 |
 | `confirm-what-found-no-room` | It needed 16,952 seeds, since the reserve nearly always held | A full disk may now take the reserve. Seed 35 |
 
-No shortcut's rule was changed.
+No shortcut's rule was changed. `shortcuts/run` then caught all 56, in 30 minutes on six threads of a very busy machine, and 76 minutes of processor time. Three took over half of that:
+`witness-ignores-votes` (seed 50,790), `join-without-a-fence` (4,494) and `fence-a-minority` (1,754). Each needs a fault that is aimed at it.
 
 **These are weaker, and stay so.**
 
