@@ -34,7 +34,7 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     let mut lab = options.setup.start.then(|| options.setup.lab_options(target, floor_threads)).transpose()?;
     let _nodes_cores = lab.as_mut().map(|lab| options.setup.reserve_cores(lab)).transpose()?;
     let reservation = options.clients.generators.filter(|_| options.clients.pin).map(Reservation::new).transpose()?;
-    let servers = lab.map(|lab| Servers::start(lab, target, options.setup.redis_masters)).transpose()?;
+    let servers = lab.map(|lab| Servers::start(lab, target, &options.setup)).transpose()?;
     let cluster = servers.as_ref().map(|servers| &servers.cluster);
     let layout = match &servers {
         Some(servers) => servers.layout_from(options.clients.zone.as_deref())?,
@@ -72,6 +72,8 @@ fn measure(
         let event = report.event.zip(cluster).map(|(event, cluster)| {
             let at = began + report.event_time();
             scope.spawn(move || {
+                sleep_until(start);
+                event.prepare(cluster);
                 sleep_until(at);
                 event.strike(cluster)
             })

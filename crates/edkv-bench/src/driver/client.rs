@@ -20,7 +20,9 @@ impl Batching {
         let seeds = || [home].into_iter().chain(&load.layout.source);
         let dial = Arc::new(move |address: &str| layout.way_to(address));
         let credentials = load.layout.credentials.clone();
-        let options = Options { timeout: load.workload.timeout, dial, credentials, ..Options::default() };
+        let suspect_after = load.clients.suspect_after.unwrap_or(Options::default().suspect_after);
+        let options =
+            Options { timeout: load.workload.timeout, suspect_after, dial, credentials, ..Options::default() };
         let connect = || Client::connect_with(seeds(), options.clone());
         Ok(Self { writers: connect().await?, billing: connect().await? })
     }

@@ -55,6 +55,9 @@ pub struct Clients {
     /// The least time between two turns of a generator. What falls due in between waits, and the wait is counted
     #[arg(long, default_value = "100us", value_parser = edkv_cluster::parse_duration)]
     pub turn: Duration,
+    /// After how much silence `edkv-client` looks for another leader [default: its own]
+    #[arg(long, value_name = "TIME", value_parser = edkv_cluster::parse_duration)]
+    pub suspect_after: Option<Duration>,
     /// The zone that the clients are in [default: each in its shard's home zone]
     #[arg(long)]
     pub zone: Option<String>,

@@ -17,14 +17,18 @@ const HICCUP: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
-    /// A leading node is killed, and stays down
+    /// A leading node's process is killed, and stays down
     Kill,
+    /// A leading node is frozen, and stays so. As when its machine dies, nobody is told and no connection is closed
+    Freeze,
     /// A leading node is cut off from its peers, and stays so
     Cut,
     /// A leading node gets SIGTERM and is started again, so its shards are handed over and back
     Handover,
     /// A leading node is killed, and started again at once
     Restart,
+    /// A leading node that was killed at the start of the warm-up is started again, so its shards are handed back
+    Return,
     /// A node that leads nothing is killed, and started again with an empty disk
     Wipe,
     /// A node is added, and a leading node is drained into it
@@ -44,7 +48,14 @@ pub enum Event {
 impl Event {
     /// Whether it may erase puts that were acknowledged.
     pub(crate) fn loses_puts(self) -> bool {
-        matches!(self, Event::Kill | Event::Cut | Event::Restart | Event::Repair)
+        matches!(self, Event::Kill | Event::Freeze | Event::Cut | Event::Restart | Event::Return | Event::Repair)
+    }
+
+    /// Does the part that belongs to the warm-up, and is not measured.
+    pub(crate) fn prepare(self, cluster: &Cluster) {
+        if self == Event::Return {
+            cluster.home_node(0).kill_sparing_executor();
+        }
     }
 
     /// Makes it happen. Unless it is for good, returns from when until when the cluster worked on it.
@@ -53,6 +64,10 @@ impl Event {
         match self {
             Event::Kill => {
                 leader.kill_sparing_executor();
+                Ok(None)
+            }
+            Event::Freeze => {
+                leader.pause();
                 Ok(None)
             }
             Event::Cut => {
@@ -67,6 +82,7 @@ impl Event {
                 leader.kill_sparing_executor();
                 timed(|| start(leader))
             }
+            Event::Return => timed(|| start(leader)),
             Event::Wipe => {
                 let follower = follower(cluster)?;
                 follower.kill_sparing_executor();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, bail, ensure};
-use edkv_cluster::Timing;
+use edkv_cluster::{Order, Timing};
 use edkv_lab::{Cluster, Relay, Rtt, Threads, wait_for};
 
 pub use self::event::Event;
@@ -43,7 +43,7 @@ pub struct Setup {
     /// The round trip between zones: one value, or a range
     #[arg(long, default_value = "4-8ms")]
     pub rtt: Rtt,
-    /// edkv's lease, with eight heartbeats to it [default: that of a cluster file]
+    /// edkv's lease. One that is shorter than the default is set online. A longer one has eight heartbeats to it
     #[arg(long, value_parser = edkv_cluster::parse_duration)]
     pub lease: Option<Duration>,
     /// Threads in each node of edkv and of the floor [default: for the floor, by the rate; for edkv, its own choice if a
@@ -83,15 +83,11 @@ pub(crate) struct Servers {
 
 impl Servers {
     /// Returns once every shard serves from its home zone.
-    pub(crate) fn start(
-        options: edkv_lab::Options,
-        target: Target,
-        redis_masters: Option<u16>,
-    ) -> anyhow::Result<Self> {
+    pub(crate) fn start(options: edkv_lab::Options, target: Target, setup: &Setup) -> anyhow::Result<Self> {
         let cluster = match target {
-            Target::Edkv => start_edkv(options)?,
+            Target::Edkv => start_edkv(options, setup.lease)?,
             Target::Floor => start_floor(options)?,
-            Target::Redis => return redis::start(options, redis_masters),
+            Target::Redis => return redis::start(options, setup.redis_masters),
         };
         let first = cluster.nodes()[0].addresses().client.to_string();
         Ok(Self { layout: Layout::discover(&first, cluster.credentials())?, cluster, _relays: Vec::new() })
@@ -111,6 +107,7 @@ impl Setup {
     pub(crate) fn lab_options(&self, target: Target, floor_threads: usize) -> anyhow::Result<edkv_lab::Options> {
         let has_own_cores = target == Target::Edkv && (self.nodes_per_zone == 1 || self.node_cores.is_some());
         let default_threads = if has_own_cores { Threads::NodesChoice } else { Threads::FairShare };
+        let long_lease = self.lease.filter(|&lease| lease >= Timing::default().lease);
         let mut options = edkv_lab::Options {
             shards: self.shards,
             replicas: self.replicas,
@@ -118,7 +115,7 @@ impl Setup {
             spares_per_zone: usize::from(self.event == Some(Event::Drain) && target == Target::Edkv),
             rtt: self.rtt,
             leader_zones: self.leader_zones.clone(),
-            timing: self.lease.map(|lease| Timing { lease, heartbeat: lease / 8 }).unwrap_or_default(),
+            timing: long_lease.map(|lease| Timing { lease, heartbeat: lease / 8 }).unwrap_or_default(),
             threads: self.threads.map_or(default_threads, Threads::Each),
             secure: self.secure && target == Target::Edkv,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
@@ -159,8 +156,11 @@ impl Setup {
     }
 }
 
-fn start_edkv(options: edkv_lab::Options) -> anyhow::Result<Cluster> {
+fn start_edkv(options: edkv_lab::Options, lease: Option<Duration>) -> anyhow::Result<Cluster> {
     let cluster = Cluster::start(options)?;
+    if let Some(lease) = lease.filter(|&lease| lease != cluster.options().timing.lease) {
+        cluster.order(&Order::Set { name: "timing.lease".into(), value: format!("{}us", lease.as_micros()) })?;
+    }
     cluster.wait_ready()?;
     Ok(cluster)
 }
