@@ -9,7 +9,7 @@ pub struct Config {
     pub lease: Duration,
     /// How often a leader asks for an answer, and a candidate for a vote.
     pub heartbeat: Duration,
-    /// Replicas whose promises end together start their campaigns at random moments within this span.
+    /// The least time that a campaign is given. Replicas that are freed together start theirs within half of it, at random.
     pub stagger: Duration,
     /// Whether this replica campaigns before the others, because the host would rather see it lead.
     pub favoured: bool,

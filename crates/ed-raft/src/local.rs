@@ -1,5 +1,6 @@
 //! The state that a replica has in every role: its log, its disk, its promises and its outbox.
 
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::time::Duration;
 
@@ -43,6 +44,10 @@ pub(crate) struct Local {
     pub(crate) wills_used: u64,
     /// It promised the leader of this term not to vote or campaign until this time.
     promise: (Term, Time),
+    /// When three quarters of that promise have passed. A pre-vote binds nobody, so it can take place in the last quarter.
+    pre_vote_from: Time,
+    /// Each voter's latest message that a promise keeps this replica from acting on. Hearing the leader drops them.
+    deferred: BTreeMap<NodeId, Message>,
     /// It may have made a promise before it started, to a term that it never stored. No release can void that one.
     starting_until: Time,
     /// A longer lease is being stored. Until that write is on disk, it promises no more than this one.
@@ -89,6 +94,8 @@ impl Local {
             last_heard: Default::default(),
             wills_used: 0,
             promise: (Term(0), Time::ZERO),
+            pre_vote_from: Time::ZERO,
+            deferred: BTreeMap::new(),
             starting_until: now + hard.lease,
             shorter_lease: None,
             ending_loss: None,
@@ -135,12 +142,13 @@ impl Local {
         (self.hard.release, self.released_end) = (None, None);
         self.hard.standing = Standing { incarnation: Incarnation(self.random()), status: Status::Unproved };
         (self.ending_loss, self.interregnum) = Default::default();
-        self.outbox.clear();
+        self.drop_messages();
         self.campaign_after(now);
     }
 
-    pub(crate) fn clear_outbox(&mut self) {
+    pub(crate) fn drop_messages(&mut self) {
         self.outbox.clear();
+        self.deferred.clear();
     }
 
     // Promises and timers.
@@ -152,10 +160,12 @@ impl Local {
         self.store_lease(now, asked.min(Config::MAX_LEASE));
         let lease = asked.min(self.stored_lease());
         self.promise = (self.term(), self.promise.1.max(now + lease));
+        self.pre_vote_from = self.pre_vote_from.max(now + (lease - lease / 4));
         self.interregnum = Interregnum::default();
+        self.deferred.clear();
         // A leader's last release, or its will, can overtake the last things that it said.
         if self.abdicated != Some(self.term()) {
-            self.campaign_after(self.promise.1);
+            self.campaign_after(self.pre_vote_from.max(self.starting_until));
         }
         if self.hard.release == Some(Release::posthumous(self.term())) {
             self.campaign_at = now;
@@ -208,8 +218,39 @@ impl Local {
 
     /// Whether a promise forbids voting and campaigning.
     pub(crate) fn is_bound(&self, now: Time) -> bool {
+        now < self.free_at(false)
+    }
+
+    /// From when it may take part in a vote, or in a `pre`-vote.
+    pub(crate) fn free_at(&self, pre: bool) -> Time {
         let (term, until) = self.promise;
-        self.is_starting(now) || (now < until && !self.is_released_from(term))
+        let until = if pre { self.pre_vote_from } else { until };
+        if self.is_released_from(term) { self.starting_until } else { self.starting_until.max(until) }
+    }
+
+    /// From when it may act on `message`. A promise covers a candidate's term too, since taking that up would depose the
+    /// leader. And a pre-vote that is granted may win the campaign its own vote.
+    pub(crate) fn may_act_at(&self, message: &Message) -> Time {
+        match message.body {
+            Body::Canvass(canvass) => self.free_at(canvass.pre && message.header.term <= self.term()),
+            Body::Vote { pre: true, .. } => self.free_at(false),
+            _ => Time::ZERO,
+        }
+    }
+
+    /// Keeps `message` until [it may act](Self::may_act_at). That is no different from a network that delays the message.
+    pub(crate) fn defer(&mut self, message: Message) {
+        if self.log.roster().is_voter(message.header.from) {
+            self.deferred.insert(message.header.from, message);
+        }
+    }
+
+    pub(crate) fn deferred_until(&self) -> Time {
+        self.deferred.values().map(|message| self.may_act_at(message)).min().unwrap_or(Time::NEVER)
+    }
+
+    pub(crate) fn take_deferred(&mut self) -> impl Iterator<Item = Message> + use<> {
+        std::mem::take(&mut self.deferred).into_values()
     }
 
     /// Whether its promise would still bind it, but for the will of the leader that it was made to.
@@ -238,7 +279,7 @@ impl Local {
     /// Sets the next campaign a little after `free`, so that replicas that are freed together seldom clash.
     pub(crate) fn campaign_after(&mut self, free: Time) {
         let quarter = self.config.stagger / 4;
-        let delay = if self.config.favoured { self.up_to(quarter / 4) } else { quarter + self.up_to(quarter * 3) };
+        let delay = if self.config.favoured { self.up_to(quarter / 4) } else { quarter + self.up_to(quarter) };
         self.campaign_at = free + delay;
     }
 

@@ -299,7 +299,7 @@ impl Replica {
     /// Follows nobody and drops its unsent messages, in `term` if that is later than its own.
     pub fn step_down(&mut self, now: Time, term: Term) {
         self.role.stand_down(&mut self.local, now);
-        self.local.clear_outbox();
+        self.local.drop_messages();
         if term > self.term() {
             self.local.enter_term(term);
         }

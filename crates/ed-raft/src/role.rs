@@ -1,7 +1,7 @@
 //! The three roles, and everything that takes a replica from one to another.
 //!
 //! ```text
-//!             promise ends           quorum of pre-votes         quorum of votes
+//!          promise nearly over   it is over, and pre-votes       quorum of votes
 //!  Follower ---------------> Candidate (pre) ---------> Candidate ---------------> Leader
 //!     ^  `------------------------------------------------^                          |
 //!     |                   named in a release                                         |
@@ -26,14 +26,15 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    pub(crate) fn step(&mut self, local: &mut Local, now: Time, Message { to, header, body }: Message) {
-        if to != local.id || !shares_history(local, header) {
+    pub(crate) fn step(&mut self, local: &mut Local, now: Time, message: Message) {
+        let header = message.header;
+        if message.to != local.id || !shares_history(local, header) {
             return;
         }
         // A replica with no history listens to anyone, but a release or a pulse counts only within its own.
         let is_own_history = header.history == local.log.history();
         // Probes belong to no term.
-        match (&body, &mut *self) {
+        match (&message.body, &mut *self) {
             (Body::Probe(_), Self::Leader(leader)) if leader.is_stalled() => return,
             (&Body::Probe(began), _) if local.log.roster().is_voter(header.from) => {
                 return local.send_after_a_flush(header.from, Body::ProbeAck(began));
@@ -47,14 +48,16 @@ impl Role {
             }
             _ => {}
         }
-        if let Body::Canvass(canvass) = &body {
-            local.learn(canvass.release.filter(|_| is_own_history));
-            // A promise covers the candidate's term too: taking it up would depose the leader.
-            let leads = matches!(self, Self::Leader(leader) if !leader.is_handing_over());
-            if leads || local.is_bound(now) {
-                return;
-            }
+        if let Body::Canvass(Canvass { release, .. }) | Body::Vote { release, .. } = message.body {
+            local.learn(release.filter(|_| is_own_history));
         }
+        if matches!((&message.body, &*self), (Body::Canvass(_), Self::Leader(leader)) if !leader.is_handing_over()) {
+            return;
+        }
+        if now < local.may_act_at(&message) {
+            return local.defer(message);
+        }
+        let body = message.body;
         if !self.shares_term(local, now, header) {
             if matches!(body, Body::Append(_) | Body::Canvass(_)) {
                 local.send(header.from, Body::Outdated);
@@ -78,10 +81,9 @@ impl Role {
             }
             (Body::Answer(answer), Self::Leader(leader)) => leader.on_answer(local, now, header, answer),
             (Body::Canvass(canvass), _) => self.on_canvass(local, now, header, canvass),
-            (Body::Vote { pre, candidate: named, release }, Self::Candidate(candidate))
+            (Body::Vote { pre, candidate: named, .. }, Self::Candidate(candidate))
                 if pre == candidate.pre && named == local.standing().incarnation =>
             {
-                local.learn(release.filter(|_| is_own_history));
                 candidate.on_vote(header);
                 self.tally(local, now);
             }
@@ -109,6 +111,7 @@ impl Role {
     }
 
     pub(crate) fn tick(&mut self, local: &mut Local, now: Time) {
+        local.take_deferred().for_each(|message| self.step(local, now, message));
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(local) => {
                 // Until a follower's promise has run out and it has campaigned, it would send clients back here.
@@ -155,11 +158,11 @@ impl Role {
     }
 
     pub(crate) fn deadline(&self, local: &Local) -> Time {
-        match self {
+        local.deferred_until().min(match self {
             Self::Follower(_) => local.campaign_at,
             Self::Candidate(candidate) => local.campaign_at.min(candidate.canvass_at),
             Self::Leader(leader) => leader.heartbeat_at().min(leader.step_down_at(local)),
-        }
+        })
     }
 
     pub(crate) fn on_flushed(&mut self, local: &mut Local, now: Time) {
@@ -254,7 +257,8 @@ impl Role {
         if stands_back {
             local.probe(now);
         }
-        if stands_back || local.is_bound(now) || (pre && local.retiring) || !local.log.roster().is_voter(local.id) {
+        if stands_back || now < local.free_at(pre) || (pre && local.retiring) || !local.log.roster().is_voter(local.id)
+        {
             *self = Self::Follower(Follower::default());
             return local.await_campaign(now);
         }
