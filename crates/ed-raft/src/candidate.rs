@@ -21,7 +21,7 @@ impl Candidate {
     pub(crate) fn start(local: &mut Local, now: Time, pre: bool) -> Self {
         let mut own_vote = WriteId(0);
         if !pre {
-            local.enter_term(local.term().next());
+            local.enter_term(local.hard_to_store().term.next());
             local.hard.vote = Some((local.id, local.standing().incarnation));
             local.interregnum.campaigns += 1;
             local.wills_used += u64::from(local.is_freed_by_will(now));

@@ -23,6 +23,8 @@ pub(crate) struct Local {
     pub(crate) id: NodeId,
     pub(crate) config: Config,
     pub(crate) hard: HardState,
+    /// Whom it has [voted for](Body::EarlyVote) in the term after `hard.term`.
+    early_vote: Option<(NodeId, Incarnation)>,
     pub(crate) log: Log,
     pub(crate) disk: Disk,
     /// When to start the next campaign, unless this replica leads.
@@ -82,6 +84,7 @@ impl Local {
         let mut local = Self {
             id,
             hard,
+            early_vote: None,
             disk: Disk::holding(stored_hard, log.last().index),
             log,
             campaign_at: Time::NEVER,
@@ -128,7 +131,20 @@ impl Local {
     }
 
     pub(crate) fn enter_term(&mut self, term: Term) {
-        (self.hard.term, self.hard.vote) = (term, None);
+        let vote = self.early_vote.take().filter(|_| term == self.term().next());
+        (self.hard.term, self.hard.vote) = (term, vote);
+    }
+
+    /// Votes for `successor` in the next term, and stays in this one, where it may have to send entries again. Only a
+    /// leader that has released its term may: its log no longer changes, so all that it commits is in its successor's.
+    pub(crate) fn vote_early(&mut self, successor: NodeId, candidate: Incarnation) {
+        self.early_vote = Some((successor, candidate));
+        self.send(successor, Body::EarlyVote { candidate, last: self.log.last() });
+    }
+
+    /// What its disk should hold. After an early vote that is the next term, in which a restart must find it.
+    pub(crate) fn hard_to_store(&self) -> HardState {
+        self.early_vote.map_or(self.hard, |vote| HardState { term: self.term().next(), vote: Some(vote), ..self.hard })
     }
 
     /// See [`Replica::refound`](crate::Replica::refound). Its promises still bind it, because the old history's leader
@@ -185,7 +201,7 @@ impl Local {
         if lease > self.hard.lease {
             let stored = self.stored_lease();
             self.hard.lease = lease;
-            self.shorter_lease = Some((stored, self.disk.write_for(&self.hard)));
+            self.shorter_lease = Some((stored, self.disk.write_for(&self.hard_to_store())));
         } else if self.promise.1.max(self.starting_until) <= now + lease {
             self.hard.lease = lease;
         }
@@ -342,7 +358,7 @@ impl Local {
         let loss = self.hard.standing.status;
         if loss.has_forgotten() {
             self.hard.standing.status = Status::Unproved;
-            self.ending_loss = Some((loss, self.disk.write_for(&self.hard)));
+            self.ending_loss = Some((loss, self.disk.write_for(&self.hard_to_store())));
         }
     }
 
@@ -359,8 +375,8 @@ impl Local {
     /// Queues a message. One that casts or seeks a real vote waits until the term and the vote are on disk.
     pub(crate) fn send(&mut self, to: NodeId, body: Body) {
         let needs = match &body {
-            Body::Vote { pre: false, .. } => self.disk.write_for(&self.hard),
-            Body::Canvass(canvass) if !canvass.pre => self.disk.write_for(&self.hard),
+            Body::Vote { pre: false, .. } | Body::EarlyVote { .. } => self.disk.write_for(&self.hard_to_store()),
+            Body::Canvass(canvass) if !canvass.pre => self.disk.write_for(&self.hard_to_store()),
             _ => WriteId(0),
         };
         if self.outbox.len() < MAX_OUTBOX {

@@ -77,6 +77,14 @@ pub enum Body {
     Probe(Time),
     /// The answer to that, once the sender has flushed a write.
     ProbeAck(Time),
+    /// From a leader that has released its term to the receiver: its vote in the *next* term, unasked. It follows the
+    /// release, and counts only for a candidate whose log ends there.
+    EarlyVote {
+        /// The successor's incarnation.
+        candidate: Incarnation,
+        /// The end of the voter's log.
+        last: Position,
+    },
 }
 
 /// What a follower tells a leader that is [stalled](Body::Stalled).
@@ -98,7 +106,7 @@ impl Body {
             // Followers that have not heard it when their promises end would record a cut.
             Self::Release { successor, .. } => successor.is_none(),
             Self::Answer(answer) => answer.outcome == Outcome::Present,
-            Self::Append(_) | Self::Farewell | Self::Probe(_) | Self::ProbeAck(_) => false,
+            Self::Append(_) | Self::EarlyVote { .. } | Self::Farewell | Self::Probe(_) | Self::ProbeAck(_) => false,
         }
     }
 }

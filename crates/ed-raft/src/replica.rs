@@ -61,8 +61,8 @@ impl Replica {
 
     /// The next thing to store. Call it until there is nothing.
     pub fn poll_write(&mut self) -> Option<(WriteId, Write)> {
-        let Local { disk, hard, log, config, .. } = &mut self.local;
-        disk.next_write(hard, log, config.batch_bytes)
+        let hard = self.local.hard_to_store();
+        self.local.disk.next_write(&hard, &self.local.log, self.local.config.batch_bytes)
     }
 
     /// Learns that every write up to `id` is on disk. The news may come late, and after the log has changed.
@@ -117,8 +117,8 @@ impl Replica {
 
     /// Whether it leads and has nothing to store or to send, so that it need not be polled before its deadline.
     pub fn is_idle(&self) -> bool {
-        let Local { disk, hard, log, .. } = &self.local;
-        self.as_leader().is_ok_and(|leader| !leader.has_unsent(&self.local)) && !disk.is_behind(hard, log)
+        let (Local { disk, log, .. }, hard) = (&self.local, self.local.hard_to_store());
+        self.as_leader().is_ok_and(|leader| !leader.has_unsent(&self.local)) && !disk.is_behind(&hard, log)
     }
 
     /// The committed writes that the host has yet to apply, in order. Once it has, it calls [`applied`](Self::applied).
@@ -329,9 +329,9 @@ impl Replica {
     ///
     /// If there is a write to poll, or a committed entry to apply.
     pub fn image(&self) -> Stored {
-        let Local { disk, hard, log, .. } = &self.local;
-        assert!(log.is_applied() && !disk.is_behind(hard, log), "the host has not collected everything");
-        Stored { hard: Some(*hard), ledger: log.ledger().clone(), entries: self.uncommitted(), commit: log.commit() }
+        let (Local { disk, log, .. }, hard) = (&self.local, self.local.hard_to_store());
+        assert!(log.is_applied() && !disk.is_behind(&hard, log), "the host has not collected everything");
+        Stored { hard: Some(hard), ledger: log.ledger().clone(), entries: self.uncommitted(), commit: log.commit() }
     }
 
     /// The entries that it does not know to be committed.

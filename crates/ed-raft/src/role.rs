@@ -33,7 +33,7 @@ impl Role {
         }
         // A replica with no history listens to anyone, but a release or a pulse counts only within its own.
         let is_own_history = header.history == local.log.history();
-        // Probes belong to no term.
+        // Probes belong to no term, and an early vote belongs to the one after its sender's.
         match (&message.body, &mut *self) {
             (Body::Probe(_), Self::Leader(leader)) if leader.is_stalled() => return,
             (&Body::Probe(began), _) if local.log.roster().is_voter(header.from) => {
@@ -45,6 +45,15 @@ impl Role {
                     follower.on_news();
                 }
                 return local.on_probe_ack(now, header, began);
+            }
+            (&Body::EarlyVote { candidate: named, last }, Self::Candidate(candidate))
+                if !candidate.pre
+                    && is_own_history
+                    && (header.term.next(), named, last)
+                        == (local.term(), local.standing().incarnation, local.log.last()) =>
+            {
+                candidate.on_vote(header);
+                return self.tally(local, now);
             }
             _ => {}
         }

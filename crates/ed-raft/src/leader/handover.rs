@@ -2,7 +2,8 @@
 //!
 //! The leader stops serving and *releases* its term. It goes on replicating, and the release follows the last entry
 //! down the same pipe. The successor campaigns as soon as it has both, with no pre-vote and no lease to wait out, and
-//! can then record that the epoch ended whole. The pause is about two and a half round trips.
+//! can then record that the epoch ended whole. The leader's vote follows the release, unasked. With three voters that
+//! elects the successor, and the pause is a round trip and a half.
 //!
 //! With more than three voters, the others could elect a shorter log by themselves. So there the leader first *drains*:
 //! it takes no writes until its tail has committed. That adds a round trip, and can be called off. A long tail is drained
@@ -64,12 +65,14 @@ impl Leader {
             handover.waiting_since = now;
         }
         let Some(draining) = self.draining else { return };
-        let is_running = self.followers.get(&draining.successor).is_some_and(|it| it.phase == Phase::Running);
-        if is_running && self.may_release(local, draining.successor) {
+        let running = self.followers.get(&draining.successor).filter(|it| it.phase == Phase::Running);
+        let standing = running.and_then(|it| it.standing);
+        if let Some(standing) = standing.filter(|_| self.may_release(local, draining.successor)) {
             self.handover = self.draining.take();
             self.round_wanted = true;
             local.learn(Some(Release(local.log.last())));
-        } else if !is_running || now >= draining.waiting_since + local.config.patience() {
+            local.vote_early(draining.successor, standing.incarnation);
+        } else if standing.is_none() || now >= draining.waiting_since + local.config.patience() {
             self.draining = None;
         }
     }

@@ -85,7 +85,7 @@ fn kind_of(packet: &Packet) -> &'static str {
         Body::Canvass(canvass) if canvass.pre => "pre-canvasses",
         Body::Canvass(_) => "canvasses",
         Body::Vote { pre: true, .. } => "pre-votes",
-        Body::Vote { pre: false, .. } => "votes",
+        Body::Vote { pre: false, .. } | Body::EarlyVote { .. } => "votes",
         Body::Release { .. } => "releases",
         Body::Stalled | Body::StallReport(_) => "reports",
         Body::Probe(_) | Body::ProbeAck(_) => "probes",

@@ -82,6 +82,7 @@ impl Display for Words<'_, Message> {
             Body::Release { release: Release(last), successor } => {
                 write!(f, "released at {} to {successor:?}", Words(last))
             }
+            Body::EarlyVote { .. } => f.write_str("votes early, for the next term"),
             Body::Farewell => f.write_str("farewell"),
             Body::Draining { progress } => write!(f, "draining, at {progress}"),
             Body::Stalled | Body::StallReport(_) | Body::Probe(_) | Body::ProbeAck(_) => write!(f, "{body:?}"),
