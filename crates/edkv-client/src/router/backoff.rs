@@ -19,6 +19,11 @@ impl Backoff {
         self.0.is_none_or(|(_, next)| now >= next)
     }
 
+    /// The time since the first attempt.
+    pub(super) fn age(&self, now: Instant) -> Duration {
+        self.0.map_or(Duration::ZERO, |(first, _)| now - first)
+    }
+
     pub(super) fn note_attempt(&mut self, now: Instant) {
         let first = self.0.map_or(now, |(first, _)| first);
         self.0 = Some((first, now + LONGEST_PAUSE.min((now - first) / PARTS)));

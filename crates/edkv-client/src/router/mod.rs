@@ -44,7 +44,6 @@ pub(crate) struct Router {
     /// Whether the driver is to retry the lines that are hopeful.
     hopeful: bool,
     life: Life,
-    surveyed_at: Option<Instant>,
     fully_surveyed_at: Option<Instant>,
     /// When it should next ask for the lists of nodes and shards, though nothing is in doubt.
     refresh_at: Option<Instant>,
@@ -77,7 +76,6 @@ impl Router {
             busy: false,
             hopeful: false,
             life: Life::InUse,
-            surveyed_at: None,
             fully_surveyed_at: None,
             refresh_at: None,
             seeds_asked_at: None,

@@ -18,11 +18,11 @@ use crate::call::CallKind;
 pub(crate) const TICK: Duration = Duration::from_millis(5);
 /// How soon a line tries again after its first refusals. A whole handover takes only two or three ticks.
 pub(crate) const RETRY: Duration = Duration::from_millis(1);
-/// The least time between two surveys.
-const SURVEY_INTERVAL: Duration = Duration::from_millis(15);
-/// The most nodes that one survey asks, and the most that it dials. Each is asked only about its own shards: a client
+/// For so long, a shard with no leader is asked about at every tick. An election is due within that time.
+const FAILOVER: Duration = Duration::from_millis(300);
+/// The most nodes that one tick asks, and the most that it dials. Each is asked only about its own shards: a client
 /// that is busy reading answers takes healthy nodes for silent, and then asks all the more.
-const SURVEY_NODES: usize = 64;
+const SURVEY_NODES: usize = 20;
 /// The lists of all nodes and shards are long, so unless a node is missing a survey asks for them at most this often.
 const FULL_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// They are asked for this often in any case. Followers are replaced without a word to any client, and one that knew of
@@ -51,10 +51,6 @@ impl Router {
         self.refresh(now);
         self.fall_back_on_seeds(now);
         self.busy = self.lines.iter().any(|line| !line.is_empty());
-        if !self.busy {
-            // No tick follows, so no survey would find that the doubts have ended.
-            self.survey_backoffs.fill(Backoff::default());
-        }
     }
 
     pub(crate) fn retry(&mut self, now: Instant) {
@@ -104,14 +100,9 @@ impl Router {
     }
 
     fn survey(&mut self, now: Instant) {
-        let elapsed = |since: Option<Instant>, interval| since.is_none_or(|since| now - since >= interval);
-        if !elapsed(self.surveyed_at, SURVEY_INTERVAL) {
-            return;
-        }
         let informants = self.informants(now);
         let Some(&any_informant) = fastrand::choice(informants.keys()) else { return };
-        self.surveyed_at = Some(now);
-        if self.map.lacks_a_node || elapsed(self.fully_surveyed_at, FULL_SURVEY_INTERVAL) {
+        if self.map.lacks_a_node || self.fully_surveyed_at.is_none_or(|at| now - at >= FULL_SURVEY_INTERVAL) {
             self.fully_surveyed_at = Some(now);
             // In case the shard has left all the nodes that the client knew it to be on.
             for node in [any_informant, self.map.random_node()] {
@@ -155,9 +146,11 @@ impl Router {
     fn informants(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<u32>> {
         let mut informants = BTreeMap::<_, Vec<_>>::new();
         for shard in 0..self.map.shard_count() as u32 {
+            let backoff = self.survey_backoffs[shard as usize];
             if !self.is_in_doubt(shard, now) {
                 self.survey_backoffs[shard as usize] = Backoff::default();
-            } else if self.survey_backoffs[shard as usize].is_over(now) {
+            } else if backoff.is_over(now) || (backoff.age(now) < FAILOVER && self.map.trusted_leader(shard).is_none())
+            {
                 self.map.informants(shard).for_each(|node| informants.entry(node).or_default().push(shard));
             }
         }
@@ -231,6 +224,23 @@ mod tests {
     }
 
     #[test]
+    fn a_dead_leader_is_asked_after_at_every_tick_until_an_election_is_overdue() {
+        let mut now = Instant::now();
+        let mut router = with_a_get_for_each(1, now);
+        let mut dials_in = |span: Duration| {
+            let ticks = (0..span.div_duration_f32(TICK).round() as u32).filter(|_| {
+                now += TICK;
+                router.tick(now);
+                router.take_dials().iter().map(|dial| router.close(dial.link, "refused", now)).count() > 0
+            });
+            ticks.count()
+        };
+        assert_eq!(dials_in(FAILOVER), 60);
+        dials_in(Duration::from_secs(1));
+        assert_eq!(dials_in(Duration::from_secs(1)), 10);
+    }
+
+    #[test]
     fn a_call_is_not_sent_again_after_its_deadline_even_between_two_ticks() {
         let now = Instant::now();
         let (mut router, mut sent) = (with_a_get_for_each(1, now), Vec::new());
@@ -270,21 +280,20 @@ mod tests {
         let mut router = with_a_get_for_each(1, now);
         router.survey_backoffs[0].note_attempt(now);
         now += IDLE_TIMEOUT;
-        // The get runs out of time too soon after a survey for there to be another, and then the ticks stop.
-        router.surveyed_at = Some(now);
+        // The get runs out of time, and then the ticks stop.
         router.tick(now);
         assert!(!router.is_busy());
         router.survey_backoffs[0].note_attempt(now);
-        assert!(router.survey_backoffs[0].is_over(now + SURVEY_INTERVAL));
+        assert!(router.survey_backoffs[0].is_over(now + TICK));
     }
 
     #[test]
     fn a_client_finds_a_thousand_nodes_that_are_back_without_asking_each_for_every_shard() {
         let mut now = Instant::now();
         let (mut router, mut sent) = (after_losing_every_node(now), Vec::new());
-        let surveys = SHARDS as usize / SURVEY_NODES;
+        let surveys = (SHARDS as usize).div_ceil(SURVEY_NODES);
         for _ in 0..surveys {
-            now += SURVEY_INTERVAL;
+            now += TICK;
             router.tick(now);
             for dial in router.take_dials() {
                 router.greeted(dial.link, now);
