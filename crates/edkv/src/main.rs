@@ -8,6 +8,7 @@ mod dev;
 mod init;
 mod inspect;
 mod keys;
+mod memory_holder;
 mod node;
 mod receipts;
 mod remote;

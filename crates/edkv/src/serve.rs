@@ -76,6 +76,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
     let allocator = crate::allocator::tune();
     let executor = (!args.no_executor).then(|| executor_for(&args));
+    if let Some(Err(error)) = executor.is_some().then(crate::memory_holder::start) {
+        tracing::warn!("no memory holder, so a crash here would be reported only once the memory is freed: {error}");
+    }
     let origin = match args.cluster {
         Some(path) => Origin::File(Box::new(ClusterFile::load(path)?)),
         None => Origin::Join(args.join),

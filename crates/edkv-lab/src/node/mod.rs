@@ -238,7 +238,7 @@ impl Node {
         Ok(())
     }
 
-    /// The executor is the node's only child.
+    /// The node's children are its executor and its memory holder.
     pub(crate) fn kill_executor(&self) {
         let Some(pid) = self.pid() else { return };
         let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();

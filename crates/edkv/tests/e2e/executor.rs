@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use edkv_cluster::Timing;
 use edkv_lab::{Node, Options};
 use serde_json::json;
@@ -66,6 +66,30 @@ fn a_node_that_stops_in_good_order_takes_its_executor_with_it() -> Result<()> {
     assert!(is_running(executor));
     cluster.node("a0").stop()?;
     assert!(!is_running(executor));
+    Ok(())
+}
+
+#[test]
+fn a_holder_shares_the_nodes_memory_and_ends_with_the_node() -> Result<()> {
+    let cluster = start(small())?;
+    let proc = |path: String| std::fs::read_to_string(format!("/proc/{path}"));
+    let peak = |pid| {
+        Ok::<_, Error>(proc(format!("{pid}/status"))?.lines().find(|it| it.starts_with("VmPeak")).map(String::from))
+    };
+    for (node, is_killed) in [(cluster.node("a0"), false), (cluster.node("b0"), true)] {
+        let pid = node.pid().context("it is not running")?;
+        let children = proc(format!("{pid}/task/{pid}/children"))?;
+        let is_holder = |child: &&str| proc(format!("{child}/comm")).is_ok_and(|name| name == "edkv-holder\n");
+        let holder = children.split_whitespace().find(is_holder).context("it has no holder")?.parse()?;
+        // The node has started its threads since, so a mere copy would be far smaller.
+        wait_until("both to have the same memory", || Ok(peak(holder)? == peak(pid)?))?;
+        if is_killed {
+            node.kill_sparing_executor()
+        } else {
+            node.stop()?
+        }
+        wait_until("the holder to end", || Ok(!is_running(holder)))?;
+    }
     Ok(())
 }
 
