@@ -112,7 +112,8 @@ impl Router {
         // A suspect that has come back clears itself by answering a greeting, and needs no question.
         let is_unlinked = |node| self.map.is_suspect(node) && !self.links.has_prompt_link(node);
         let (unlinked, others): (Vec<_>, Vec<_>) = informants.into_iter().partition(|&(node, _)| is_unlinked(node));
-        for (node, _) in fastrand::choose_multiple(unlinked, SURVEY_NODES) {
+        for (node, shards) in fastrand::choose_multiple(unlinked, SURVEY_NODES) {
+            shards.iter().for_each(|&shard| self.survey_backoffs[shard as usize].note_attempt(now));
             self.prompt_link(node, now);
         }
         let askable = others.into_iter().filter(|&(node, _)| !self.links.is_surveying(node));
@@ -237,7 +238,7 @@ mod tests {
         };
         assert_eq!(dials_in(FAILOVER), 60);
         dials_in(Duration::from_secs(1));
-        assert_eq!(dials_in(Duration::from_secs(1)), 10);
+        assert_eq!(dials_in(Duration::from_secs(1)), 11, "ten surveys, and one for the lists");
     }
 
     #[test]
