@@ -59,6 +59,8 @@ pub(crate) struct Node {
     pub(crate) pacer: Pacer,
     pub(crate) memory: Arc<Memory>,
     pub(crate) stopping: AtomicBool,
+    /// See [`await_catch_up`](crate::steward::await_catch_up).
+    pub(crate) is_catching_up: AtomicBool,
     /// Rung when the node learns that it has been removed from the cluster.
     pub(crate) removed: Notify,
 }
@@ -107,6 +109,7 @@ impl Node {
             pacer: Pacer::new(placement.shards.len() as u32),
             memory: Arc::new(Memory::new(options.allocator, placement.settings.max_memory)),
             stopping: AtomicBool::new(false),
+            is_catching_up: AtomicBool::new(true),
             removed: Notify::new(),
             cluster_name: placement.name.clone(),
             shards: placement.shards.len() as u32,
@@ -219,10 +222,8 @@ impl Node {
 
     /// What this node's replica of `group` reports to its leader.
     pub(crate) fn shortage(&self, group: u32) -> Shortage {
-        if group == self.registry_number() {
-            return Shortage::default();
-        }
-        Shortage { free_for_keys: Some(self.memory.budget().free_for_keys), ..Shortage::default() }
+        let free_for_keys = (group != self.registry_number()).then(|| self.memory.budget().free_for_keys);
+        Shortage { free_for_keys, is_catching_up: self.is_catching_up.load(Ordering::Relaxed), ..Shortage::default() }
     }
 
     /// The Unix time according to the first of this node's groups that has a leader, or else its own clock.

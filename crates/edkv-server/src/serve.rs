@@ -26,7 +26,7 @@ use crate::node::Node;
 use crate::peers::{Executor, Inquirer};
 use crate::security::{Port, Security};
 use crate::startup::{Directories, Origin, find_cluster};
-use crate::steward::{Steward, plan_for_ever};
+use crate::steward::{Steward, await_catch_up, plan_for_ever};
 use crate::stopping::stop;
 use crate::threads::{self, Slice};
 use crate::{http, peers, storage};
@@ -163,6 +163,7 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         tokio::spawn(peers::gossip(node.clone()));
         tokio::spawn(peers::announce_addresses(node.clone()));
         tokio::spawn(plan_for_ever(node.clone()));
+        tokio::spawn(await_catch_up(node.clone()));
         let executor = executor.and_then(|command| Executor::appoint(&node, command));
         tracing::info!(node = node.me.id, client = node.me.client, cluster = %node.placement().cluster_id, "started");
 

@@ -11,7 +11,7 @@ use ed_raft::Boot;
 use edkv_cluster::Placement;
 use edkv_core::bootstrap::save_placement;
 use edkv_core::rebalance::{self, Planning};
-use edkv_core::replica::RecoveryError;
+use edkv_core::replica::{RecoveryError, Shard};
 use edkv_log::{Recovered, Reserve};
 
 use crate::node::Node;
@@ -25,6 +25,9 @@ const FULL_DISK_PAUSE: Duration = Duration::from_secs(2);
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// How often it, or a follower, looks when there was nothing to do last time.
 const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(500);
+/// After a start, a replica that has heard no leader for the first of these has none. The second ends the wait for one
+/// that cannot catch up.
+const CATCH_UP_LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 
 pub(crate) struct Steward {
     node: Arc<Node>,
@@ -96,6 +99,21 @@ impl Steward {
         }
         Ok(())
     }
+}
+
+/// Lets leadership come home, once every replica that the node started with has caught up.
+pub(crate) async fn await_catch_up(node: Arc<Node>) {
+    let (began, mut behind) = (clock::now().time, node.placement().groups_on(node.me.number).collect::<Vec<_>>());
+    while !behind.is_empty() {
+        tokio::time::sleep(REVIEW_EVERY).await;
+        let now = clock::now();
+        let is_behind = |shard: &mut Shard| {
+            let limit = if shard.replica().leader().is_some() { CATCH_UP_LIMITS.1 } else { CATCH_UP_LIMITS.0 };
+            !shard.is_ready(now) && now.time - began < limit
+        };
+        behind.retain(|&group| node.with_shard(group, is_behind) == Some(true));
+    }
+    node.is_catching_up.store(false, Ordering::Relaxed);
 }
 
 /// Runs the planner whenever this node leads the registry.

@@ -21,6 +21,8 @@ pub struct Shortage {
     pub disk: bool,
     /// The node has so little that its leader should keep no more than these bytes uncommitted.
     pub disk_window: Option<u64>,
+    /// The node has just started, and its links, threads and disk are busy with replicas that are behind.
+    pub is_catching_up: bool,
 }
 
 /// The state of a message's sender.

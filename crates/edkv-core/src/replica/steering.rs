@@ -168,7 +168,14 @@ impl Shard {
             return true;
         }
         let elsewhere = home.filter(|&home| home != self.replica.id() && now.time >= next_handover);
-        elsewhere.is_some_and(|home| in_the_way_since.is_some() || self.flushes_promptly(now, home))
+        elsewhere.is_some_and(|home| {
+            in_the_way_since.is_some() || (!self.is_catching_up(now, home) && self.flushes_promptly(now, home))
+        })
+    }
+
+    /// Whether `home` is still busy with other shards' backlog, behind which every step of a handover would wait.
+    fn is_catching_up(&self, now: Now, home: NodeId) -> bool {
+        self.shortages(now).any(|(node, shortage, _)| node == home && shortage.is_catching_up)
     }
 
     /// The home node if it is fit. Failing that, any that is: at once for a node that is stopping, and after a while for

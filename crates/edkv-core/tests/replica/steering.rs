@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ed_raft::NodeId;
+use edkv_core::replica::Shortage;
 
 use crate::group::Group;
 
@@ -43,6 +44,19 @@ fn a_home_that_could_not_flush_its_vote_in_time_is_left_until_it_can() {
     assert_eq!((refused, group.shards[0].replica().term()), (0, term));
 
     group.slow_disks.clear();
+    write_for(&mut group, 500);
+    assert!(is_home(&group));
+}
+
+#[test]
+fn a_home_that_is_catching_up_on_other_shards_is_left_until_it_has() {
+    let mut group = Group::new();
+    group.shards[1].set_shortage(Shortage { is_catching_up: true, ..Shortage::default() });
+    write_for(&mut group, 100);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    assert_eq!((write_for(&mut group, 5_000), is_home(&group)), (0, false));
+
+    group.shards[1].set_shortage(Shortage::default());
     write_for(&mut group, 500);
     assert!(is_home(&group));
 }
