@@ -46,6 +46,8 @@ pub(crate) struct Local {
     pub(crate) wills_used: u64,
     /// It promised the leader of this term not to vote or campaign until this time.
     promise: (Term, Time),
+    /// The leader that it last followed.
+    pub(crate) followed: Option<NodeId>,
     /// When three quarters of that promise have passed. A pre-vote binds nobody, so it can take place in the last quarter.
     pre_vote_from: Time,
     /// Each voter's latest message that a promise keeps this replica from acting on. Hearing the leader drops them.
@@ -97,6 +99,7 @@ impl Local {
             last_heard: Default::default(),
             wills_used: 0,
             promise: (Term(0), Time::ZERO),
+            followed: None,
             pre_vote_from: Time::ZERO,
             deferred: BTreeMap::new(),
             starting_until: now + hard.lease,

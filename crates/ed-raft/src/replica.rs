@@ -413,6 +413,11 @@ impl Replica {
         }
     }
 
+    /// The same, or else the leader that may still be serving on its promise. A pre-vote begins before that has ended.
+    pub fn possible_leader(&self, now: Time) -> Option<NodeId> {
+        self.leader().or(self.local.followed.filter(|_| self.is_bound(now)))
+    }
+
     /// What to tell a client that cannot look for a leader by itself, if this replica has stepped down for want of a
     /// quorum and has heard of no term since: at first to wait, and then to ask a follower.
     ///

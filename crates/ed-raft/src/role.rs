@@ -211,6 +211,7 @@ impl Role {
         }
         let Self::Follower(follower) = self else { unreachable!("a leader follows nobody in its own term") };
         follower.hear(leader);
+        local.followed = Some(leader.from);
         follower
     }
 

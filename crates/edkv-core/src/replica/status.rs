@@ -20,7 +20,7 @@ impl Shard {
             },
             term: replica.term().0,
             epoch: ledger.epoch().0,
-            leader: replica.leader().and_then(&name_of),
+            leader: replica.possible_leader(now.time).and_then(&name_of),
             serving: self.is_serving(now),
             proved: replica.is_proved(),
             has_forgotten: replica.standing().status.has_forgotten(),

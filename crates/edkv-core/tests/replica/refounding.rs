@@ -160,3 +160,15 @@ fn a_stop_reports_the_unconfirmed_writes_of_a_replica_that_is_superseded_or_dele
         }
     }
 }
+
+/// `edkv recover` waits until no replica names a leader, and takes that to mean that the leases have run out.
+#[test]
+fn a_follower_names_its_leader_for_as_long_as_that_leader_may_serve() {
+    let mut group = Group::new();
+    group.cut_off.insert(0);
+    while group.shards[0].serving(group.now).is_ok() {
+        let named = |node: usize| group.shards[node].status(group.now, |id| Some(id.to_string())).leader;
+        assert_eq!([named(1), named(2)], [named(0), named(0)]);
+        group.tick();
+    }
+}
