@@ -66,14 +66,15 @@ impl Role {
         if now < local.may_act_at(&message) {
             return local.defer(message);
         }
-        let body = message.body;
-        if !self.shares_term(local, now, header) {
-            if matches!(body, Body::Append(_) | Body::Canvass(_)) {
-                local.send(header.from, Body::Outdated);
-            }
-            return;
+        if self.shares_term(local, now, header) {
+            self.step_in_term(local, now, message, is_own_history);
+        } else if matches!(message.body, Body::Append(_) | Body::Canvass(_)) {
+            local.send(header.from, Body::Outdated);
         }
+    }
 
+    fn step_in_term(&mut self, local: &mut Local, now: Time, message: Message, is_own_history: bool) {
+        let Message { header, body, .. } = message;
         match (body, &mut *self) {
             // A term has one leader, so these cannot be true.
             (Body::Append(_) | Body::Pulse(_), Self::Leader(_)) => {}
