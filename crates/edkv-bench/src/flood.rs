@@ -14,13 +14,13 @@ use crate::{Clients, Op, Options, Workload};
 const SECONDS_AFTER: u32 = 5;
 /// The flood makes one get, which is checked, for so many puts.
 const PUTS_PER_GET: u32 = 100;
-/// A put of the flood counts as carried however long it waited at its client.
+/// A put of the flood may wait at its client for this long.
 const FLOOD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What became of a flood.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FloodReport {
-    /// The puts a second that were acknowledged.
+    /// The puts a second that were acknowledged while it lasted.
     pub carried_per_second: f64,
     /// The measured client's puts in the first whole second after the flood's last answer.
     pub puts_after: Option<Latencies>,
@@ -54,10 +54,8 @@ impl FloodReport {
         for seconds in measured.series.values_mut().flat_map(|series| series.values_mut()) {
             seconds.split_off(&duration);
         }
-        let puts = flood.rows().into_iter().filter(|row| row.op == Op::Put);
-        let carried: u64 = puts.map(|row| row.latencies.count() - row.latencies.misses()).sum();
         measured.add(&Tally { wrong: flood.wrong, first_wrong: flood.first_wrong, ..Tally::default() });
-        Self { carried_per_second: carried as f64 / f64::from(duration), puts_after }
+        Self { carried_per_second: flood.puts_answered as f64 / f64::from(duration), puts_after }
     }
 
     pub(crate) fn figures(&self) -> Figures {

@@ -159,8 +159,12 @@ fn record(generator: &Generator, Ended { request, started_at, outcome }: Ended, 
     if latency.is_ok() {
         gaps[usize::from(key.shard)].answered(now.saturating_sub(workload.warm_up_time()));
     }
-    if let Some(second) = (request.due.as_secs() as u32).checked_sub(workload.warm_up) {
-        let latency = latency.map_err(|miss| miss.reason);
-        generator.tally().lock().record(request.op, key.class, second, lateness, latency);
+    let second_of = |time: Duration| (time.as_secs() as u32).checked_sub(workload.warm_up);
+    let mut tally = generator.tally().lock();
+    if latency.is_ok() && request.op == Op::Put && second_of(now).is_some_and(|second| second < workload.duration) {
+        tally.puts_answered += 1;
+    }
+    if let Some(second) = second_of(request.due) {
+        tally.record(request.op, key.class, second, lateness, latency.map_err(|miss| miss.reason));
     }
 }

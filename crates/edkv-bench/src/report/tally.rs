@@ -41,6 +41,8 @@ pub struct Tally {
     pub first_wrong: Option<String>,
     /// Gets that returned an older value in a run where failovers were expected to erase puts.
     pub rolled_back: u64,
+    /// Puts whose answers came during the measurement, whenever they were due.
+    pub puts_answered: u64,
 }
 
 impl Tally {
@@ -82,6 +84,7 @@ impl Tally {
         self.wrong += other.wrong;
         self.first_wrong = self.first_wrong.take().or_else(|| other.first_wrong.clone());
         self.rolled_back += other.rolled_back;
+        self.puts_answered += other.puts_answered;
     }
 
     /// One row for each kind of request that was sent, those within a zone first.
