@@ -6,7 +6,6 @@ mod meter;
 mod redis;
 
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 use std::{env, fs};
 
@@ -50,7 +49,7 @@ pub struct Setup {
     /// zone has one node, and otherwise the nodes share half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
-    /// Give each of edkv's nodes so many cores of its own, as a small machine has
+    /// Give each node so many cores of its own, as a small machine has. Redis's processes share the same cores
     #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u16).range(1..))]
     pub node_cores: Option<u16>,
     /// Give edkv's nodes passwords, TLS for clients, and mutual TLS among themselves
@@ -169,7 +168,7 @@ fn start_floor(options: edkv_lab::Options) -> anyhow::Result<Cluster> {
     let threads = options.threads_per_node().context("the floor must be told how many threads to run")?.to_string();
     let cluster = Cluster::prepare(options)?;
     for node in cluster.nodes() {
-        let mut command = Command::new(env::current_exe()?);
+        let mut command = node.command(env::current_exe()?);
         command.args(["bench", "floor", "--node", node.id(), "--threads", &threads, "--cluster"]);
         node.start_stand_in(command.arg(cluster.file_path()))?;
     }

@@ -4,7 +4,6 @@
 //! announces that of a relay, which adds the round trip from its zone to a majority. Clients get the real ports.
 
 use std::fs;
-use std::process::Command;
 
 use anyhow::Context;
 use edkv_lab::{Cluster, Node, Options, Relay, Route, wait_for};
@@ -27,7 +26,10 @@ client-output-buffer-limit replica 0 0 0
 
 pub(super) fn start(options: Options, masters: Option<u16>) -> anyhow::Result<Servers> {
     let masters = masters.map_or(options.leader_zones.len() * options.nodes_per_zone, usize::from);
-    let cluster = Cluster::prepare(Options { nodes_per_zone: masters, ..options })?;
+    // A zone's processes share the cores that edkv's nodes have there.
+    let zones = options.cores.chunks(options.nodes_per_zone);
+    let cores = zones.flat_map(|zone| zone.iter().cycle().take(masters).cloned()).collect();
+    let cluster = Cluster::prepare(Options { nodes_per_zone: masters, cores, ..options })?;
     let (mut groups, mut shards, mut relays) = (Vec::new(), Vec::new(), Vec::new());
     for (number, zone) in (0..masters).zip(cluster.options().leader_zones.iter().cycle()) {
         let mut group: Vec<&Node> = cluster.nodes().iter().skip(number).step_by(masters).collect();
@@ -58,7 +60,7 @@ fn launch(node: &Node, relay: &Relay) -> anyhow::Result<()> {
     );
     fs::create_dir_all(node.data_dir())?;
     fs::write(node.data_dir().join("redis.conf"), [SETTINGS, &addresses].concat())?;
-    let started = node.start_stand_in(Command::new("redis-server").arg("redis.conf").current_dir(node.data_dir()));
+    let started = node.start_stand_in(node.command("redis-server").arg("redis.conf").current_dir(node.data_dir()));
     started.context("is redis-server installed?")
 }
 

@@ -6,6 +6,7 @@ mod observe;
 mod preload;
 mod slow;
 
+use std::ffi::OsStr;
 use std::fmt;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -171,6 +172,16 @@ impl Node {
         Ok(())
     }
 
+    /// A command for `program` that runs on the node's own cores, if it has any.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let own = self.rig.addresses.nodes.iter().zip(&self.rig.options.cores).find(|it| *it.0 == self.addresses);
+        let Some((_, cores)) = own else { return Command::new(program) };
+        let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
+        let mut command = Command::new("taskset");
+        command.args(["--cpu-list", &cores.join(",")]).arg(program);
+        command
+    }
+
     /// `kill -9` to the node and its executor, as when their machine dies: nobody is told, and its followers wait out
     /// their promises. Returns once the node's process is gone.
     pub fn kill(&self) {
@@ -259,14 +270,9 @@ impl Node {
         let paths = [("--data", self.data_dir()), ("--runtime-dir", self.witness_dir())];
         let (founders, spares) = self.rig.addresses.nodes.split_at(options.founders());
 
-        let mut command = Command::new("sh");
+        let mut command = self.command("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]);
         self.preload_into(&mut command)?;
-        if let Some((_, cores)) = self.rig.addresses.nodes.iter().zip(&options.cores).find(|it| *it.0 == self.addresses)
-        {
-            let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
-            command.args(["taskset", "--cpu-list", &cores.join(",")]);
-        }
         if options.low_priority {
             command.args(["nice", "-n", "19"]);
         }
