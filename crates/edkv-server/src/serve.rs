@@ -28,7 +28,7 @@ use crate::security::{Port, Security};
 use crate::startup::{Directories, Origin, find_cluster};
 use crate::steward::{Steward, await_catch_up, plan_for_ever};
 use crate::stopping::stop;
-use crate::threads::{self, Slice};
+use crate::threads::{self, EventLoop, Slice};
 use crate::{http, peers, storage};
 
 /// Sending a put to one follower takes about a quarter of the time that answering it does.
@@ -155,8 +155,9 @@ pub fn serve(options: Options, executor: Option<Command>) -> Result<(), Error> {
         start_memory_threads(&node)?;
         let (log, steward) = recover(&node, &options)?;
         let mut disk_failure = start_storage(&node, log)?;
-        tokio::spawn(admit_peers(node.clone(), peer_listener, start_peer_threads(&node, express_queue)?));
-        tokio::spawn(admit_clients(node.clone(), client_listener, Crew::start(options.threads, node.linger)?));
+        let (crew, doors) = start_event_loops(&node, &options, express_queue)?;
+        tokio::spawn(admit_peers(node.clone(), peer_listener, doors));
+        tokio::spawn(admit_clients(node.clone(), client_listener, crew));
         if let Some(listener) = http_listener {
             tokio::spawn(http::serve(http::routes_of(node.clone()), listener));
         }
@@ -303,28 +304,36 @@ fn start_storage(node: &Arc<Node>, log: Log) -> io::Result<mpsc::Receiver<edkv_l
     Ok(failures)
 }
 
-fn start_peer_threads(node: &Arc<Node>, queue: express::Queue) -> io::Result<PeerDoors> {
-    let start_lane = |number| start_peer_thread(node, Some(number), move |node| Lane::run(node, number));
-    Ok(PeerDoors {
-        lanes: (0..node.lanes.count()).map(start_lane).collect::<io::Result<_>>()?,
-        express: start_peer_thread(node, None, |node| express::run(node, queue))?,
-    })
+fn start_event_loops(node: &Arc<Node>, options: &Options, queue: express::Queue) -> io::Result<(Arc<Crew>, PeerDoors)> {
+    let start = |kind: &str, count: usize, slice| -> io::Result<Vec<_>> {
+        (0..count).map(|number| EventLoop::start(format!("{kind}-{number}"), slice)).collect()
+    };
+    let clients = start("client", options.threads.get(), Slice::URGENT)?;
+    // On one core, a second thread would add nothing but a wait for the scheduler.
+    let is_one_core = std::thread::available_parallelism()?.get() == 1 && threads::knob("X_ONE", 1) == 1;
+    let lanes = if is_one_core { clients.clone() } else { start("lane", node.lanes.count(), Slice::BACKGROUND)? };
+    let lane =
+        |number| serve_peers(&lanes[number % lanes.len()], node, Some(number), move |node| Lane::run(node, number));
+    let express = EventLoop::start("express".to_owned(), Slice::URGENT)?;
+    let doors = PeerDoors {
+        lanes: (0..node.lanes.count()).map(lane).collect(),
+        express: serve_peers(&express, node, None, |node| express::run(node, queue)),
+    };
+    Ok((Crew::start(&clients, node.linger), doors))
 }
 
-/// Starts a `lane`, or else the express thread. It does its own `work`, and listens to the peers that come through its door.
-fn start_peer_thread<Work: Future<Output = ()> + 'static>(
+/// Runs a `lane` on `thread`, or else the express task. It does its own `work`, and listens to the peers that come
+/// through its door.
+fn serve_peers<Work: Future<Output = ()> + 'static>(
+    thread: &EventLoop,
     node: &Arc<Node>,
     lane: Option<usize>,
     work: impl FnOnce(Arc<Node>) -> Work + Send + 'static,
-) -> io::Result<PeerDoor> {
-    let (name, slice) = match lane {
-        Some(number) => (format!("lane-{number}"), Slice::BACKGROUND),
-        None => ("express".to_owned(), Slice::URGENT),
-    };
+) -> PeerDoor {
     let (node, (door, connections)) = (node.clone(), mpsc::channel(MAX_UNATTENDED));
-    threads::spawn_event_loop(name, slice, connections, move || {
+    thread.serve(connections, move || {
         tokio::task::spawn_local(work(node.clone()));
         move |(stream, caller)| peers::listen_to(node.clone(), lane, caller, stream)
-    })?;
-    Ok(door)
+    });
+    door
 }

@@ -1,11 +1,12 @@
 //! Starting the node's threads.
 
+use std::cell::Cell;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
-use tokio::task::LocalSet;
+use tokio::task::{LocalSet, spawn_local, yield_now};
 
 use crate::lane::awake;
 
@@ -27,7 +28,8 @@ impl Slice {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: 0,
             sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
-            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0)
+                + if self.0 > Self::URGENT.0 { knob("X_NICE", 0) as i32 } else { 0 },
             sched_priority: 0,
             sched_runtime: self.0.as_nanos() as u64,
             sched_deadline: 0,
@@ -54,30 +56,74 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
         .build()
 }
 
-/// Starts a thread with an event loop of its own. `start` runs there first, and returns what makes a task of each
-/// connection that comes out of `connections`.
-pub(crate) fn spawn_event_loop<
-    C: Send + 'static,
-    Attend: Fn(C) -> Task,
-    Task: Future<Output = io::Result<()>> + 'static,
->(
-    name: String,
-    slice: Slice,
-    mut connections: mpsc::Receiver<C>,
-    start: impl FnOnce() -> Attend + Send + 'static,
-) -> io::Result<()> {
-    let runtime = runtime()?;
-    spawn(name, slice, move || {
-        LocalSet::new().block_on(&runtime, async move {
-            let attend = start();
+/// A thread with an event loop.
+#[derive(Clone)]
+pub(crate) struct EventLoop(mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>);
+
+impl EventLoop {
+    pub(crate) fn start(name: String, slice: Slice) -> io::Result<Self> {
+        let (runtime, (sender, mut jobs)) = (runtime()?, mpsc::unbounded_channel::<Box<dyn FnOnce() + Send>>());
+        spawn(name, slice, move || {
+            LocalSet::new().block_on(&runtime, async move {
+                while let Some(job) = jobs.recv().await {
+                    job();
+                }
+                std::future::pending().await
+            })
+        })?;
+        Ok(Self(sender))
+    }
+
+    /// Runs `start` on the thread. It returns what makes a task of each connection that comes out of `connections`.
+    pub(crate) fn serve<C: Send + 'static, Attend, Task>(
+        &self,
+        mut connections: mpsc::Receiver<C>,
+        start: impl FnOnce() -> Attend + Send + 'static,
+    ) where
+        Attend: Fn(C) -> Task + 'static,
+        Task: Future<Output = io::Result<()>> + 'static,
+    {
+        let accept = move |attend: Attend| async move {
             while let Some(connection) = connections.recv().await {
                 let task = attend(connection);
-                tokio::task::spawn_local(async {
-                    if let Err(error) = task.await {
-                        tracing::debug!("a connection ended: {error}");
-                    }
-                });
+                spawn_local(async { task.await.inspect_err(|error| tracing::debug!("a connection ended: {error}")) });
             }
-        });
-    })
+        };
+        // The thread never ends, so this cannot fail.
+        let _ = self.0.send(Box::new(move || drop(spawn_local(accept(start())))));
+    }
 }
+
+thread_local! {
+    /// The time that this thread has spent on clients.
+    static CLIENT_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+pub(crate) fn count_client_time(time: Duration) {
+    CLIENT_TIME.set(CLIENT_TIME.get() + time);
+}
+
+/// Lets a replication task share its thread. The task runs for an [urgent](Slice::URGENT) slice, or for as long as
+/// clients did during its last pause. So a put waits little, and a crowd of clients cannot starve replication.
+pub(crate) struct TimeSlice {
+    ends: Instant,
+}
+
+impl TimeSlice {
+    pub(crate) fn begin() -> Self {
+        Self { ends: Instant::now() + Duration::from_micros(knob("X_SLICE", 100)) }
+    }
+
+    /// Lets the thread's other tasks run, if the slice is over.
+    pub(crate) async fn pause_if_over(&mut self) {
+        if Instant::now() >= self.ends {
+            let before = CLIENT_TIME.get();
+            yield_now().await;
+            self.ends = Self::begin()
+                .ends
+                .max(Instant::now() + (CLIENT_TIME.get() - before) * knob("X_SHARE", 100) as u32 / 100);
+        }
+    }
+}
+
+pub(crate) use edkv_core::knob;

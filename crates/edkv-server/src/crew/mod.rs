@@ -11,7 +11,6 @@ mod load;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
-use std::num::NonZeroUsize;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -28,7 +27,7 @@ use self::balance::Plan;
 pub(crate) use self::load::count_running;
 use self::load::{Meter, Stint};
 use crate::clock;
-use crate::threads::{self, Slice};
+use crate::threads::{self, EventLoop};
 
 /// How many connections may wait for the thread that will serve them.
 const MAX_WAITING: usize = 256;
@@ -42,18 +41,18 @@ pub(crate) struct Crew {
 }
 
 impl Crew {
-    /// Starts `count` threads, each of which polls for up to `linger` before it sleeps.
-    pub(crate) fn start(count: NonZeroUsize, linger: Duration) -> io::Result<Arc<Self>> {
-        let (threads, receivers): (Vec<_>, Vec<_>) = (0..count.get()).map(|_| mpsc::channel(MAX_WAITING)).unzip();
-        let crew = Arc::new(Self { threads, scaler: Mutex::new(Scaler::new(count.get())) });
+    /// Serves clients on `loops`, each of which polls for up to `linger` before it sleeps.
+    pub(crate) fn start(loops: &[EventLoop], linger: Duration) -> Arc<Self> {
+        let (threads, receivers): (Vec<_>, Vec<_>) = loops.iter().map(|_| mpsc::channel(MAX_WAITING)).unzip();
+        let crew = Arc::new(Self { threads, scaler: Mutex::new(Scaler::new(loops.len())) });
         for (number, connections) in receivers.into_iter().enumerate() {
             let crew = crew.clone();
-            threads::spawn_event_loop(format!("client-{number}"), Slice::URGENT, connections, move || {
+            loops[number].serve(connections, move || {
                 let thread = Rc::new(Thread::new(crew, number, Linger::start(linger)));
                 move |connection| thread.clone().attend(connection)
-            })?;
+            });
         }
-        Ok(crew)
+        crew
     }
 
     pub(crate) async fn take_on(&self, connection: Connection) {
@@ -102,6 +101,7 @@ impl Thread {
             }
             let stint = Stint::new(previous, began);
             previous = stint.ended;
+            threads::count_client_time(stint.ended - began);
             self.count(stint);
             let to = meter.count(stint).and_then(|reading| self.plan.borrow_mut().place(reading.need));
             to.map_or(Poll::Pending, |to| Poll::Ready(Ok(Some(to))))

@@ -28,6 +28,7 @@ use crate::clock;
 use crate::node::Node;
 use crate::peers::Links;
 use crate::shard_lock::BRIEF_WAIT;
+use crate::threads::TimeSlice;
 
 pub(crate) struct Lane {
     node: Arc<Node>,
@@ -85,7 +86,7 @@ impl Lane {
             let began = clock::now().time;
             lane.report_work(began);
             lane.read_inbox();
-            let due = lane.round();
+            let due = lane.round().await;
             inbox.sleep_until(&alarm, due).await;
             lane.report_stall(due.max(began));
         }
@@ -128,10 +129,11 @@ impl Lane {
     }
 
     /// Collects from every shard that is due, and returns when the next one will be.
-    fn round(&mut self) -> Time {
-        let mut round = self.begin_round();
+    async fn round(&mut self) -> Time {
+        let (mut round, mut slice) = (self.begin_round(), TimeSlice::begin());
         let now = round.now.time;
         for (shard, mut charge) in self.due_by(now) {
+            slice.pause_if_over().await;
             let next_lane = self.collect(shard, &mut charge, &mut round);
             if next_lane == Some(self.number) {
                 self.shards.insert(shard, charge);

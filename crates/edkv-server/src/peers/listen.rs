@@ -15,6 +15,7 @@ use crate::buffer::ReadBuffer;
 use crate::clock;
 use crate::node::Node;
 use crate::serve::MAX_LANES;
+use crate::threads::TimeSlice;
 
 const READ_BYTES: usize = 256 << 10;
 
@@ -43,9 +44,10 @@ pub(crate) async fn listen_to(
         if placements.has_changed().is_ok_and(|it| it) && placements.borrow_and_update().node(caller.0).is_none() {
             break;
         }
-        let now = clock::now();
+        let (now, mut slice) = (clock::now(), TimeSlice::begin());
         while let Some((frame, size)) = Frame::decode(input.unread()).map_err(io::Error::other)? {
             input.consume(size);
+            slice.pause_if_over().await;
             match frame {
                 Frame::Letter { shard, letter } => {
                     let is_express = letter.is_express();
