@@ -68,6 +68,7 @@ Roughly in the order in which it happened.
 - [Lanes that size themselves](lanes-that-size-themselves.md): by the processor time that they use.
 - [Where the tail came from](where-the-tail-came-from.md): the load's own threads, sleeping on locks, and the rota.
 - [Recycling a follower's records](recycling-a-followers-records.md): removed, since it only moved the cache misses.
+- [One event loop on one core](one-event-loop-on-one-core.md): a put waits for a slice of replication, and not for the scheduler.
 - [Three ideas that gained nothing](three-ideas-that-gained-nothing.md): direct writes, smaller pieces of checkpoint, and collapsing pages.
 
 ## Overload, and the loss of a zone

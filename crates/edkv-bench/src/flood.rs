@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Figures, Latencies, Tally};
-use crate::{Clients, Op, Options, Workload};
+use crate::{Clients, Options, Workload};
 
 /// For how many seconds the measured client goes on. The flood's own backlog takes some of them to drain.
 const SECONDS_AFTER: u32 = 5;

@@ -22,10 +22,3 @@ pub mod replica;
 pub mod stopping;
 
 pub use frame::Frame;
-/// x
-pub fn knob(name: &str, default: u64) -> u64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter(|it| it.0.starts_with("X_")).map(|(k, v)| (k, v.parse().unwrap())).collect()
-    });
-    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

@@ -28,8 +28,7 @@ impl Slice {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: 0,
             sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
-            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0)
-                + if self.0 > Self::URGENT.0 { knob("X_NICE", 0) as i32 } else { 0 },
+            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
             sched_priority: 0,
             sched_runtime: self.0.as_nanos() as u64,
             sched_deadline: 0,
@@ -103,27 +102,24 @@ pub(crate) fn count_client_time(time: Duration) {
     CLIENT_TIME.set(CLIENT_TIME.get() + time);
 }
 
-/// Lets a replication task share its thread. The task runs for an [urgent](Slice::URGENT) slice, or for as long as
-/// clients did during its last pause. So a put waits little, and a crowd of clients cannot starve replication.
+/// Lets a replication task share its thread with clients. The task runs for an [urgent](Slice::URGENT) slice, or for as
+/// long as clients did during its last pause. So a put waits little, and a crowd of clients cannot starve replication.
 pub(crate) struct TimeSlice {
-    ends: Instant,
+    /// `None` on a thread that has served no client.
+    ends: Option<Instant>,
 }
 
 impl TimeSlice {
     pub(crate) fn begin() -> Self {
-        Self { ends: Instant::now() + Duration::from_micros(knob("X_SLICE", 100)) }
+        Self { ends: (!CLIENT_TIME.get().is_zero()).then(|| Instant::now() + Slice::URGENT.0) }
     }
 
     /// Lets the thread's other tasks run, if the slice is over.
     pub(crate) async fn pause_if_over(&mut self) {
-        if Instant::now() >= self.ends {
+        if self.ends.is_some_and(|ends| Instant::now() >= ends) {
             let before = CLIENT_TIME.get();
             yield_now().await;
-            self.ends = Self::begin()
-                .ends
-                .max(Instant::now() + (CLIENT_TIME.get() - before) * knob("X_SHARE", 100) as u32 / 100);
+            self.ends = Some(Instant::now() + Slice::URGENT.0.max(CLIENT_TIME.get() - before));
         }
     }
 }
-
-pub(crate) use edkv_core::knob;

@@ -56,7 +56,7 @@ impl Limit {
         (self.adjusted_at, self.queue) = (now, Duration::from_secs_f64(queue / bytes.max(1.0)));
         (self.in_flight, self.round_trip) = (bytes as u64, Duration::from_secs_f64(round_trip / bytes.max(1.0)));
         // By Little's law, this part of the bytes in flight would have met just the target.
-        let ratio = ((round_trip - queue + bytes * crate::knob("X_T", 4000) as f64 / 1e6) / round_trip).clamp(0.0, 4.0);
+        let ratio = ((round_trip - queue + bytes * TARGET_QUEUE.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
         // The samples are noisy, so a limit goes only half of the way there.
         let is_standing = self.queued_since.is_some_and(|since| now - since >= INTERVAL);
         let next = match self.bytes {
@@ -70,7 +70,6 @@ impl Limit {
             }
             Some(limit) => limit as f64 * ratio.sqrt(),
         };
-        self.bytes =
-            Some(PACKET_BYTES.max(next as u64 + crate::knob("X_STEP", FAIR_STEP_BYTES))).filter(|&limit| limit < most);
+        self.bytes = Some(PACKET_BYTES.max(next as u64 + FAIR_STEP_BYTES)).filter(|&limit| limit < most);
     }
 }

@@ -37,8 +37,7 @@ impl Load {
 
     /// The least time between two rounds that somebody waits for. A busy node cannot spare the time for many small ones.
     pub fn sync_interval(self) -> Duration {
-        (self.busy * crate::knob("X_MUL", 1) as u32)
-            .clamp(Duration::from_micros(crate::knob("X_MIN", 250)), Duration::from_micros(crate::knob("X_MAX", 2000)))
+        self.busy.clamp(SYNC_INTERVAL, TARGET_QUEUE / 2)
     }
 }
 

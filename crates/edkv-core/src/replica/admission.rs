@@ -86,7 +86,7 @@ impl Shard {
     /// Counts a write of so many `bytes`, and has it sent when it should be.
     pub(super) fn note_unsent(&mut self, now: Now, bytes: u64) {
         self.flow.unsent += bytes;
-        if self.flow.limit.is_some_and(|limit| self.flow.unsent * 100 >= limit * crate::knob("X_HALF", 25)) {
+        if self.flow.limit.is_some() {
             // Writers will soon be waiting for these to commit.
             self.stir(Urgency::Awaited);
         } else if self.urgency < Urgency::Writes {

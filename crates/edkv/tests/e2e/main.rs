@@ -23,6 +23,7 @@ mod libraries;
 mod library_defaults;
 mod memory;
 mod monitoring;
+mod one_core;
 mod python;
 mod reaching;
 mod readme;
