@@ -3,20 +3,10 @@
 //! Both are done a slice at a time. One small entry can be much work, and a follower may learn of thousands of commits
 //! at once, while the thread that applies them has other shards to replicate.
 
-use ed_raft::{Body, Index, Message, RoleName, Time};
+use ed_raft::{Body, Index, Message};
 use edkv_store::Work;
 
-use super::{Now, Shard};
-
-/// For the trial only, from the environment: the milliseconds and the batches of entries that a follower lets gather, and
-/// whether it discards them, which gives wrong answers after a takeover but shows the most that could be saved.
-fn knob(i: usize) -> u64 {
-    static K: std::sync::LazyLock<[u64; 3]> = std::sync::LazyLock::new(|| {
-        [("APPLY_AFTER_MS", 25), ("APPLY_AFTER_BATCHES", 1), ("APPLY_NEVER", 0)]
-            .map(|(k, d)| std::env::var(k).map_or(d, |v| v.parse().unwrap()))
-    });
-    K[i]
-}
+use super::Shard;
 
 /// The work in a slice for each byte of `Config::batch_bytes`. By default a slice is one command's limit, and is enough
 /// for any message of plain puts.
@@ -48,28 +38,6 @@ impl Shard {
         self.review_clocks();
     }
 
-    /// Like [`Self::level_keys`], but a follower lets entries gather for a heartbeat. The more keys it looks up together,
-    /// the more their cache misses overlap. Whatever reads a follower's keys must level them first.
-    pub(super) fn level_keys_when_due(&mut self, now: Now, work: Work) {
-        if now.time >= self.level_at() {
-            self.level_keys(work);
-            if self.is_level() {
-                self.apply_at = now.time + self.replica.config().heartbeat * knob(0) as u32 / 25;
-            }
-        } else {
-            self.review_withholding();
-            self.review_clocks();
-        }
-    }
-
-    /// When the keys must next be levelled.
-    pub(super) fn level_at(&self) -> Time {
-        let is_following = self.replica.role() == RoleName::Follower && self.leading.is_none() && !self.is_undoing;
-        let has_room = self.budget.retained.is_none()
-            && self.replica.retained_bytes() < self.replica.config().batch_bytes * knob(1);
-        if is_following && has_room { self.apply_at } else { Time::ZERO }
-    }
-
     /// Whether the store holds the committed state, and no speculation but that of the current term.
     pub(super) fn is_level(&self) -> bool {
         !self.is_undoing && self.replica.is_applied()
@@ -87,9 +55,6 @@ impl Shard {
     }
 
     fn apply(&mut self, mut work: Work) {
-        if knob(2) == 1 && self.leading.is_none() && self.number < 64 {
-            return self.replica.applied();
-        }
         let effects = self.replica.unapplied().map(|(index, effect)| (index.0, effect));
         let (garbage, first_left) = match self.store.commit_all(effects, &mut work) {
             Ok(outcome) => outcome,

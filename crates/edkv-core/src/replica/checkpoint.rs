@@ -18,7 +18,6 @@ impl Shard {
     /// snapshot is arriving, since the checkpoint would replace the records of its first parts. Nor can it while
     /// committed entries wait to be applied.
     pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
-        self.level_keys(self.slice(false));
         if self.incoming.is_some() || self.is_halted() || !self.is_level() {
             return None;
         }

@@ -154,8 +154,6 @@ pub struct Shard {
     leading: Option<Term>,
     /// Whether the store still holds speculation of a term that has ended.
     is_undoing: bool,
-    /// Until when a follower lets committed entries gather.
-    apply_at: Time,
     steering: Steering,
     moving: Moving,
     reports: Reports,
@@ -293,7 +291,7 @@ impl Shard {
     /// Follows news from a peer or the log. A leader that is serving need not hurry to reply to routine news. If it
     /// did, each answer would set off an append and each append an answer, however little there was to send.
     fn digest(&mut self, now: Now, is_routine: bool, slice: Work) {
-        self.level_keys_when_due(now, slice);
+        self.level_keys(slice);
         self.wake_sleepers(now);
         if !is_routine || !self.is_serving(now) {
             self.stir(Urgency::News);
@@ -331,7 +329,7 @@ impl Shard {
             self.replica.tick(now.time);
         }
         self.steer(now);
-        self.level_keys_when_due(now, self.slice(false));
+        self.level_keys(self.slice(false));
         let expire_at = self.expire(now);
         let next_part_at = self.drive_transfers(now, may_transfer, limits);
         self.gather_writes();
@@ -340,7 +338,7 @@ impl Shard {
         letters.splice(..0, messages.drain(..).map(|message| self.enclose(message)));
         (self.output.messages, self.output.letters) = (messages, letters);
         let tick_at = if self.is_fenced() { Time::NEVER } else { self.replica.deadline() };
-        let level_at = if self.is_level() { Time::NEVER } else { self.level_at().max(now.time) };
+        let level_at = if self.is_level() { Time::NEVER } else { now.time };
         tick_at.min(level_at).min(expire_at).min(next_part_at).min(self.query_histories(now))
     }
 

@@ -220,7 +220,6 @@ impl Shard {
             store: replay.store,
             leading: None,
             is_undoing: false,
-            apply_at: now.time,
             steering: Steering::default(),
             moving: Moving::default(),
             reports: Reports::new(now),
