@@ -1,12 +1,13 @@
 //! What a log is made of.
 
-use bytes::BytesMut;
-use serde::{Deserialize, Deserializer, Serialize};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 
 use crate::{Roster, Term};
 
-/// The host's part of an entry. The protocol never looks inside. Neighbouring entries share a block of memory.
-pub type Data = bytes::Bytes;
+/// The host's part of an entry. The protocol never looks inside.
+pub type Data = Arc<[u8]>;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Payload {
     /// A write of the host's.
-    Data(Data),
+    Data(#[serde(with = "as_bytes")] Data),
     /// The first entry of every term. Once committed, it begins an epoch.
     Settle {
         /// How the epoch before it in the log ended.
@@ -51,30 +52,29 @@ impl Entry {
             Payload::Settle { .. } | Payload::Roster(_) => Self::OVERHEAD,
         }
     }
+
+    /// Asks for the count that a clone or a drop of the entry will change, which lies just before the data. It is
+    /// seldom in this core's cache, and the waits for a run of entries overlap only if they are asked for first.
+    pub(crate) fn prefetch(&self) {
+        if let Payload::Data(data) = &self.payload {
+            branches::prefetch_write_data::<u8, 0>(data.as_ptr().wrapping_sub(2 * size_of::<usize>()));
+        }
+    }
 }
 
-/// Reads a run of entries, with the data of all of them in one block.
-pub(crate) fn in_one_block<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Entry>, D::Error> {
-    /// The same encoding as a [`Payload`].
-    #[derive(Deserialize)]
-    enum Borrowed<'a> {
-        Data(&'a [u8]),
-        Settle { previous: Ending },
-        Roster(Box<Roster>),
+/// Serde would otherwise treat data as a sequence, a byte at a time.
+mod as_bytes {
+    use std::borrow::Cow;
+
+    use serde::{Deserializer, Serializer};
+
+    use super::Data;
+
+    pub(super) fn serialize<S: Serializer>(data: &Data, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(data)
     }
-    let entries = Vec::<(Term, Borrowed)>::deserialize(deserializer)?;
-    let len = |(_, payload): &(Term, Borrowed)| if let Borrowed::Data(data) = payload { data.len() } else { 0 };
-    let mut block = BytesMut::with_capacity(entries.iter().map(len).sum());
-    let own = |(term, payload)| {
-        let payload = match payload {
-            Borrowed::Data(data) => {
-                block.extend_from_slice(data);
-                Payload::Data(block.split().freeze())
-            }
-            Borrowed::Settle { previous } => Payload::Settle { previous },
-            Borrowed::Roster(roster) => Payload::Roster(roster),
-        };
-        Entry { term, payload }
-    };
-    Ok(entries.into_iter().map(own).collect())
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Data, D::Error> {
+        serde_bytes::deserialize::<Cow<[u8]>, D>(deserializer).map(Data::from)
+    }
 }

@@ -131,6 +131,7 @@ impl Log {
             _ => end,
         };
         let items = self.items.range(start..fitting.max(start + 1).min(end));
+        items.clone().for_each(|item| item.entry.prefetch());
         items.map(|item| item.entry.clone()).collect()
     }
 
@@ -185,6 +186,7 @@ impl Log {
 
     fn forget(&mut self, through: Index) {
         let forgotten = self.count_to(through.min(self.applied));
+        self.items.range(..forgotten).for_each(|item| item.entry.prefetch());
         for item in self.items.drain(..forgotten) {
             self.base = Position { term: item.entry.term, index: self.base.index + 1 };
             self.base_bytes = item.bytes;

@@ -152,7 +152,6 @@ pub struct Append {
     /// The entry that comes before `entries`. The follower must hold it.
     pub previous: Position,
     /// The entries. An append without any is a heartbeat, and is answered without waiting for the disk.
-    #[serde(deserialize_with = "crate::entry::in_one_block")]
     pub entries: Vec<Entry>,
     /// The leader's commit index.
     pub commit: Index,

@@ -70,7 +70,6 @@ pub struct Write {
     /// The entries that stay. Any stored beyond this index are dropped.
     pub after: Index,
     /// The entries that follow them.
-    #[serde(deserialize_with = "crate::entry::in_one_block")]
     pub entries: Vec<Entry>,
     /// An index that is known to be committed.
     pub commit: Index,

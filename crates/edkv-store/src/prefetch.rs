@@ -11,15 +11,16 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::effect::keys;
+use crate::effect::{Effect, keys};
 use crate::record::COUNTS_BYTES;
 use crate::table::{Key, Table};
 
 /// How many keys are worth asking for together. A core can wait for only some tens of lines at once.
 pub const PREFETCH_KEYS: usize = 32;
 const LINE_BYTES: usize = 64;
-/// How much of a record to ask for. The processor follows a longer one by itself. The block of a record that is replaced
-/// takes the next record of its size.
+/// How much of a record to ask for, in order to replace it: enough for a usual key.
+const HEAD: usize = 32;
+/// The same, to read it. The processor follows a longer one by itself.
 pub(crate) const WHOLE: usize = 256;
 
 /// A key on its way into the cache.
@@ -39,9 +40,10 @@ impl Prefetch {
 }
 
 /// Takes every step for the first [`PREFETCH_KEYS`] that `effects` change.
-pub(crate) fn prefetch_changes<'a>(table: &Table, effects: impl Iterator<Item = &'a [u8]>) {
-    let keys = effects.flat_map(keys).take(PREFETCH_KEYS);
-    let mut underway: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| Prefetch::new(table.key(key), WHOLE)).collect();
+pub(crate) fn prefetch_changes<'a>(table: &Table, effects: impl Iterator<Item = &'a Effect> + Clone) {
+    effects.clone().take(PREFETCH_KEYS).for_each(|effect| fetch_shared(effect, HEAD));
+    let keys = effects.flat_map(|effect| keys(effect)).take(PREFETCH_KEYS);
+    let mut underway: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| Prefetch::new(table.key(key), HEAD)).collect();
     while !underway.is_empty() {
         underway.retain(|prefetch| table.prefetch(prefetch));
     }

@@ -101,7 +101,7 @@ impl Store {
 
     /// Takes the next committed effect. One that this store holds speculatively becomes permanent, and any other
     /// is applied. Indexes may have gaps, for the log's other kinds of entry.
-    pub fn commit(&mut self, index: u64, effect: &[u8]) -> Result<Garbage, CommitError> {
+    pub fn commit(&mut self, index: u64, effect: &Effect) -> Result<Garbage, CommitError> {
         Ok(self.commit_all([(index, effect)].into_iter(), &mut { Work::UNLIMITED })?.0)
     }
 
@@ -109,7 +109,7 @@ impl Store {
     /// returns the index of the first that is left. Making speculation permanent is free.
     pub fn commit_all<'a>(
         &mut self,
-        mut effects: impl Iterator<Item = (u64, &'a [u8])> + Clone,
+        mut effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
         work: &mut Work,
     ) -> Result<(Garbage, Option<u64>), CommitError> {
         let mut garbage = Garbage::default();
@@ -129,12 +129,13 @@ impl Store {
         Ok((garbage, None))
     }
 
-    fn apply(&mut self, effect: &[u8], work: &mut Work, garbage: &mut Garbage) -> Result<(), Malformed> {
+    fn apply(&mut self, effect: &Effect, work: &mut Work, garbage: &mut Garbage) -> Result<(), Malformed> {
         validate(effect)?;
         for (change, encoded) in decode::<Change>(effect) {
             // An entry is applied whole. Its leader has bounded it.
             _ = work.pay(work::change(&self.keyspace.table, &change));
-            garbage.keep_if_large(apply(&mut self.keyspace.table, &change, || encoded.into()));
+            let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
+            garbage.keep_if_large(apply(&mut self.keyspace.table, &change, record));
         }
         self.watches.notice(effect);
         Ok(())

@@ -55,7 +55,7 @@ impl Shard {
     }
 
     fn apply(&mut self, mut work: Work) {
-        let effects = self.replica.unapplied().map(|(index, effect)| (index.0, &effect[..]));
+        let effects = self.replica.unapplied().map(|(index, effect)| (index.0, effect));
         let (garbage, first_left) = match self.store.commit_all(effects, &mut work) {
             Ok(outcome) => outcome,
             Err(error) => panic!("shard {} cannot apply a committed entry: {error}", self.number),

@@ -154,8 +154,6 @@ pub struct Shard {
     leading: Option<Term>,
     /// Whether the store still holds speculation of a term that has ended.
     is_undoing: bool,
-    /// The rest of the block that the last effect went into.
-    block: bytes::BytesMut,
     steering: Steering,
     moving: Moving,
     reports: Reports,

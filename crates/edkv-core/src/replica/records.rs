@@ -220,7 +220,6 @@ impl Shard {
             store: replay.store,
             leading: None,
             is_undoing: false,
-            block: Default::default(),
             steering: Steering::default(),
             moving: Moving::default(),
             reports: Reports::new(now),

@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
-use bytes::BytesMut;
-use ed_raft::{Data, Entry, History, Index, Refusal, Term, Time};
+use ed_raft::{Entry, History, Index, Refusal, Term, Time};
 use edkv_store::{Context, NeedsWindow, Scan, TooMuchWork, Transaction, Watch, Work};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
 use super::{Now, Shard, WallTime};
 
-/// Small effects go into the log side by side, in blocks of this size.
-const BLOCK_BYTES: usize = 8 << 10;
 /// The most keys that one collection expires, so that it never holds up a put for long.
 const EXPIRE_AT_ONCE: usize = 128;
 /// How soon it goes on, if there were more.
@@ -145,16 +142,7 @@ impl Shard {
 
     fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {
         let bytes = Entry::OVERHEAD + effect.len() as u64;
-        let data = if effect.len() > BLOCK_BYTES / 8 {
-            Data::from_owner(effect)
-        } else {
-            if self.block.capacity() < effect.len() {
-                self.block = BytesMut::with_capacity(BLOCK_BYTES);
-            }
-            self.block.extend_from_slice(&effect);
-            self.block.split().freeze()
-        };
-        let receipt = self.replica.propose(now.time, data).expect("the lease and the window were checked at `now`");
+        let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
         self.steering.last_write = Some(receipt);
         self.note_unsent(now, bytes);
         self.for_client(receipt)
