@@ -67,10 +67,18 @@ pub struct CheckpointWriter {
 impl CheckpointWriter {
     /// Adds a chunk. Replay holds one chunk in memory at a time, and reads fastest if they are 64 KiB or more.
     pub fn write(&mut self, chunk: &[u8]) -> Result<()> {
+        self.write_with(|bytes| bytes.extend(chunk))
+    }
+
+    /// The same for a chunk that `encode` appends to the buffer, leaving what is already there alone.
+    pub fn write_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        let start = self.buffer.len();
+        self.buffer.extend([0; 8]);
+        encode(&mut self.buffer);
+        let (header, chunk) = self.buffer[start..].split_at_mut(8);
         let length = u32::try_from(chunk.len()).expect("a chunk is shorter than 4 GiB");
         self.checksum = checksum(self.checksum, chunk);
-        self.buffer.extend([length.to_le_bytes(), self.checksum.to_le_bytes()].as_flattened());
-        self.buffer.extend(chunk);
+        header.copy_from_slice([length.to_le_bytes(), self.checksum.to_le_bytes()].as_flattened());
         Ok(self.flush(self.buffer.len() / PIECE_BYTES * PIECE_BYTES)?)
     }
 

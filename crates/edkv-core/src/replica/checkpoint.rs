@@ -57,12 +57,8 @@ impl Checkpoint {
     /// Writes the file and flushes it. This blocks.
     pub fn write(&mut self, checkpoints: &Checkpoints) -> edkv_log::Result<()> {
         let mut file = checkpoints.create(self.shard, self.id)?;
-        let (mut bytes, mut chunk) = (Vec::new(), Vec::new());
-        let mut put = |record: Record| {
-            bytes.clear();
-            record.encode(&mut bytes);
-            file.write(&bytes)
-        };
+        let mut chunk = Vec::new();
+        let mut put = |record: Record| file.write_with(|bytes| record.encode(bytes));
 
         put(Record::Fence(self.fence))?;
         put(Record::Begin)?;
