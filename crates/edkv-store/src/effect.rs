@@ -93,11 +93,6 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterat
     })
 }
 
-/// The keys that `bytes` change.
-pub(crate) fn keys(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    decode::<Change>(bytes).map(|(change, _)| change.key)
-}
-
 /// The strings that an effect stores.
 pub fn strings_in(effect: &[u8]) -> impl Iterator<Item = &[u8]> {
     decode::<Change>(effect).filter(|(change, _)| change.kind == Kind::String).map(|(change, _)| change.body)
@@ -111,9 +106,18 @@ pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>,
 
 /// Checks that an effect or a chunk can be decoded to its end, and so can every list of fields in it.
 pub fn validate(bytes: &[u8]) -> Result<(), Malformed> {
+    decode_checked(bytes, |_, _| {})
+}
+
+/// Gives `visit` each change with its encoding, and [validates](validate) `bytes` in the same pass.
+pub(crate) fn decode_checked<'a>(
+    bytes: &'a [u8],
+    mut visit: impl FnMut(Change<'a>, &'a [u8]),
+) -> Result<(), Malformed> {
     let fields_are_whole = |body| decode::<Field>(body).map(|(_, encoded)| encoded.len()).sum::<usize>() == body.len();
     let whole: usize = decode::<Change>(bytes)
         .take_while(|(change, _)| change.kind != Kind::Fields || fields_are_whole(change.body))
+        .inspect(|&(change, encoded)| visit(change, encoded))
         .map(|(_, encoded)| encoded.len())
         .sum();
     if whole == bytes.len() { Ok(()) } else { Err(Malformed) }

@@ -139,9 +139,8 @@ fn play_back(undo_log: SharedQueue<Speculation>, mut table: Table) -> Table {
     table
 }
 
-/// Applies `change` to `table`. `encoded` gives the change's own bytes, which are a string's record as they stand.
-pub(crate) fn apply(table: &mut Table, change: &Change, encoded: impl FnOnce() -> Arc<[u8]>) -> Undo {
-    let key = table.key(change.key);
+/// Applies `change`, which is to `key`. `encoded` gives the change's own bytes, which are a string's record as they stand.
+pub(crate) fn apply(table: &mut Table, change: &Change, key: Key, encoded: impl FnOnce() -> Arc<[u8]>) -> Undo {
     let relabel = |record: &Record| record.relabel(change.key, change.expires_at);
     let mut unshared = 0;
     let new = match change.kind {
@@ -155,16 +154,15 @@ pub(crate) fn apply(table: &mut Table, change: &Change, encoded: impl FnOnce() -
         Kind::Delete => None,
         Kind::Clear => return Undo::Cleared(Box::new(std::mem::replace(table, Table::new(table.hasher())))),
     };
-    match (table.set(key, new.clone()), new) {
-        (Some(record), _) => {
+    match table.set(key, new) {
+        Some(record) => {
             let bytes = match change.kind {
                 Kind::Fields | Kind::Expiry => record.memory().min(record.memory_without_fields() + unshared),
                 _ => record.memory(),
             };
             Undo::Displaced { hash: key.hash, record, bytes }
         }
-        (None, Some(record)) => Undo::Created { hash: key.hash, record },
-        (None, None) => Undo::Nothing,
+        None => table.get(key).map_or(Undo::Nothing, |record| Undo::Created { hash: key.hash, record: record.clone() }),
     }
 }
 

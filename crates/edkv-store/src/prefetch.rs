@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::effect::{Effect, keys};
 use crate::record::COUNTS_BYTES;
 use crate::table::{Key, Table};
 
@@ -19,7 +18,7 @@ use crate::table::{Key, Table};
 pub const PREFETCH_KEYS: usize = 32;
 const LINE_BYTES: usize = 64;
 /// How much of a record to ask for, in order to replace it: enough for a usual key.
-const HEAD: usize = 32;
+pub(crate) const HEAD: usize = 32;
 /// The same, to read it. The processor follows a longer one by itself.
 pub(crate) const WHOLE: usize = 256;
 
@@ -39,11 +38,9 @@ impl Prefetch {
     }
 }
 
-/// Takes every step for the first [`PREFETCH_KEYS`] that `effects` change.
-pub(crate) fn prefetch_changes<'a>(table: &Table, effects: impl Iterator<Item = &'a Effect> + Clone) {
-    effects.clone().take(PREFETCH_KEYS).for_each(|effect| fetch_shared(effect, HEAD));
-    let keys = effects.flat_map(|effect| keys(effect)).take(PREFETCH_KEYS);
-    let mut underway: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| Prefetch::new(table.key(key), HEAD)).collect();
+/// Takes every step for up to [`PREFETCH_KEYS`] that are about to be changed.
+pub(crate) fn prefetch_keys<'a>(table: &Table, keys: impl Iterator<Item = Key<'a>>) {
+    let mut underway: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| Prefetch::new(key, HEAD)).collect();
     while !underway.is_empty() {
         underway.retain(|prefetch| table.prefetch(prefetch));
     }

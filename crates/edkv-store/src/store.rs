@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use edkv_wire::resp::Writer;
+use smallvec::SmallVec;
 
 use crate::commands::Spec;
-use crate::effect::{Change, Effect, Malformed, decode, validate};
+use crate::effect::{Change, Effect, Malformed, decode, decode_checked, validate};
 use crate::garbage::Garbage;
 use crate::keyspace::{Keyspace, apply};
-use crate::prefetch::{PREFETCH_KEYS, Prefetch, WHOLE, prefetch_changes};
+use crate::prefetch::{HEAD, PREFETCH_KEYS, Prefetch, WHOLE, fetch_shared, prefetch_keys};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
-use crate::table::Hasher;
+use crate::table::{Hasher, Key};
 use crate::transaction::{Context, NeedsWindow, Outcome, Transaction, Workspace};
 use crate::watch::{Watch, Watches};
 use crate::work::{self, TooMuchWork, Work};
@@ -23,6 +24,15 @@ pub struct Store {
     workspace: Workspace,
     /// Every unfinished [`Snapshot`] holds a clone.
     snapshots: Arc<()>,
+}
+
+/// A change that is about to be applied. Decoding it and hashing its key once serve for both the prefetch and the write.
+struct Decoded<'a> {
+    change: Change<'a>,
+    key: Key<'a>,
+    encoded: &'a [u8],
+    /// The entry whose first change this is, with its index.
+    begins: Option<(u64, &'a Effect)>,
 }
 
 /// Why a committed entry could not be applied. It changed nothing.
@@ -113,32 +123,55 @@ impl Store {
         work: &mut Work,
     ) -> Result<(Garbage, Option<u64>), CommitError> {
         let mut garbage = Garbage::default();
-        while effects.clone().next().is_some() {
-            if self.keyspace.oldest_speculation().is_none() {
-                prefetch_changes(&self.keyspace.table, effects.clone().map(|(_, effect)| effect));
+        while let Some(oldest) = self.keyspace.oldest_speculation()
+            && let Some((index, _)) = effects.next()
+        {
+            if index != oldest {
+                return Err(CommitError::OutOfOrder { index, oldest });
             }
-            for (index, effect) in effects.by_ref().take(PREFETCH_KEYS) {
-                match self.keyspace.oldest_speculation() {
-                    Some(oldest) if oldest == index => self.keyspace.commit(index, &mut garbage),
-                    Some(oldest) => return Err(CommitError::OutOfOrder { index, oldest }),
-                    None if work.is_spent() => return Ok((garbage, Some(index))),
-                    None => self.apply(effect, work, &mut garbage)?,
-                }
-            }
+            self.keyspace.commit(index, &mut garbage);
         }
-        Ok((garbage, None))
+        // Bounded by the work that a leader allows one command.
+        let mut changes = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        loop {
+            effects.clone().take(PREFETCH_KEYS).for_each(|(_, effect)| fetch_shared(effect, HEAD));
+            while changes.len() < PREFETCH_KEYS
+                && let Some((index, effect)) = effects.next()
+            {
+                let mut begins = Some((index, effect));
+                decode_checked(effect, |change, encoded| {
+                    let key = self.keyspace.table.key(change.key);
+                    changes.push(Decoded { change, key, encoded, begins: begins.take() });
+                })?;
+            }
+            let first_left = self.apply(&changes, work, &mut garbage);
+            if first_left.is_some() || changes.len() < PREFETCH_KEYS {
+                return Ok((garbage, first_left));
+            }
+            changes.clear();
+        }
     }
 
-    fn apply(&mut self, effect: &Effect, work: &mut Work, garbage: &mut Garbage) -> Result<(), Malformed> {
-        validate(effect)?;
-        for (change, encoded) in decode::<Change>(effect) {
-            // An entry is applied whole. Its leader has bounded it.
-            _ = work.pay(work::change(&self.keyspace.table, &change));
-            let record = || if encoded.len() == effect.len() { effect.clone() } else { encoded.into() };
-            garbage.keep_if_large(apply(&mut self.keyspace.table, &change, record));
+    /// Stops before the first entry for which no `work` is left, and returns its index.
+    fn apply(&mut self, changes: &[Decoded], work: &mut Work, garbage: &mut Garbage) -> Option<u64> {
+        let table = &mut self.keyspace.table;
+        for batch in changes.chunks(PREFETCH_KEYS) {
+            prefetch_keys(table, batch.iter().map(|it| it.key));
+            for &Decoded { ref change, key, encoded, begins } in batch {
+                // An entry is applied whole. Its leader has bounded it.
+                if let Some((index, _)) = begins.filter(|_| work.is_spent()) {
+                    return Some(index);
+                }
+                _ = work.pay(work::change(table, change));
+                let record = || match begins {
+                    Some((_, effect)) if effect.len() == encoded.len() => effect.clone(),
+                    _ => encoded.into(),
+                };
+                garbage.keep_if_large(apply(table, change, key, record));
+                self.watches.notice(encoded);
+            }
         }
-        self.watches.notice(effect);
-        Ok(())
+        None
     }
 
     /// Says that `key` will soon be used. Do so for several keys, and then [`Self::prefetch`] each a step at a time.
@@ -185,8 +218,9 @@ impl Store {
     /// Adds one chunk of a snapshot, in any order, to a store that began empty and has done nothing else.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         validate(chunk)?;
+        let table = &mut self.keyspace.table;
         for (change, encoded) in decode::<Change>(chunk) {
-            apply(&mut self.keyspace.table, &change, || encoded.into());
+            apply(table, &change, table.key(change.key), || encoded.into());
         }
         Ok(())
     }

@@ -308,7 +308,8 @@ impl<'a> Transaction<'a> {
         let start = effect.len();
         encode(&change, effect);
         let encoded = || self.last_string.insert(Arc::from(&effect[start..])).clone();
-        let undo = apply(&mut self.keyspace.table, &change, encoded);
+        let key = self.keyspace.table.key(change.key);
+        let undo = apply(&mut self.keyspace.table, &change, key, encoded);
         if !matches!(self.context.growth, Growth::UpTo(_)) {
             self.has_stored_value |= stores_value(&change);
             self.growth += undo.growth(&self.keyspace.table);
