@@ -52,88 +52,13 @@ impl Entry {
             Payload::Settle { .. } | Payload::Roster(_) => Self::OVERHEAD,
         }
     }
-}
 
-/// Consecutive entries, encoded once: these bytes are the log in memory, the body of an append, and the stored record.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Entries {
-    pub(crate) len: usize,
-    pub(crate) size: u64,
-    #[serde(with = "serde_bytes")]
-    pub(crate) bytes: Vec<u8>,
-}
-
-/// One of [`Entries`].
-#[derive(Clone, Copy, Debug)]
-pub struct Encoded<'a> {
-    /// See [`Entry::term`].
-    pub term: Term,
-    /// Its data, if it is a write of the host's.
-    pub data: Option<&'a [u8]>,
-    pub(crate) bytes: &'a [u8],
-}
-
-impl Encoded<'_> {
-    /// The entry, in memory of its own.
-    pub fn decode(self) -> Entry {
-        postcard::from_bytes(self.bytes).expect("it was decoded before")
-    }
-}
-
-fn varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        value |= u64::from(byte & 127) << shift;
-        if byte < 128 {
-            return Some(value);
+    /// Asks for the count that a clone or a drop of the entry will change, which lies just before the data. It is
+    /// seldom in this core's cache, and the waits for a run of entries overlap only if they are asked for first.
+    pub(crate) fn prefetch(&self) {
+        if let Payload::Data(data) = &self.payload {
+            branches::prefetch_write_data::<u8, 0>(data.as_ptr().wrapping_sub(2 * size_of::<usize>()));
         }
-    }
-    None
-}
-
-impl Entries {
-    /// How many there are.
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    /// Whether there are none.
-    pub fn is_empty(&self) -> bool {
-        self.len == 0
-    }
-
-    /// The sum of their [sizes](Entry::size).
-    pub fn size(&self) -> u64 {
-        self.size
-    }
-
-    /// Drops them all.
-    pub fn clear(&mut self) {
-        *self = Self::default();
-    }
-
-    /// Each of them, up to the first that is malformed.
-    pub fn iter(&self) -> impl Iterator<Item = Encoded<'_>> {
-        let mut rest = &self.bytes[..];
-        std::iter::from_fn(move || {
-            let start = rest;
-            let (term, mut data) = (Term(varint(&mut rest)?), None);
-            if varint(&mut rest)? == 0 {
-                let len = varint(&mut rest)? as usize;
-                data = Some(rest.split_off(..len)?);
-            } else {
-                rest = postcard::take_from_bytes::<Entry>(start).ok()?.1;
-            }
-            Some(Encoded { term, data, bytes: &start[..start.len() - rest.len()] })
-        })
-    }
-}
-
-impl From<Vec<Entry>> for Entries {
-    fn from(entries: Vec<Entry>) -> Self {
-        let bytes = entries.iter().flat_map(|entry| postcard::to_stdvec(entry).expect("it is memory")).collect();
-        Self { len: entries.len(), size: entries.iter().map(Entry::size).sum(), bytes }
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::local::Local;
 use crate::log::Log;
 use crate::{
-    Answer, Append, Body, Entries, Header, History, Index, Ledger, Message, NodeId, Outcome, Position, Stamp, Time,
+    Answer, Append, Body, Entry, Header, History, Index, Ledger, Message, NodeId, Outcome, Position, Stamp, Time,
 };
 
 /// All of this is about the leader of the current term, and is forgotten with that term.
@@ -100,9 +100,9 @@ impl Follower {
 }
 
 /// Puts `entries` after `previous`, dropping a tail only where it contradicts them. Returns the index of their last.
-fn extend(local: &mut Local, previous: Index, entries: Entries) -> Index {
+fn extend(local: &mut Local, previous: Index, entries: Vec<Entry>) -> Index {
     let mut index = previous;
-    for entry in entries.iter() {
+    for entry in entries {
         index = index + 1;
         if index <= local.log.commit() || local.log.holds(Position { term: entry.term, index }) {
             continue;
@@ -110,7 +110,7 @@ fn extend(local: &mut Local, previous: Index, entries: Entries) -> Index {
         if index <= local.log.last().index {
             local.truncate(index.previous());
         }
-        local.log.append_encoded(entry);
+        local.log.append(entry);
     }
     index
 }

@@ -146,10 +146,6 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn commit_data(&mut self, term: Term) {
-        self.last = Position { term, index: self.last.index + 1 };
-    }
-
     /// Takes in the next committed entry.
     pub(crate) fn commit(&mut self, entry: &Entry) {
         self.last = Position { term: entry.term, index: self.last.index + 1 };

@@ -87,7 +87,7 @@ mod storage;
 mod vetting;
 
 pub use config::{Config, Window};
-pub use entry::{Data, Encoded, Ending, Entries, Entry, Payload};
+pub use entry::{Data, Ending, Entry, Payload};
 pub use ids::{History, Incarnation, Index, NodeId, Position, Term, Time};
 pub use leader::{Barrier, Change, ChangeError, FollowerState, Passage, Refusal, Tail};
 pub use ledger::{Cut, Epoch, Fate, Ledger, Receipt, SyncError};

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Encoded, Entries, Entry, History, Index, Ledger, Payload, Position, Roster, Stored, Term};
+use crate::{Data, Entry, History, Index, Ledger, Payload, Position, Roster, Stored, Term};
 
 /// One call forgets at most twice the entries that it applies, and this many more. So a backlog shrinks, but no call
 /// takes long.
@@ -31,10 +31,6 @@ pub(crate) struct Log {
     /// The entry just before the first in memory. Always applied.
     base: Position,
     items: VecDeque<Item>,
-    /// The items' encodings, from the offset `start` on. Those before `base_end` are forgotten.
-    encoded: Vec<u8>,
-    start: usize,
-    base_end: usize,
     /// The running total of sizes at `base`.
     base_bytes: u64,
     /// The state at the commit index.
@@ -46,12 +42,7 @@ pub(crate) struct Log {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Item {
-    term: Term,
-    /// The entry, unless it is data.
-    other: Option<Box<Entry>>,
-    /// The offset at which its encoding ends, and how much of that is data.
-    end: usize,
-    data_len: usize,
+    entry: Entry,
     /// The running total of sizes, this entry's included.
     bytes: u64,
 }
@@ -60,17 +51,7 @@ impl Log {
     /// A log with nothing after `ledger`, whose data the host already has.
     pub(crate) fn after(ledger: Ledger) -> Self {
         let (base, roster) = (ledger.last(), ledger.roster().clone());
-        Self {
-            base,
-            items: VecDeque::new(),
-            encoded: Vec::new(),
-            start: 0,
-            base_end: 0,
-            base_bytes: 0,
-            ledger,
-            roster,
-            applied: base.index,
-        }
+        Self { base, items: VecDeque::new(), base_bytes: 0, ledger, roster, applied: base.index }
     }
 
     pub(crate) fn restore(stored: Stored) -> Self {
@@ -106,7 +87,7 @@ impl Log {
 
     pub(crate) fn last(&self) -> Position {
         let index = self.base.index + self.items.len() as u64;
-        self.items.back().map_or(self.base, |item| Position { term: item.term, index })
+        self.items.back().map_or(self.base, |item| Position { term: item.entry.term, index })
     }
 
     pub(crate) fn history(&self) -> Option<History> {
@@ -118,7 +99,7 @@ impl Log {
         if index == self.base.index {
             return Some(self.base);
         }
-        self.item(index).map(|item| Position { term: item.term, index })
+        self.item(index).map(|item| Position { term: item.entry.term, index })
     }
 
     pub(crate) fn holds(&self, position: Position) -> bool {
@@ -128,7 +109,7 @@ impl Log {
     /// The last entry at which this log could agree with another that holds `theirs`, looking no further than that.
     /// If that lies before the base, only its index is known.
     pub(crate) fn meeting_point(&self, theirs: Position) -> Position {
-        let not_later = self.items.partition_point(|item| item.term <= theirs.term);
+        let not_later = self.items.partition_point(|item| item.entry.term <= theirs.term);
         let index = (self.base.index + not_later as u64).min(theirs.index);
         match self.position(index) {
             Some(position) if position.term <= theirs.term => position,
@@ -142,71 +123,48 @@ impl Log {
     }
 
     /// The entries after `after` and up to `through`: as many as fit in `max_bytes`, but at least one.
-    pub(crate) fn batch(&self, after: Index, through: Index, max_bytes: u64) -> Entries {
+    pub(crate) fn batch(&self, after: Index, through: Index, max_bytes: u64) -> Vec<Entry> {
         let (start, end) = (self.count_to(after), self.count_to(through.max(after)));
         let limit = self.total_at(after).saturating_add(max_bytes);
         let fitting = match self.item(through) {
             Some(item) if item.bytes > limit => self.items.partition_point(|item| item.bytes <= limit),
             _ => end,
         };
-        let end = fitting.max(start + 1).min(end).max(start);
-        let bytes = self.encoded[self.offset(start)..self.offset(end)].to_vec();
-        Entries { len: end - start, size: self.bytes(after, after + (end - start) as u64), bytes }
-    }
-
-    /// Where the encodings of the first `count` items end.
-    fn offset(&self, count: usize) -> usize {
-        count.checked_sub(1).map_or(self.base_end, |last| self.items[last].end) - self.start
+        let items = self.items.range(start..fitting.max(start + 1).min(end));
+        items.clone().for_each(|item| item.entry.prefetch());
+        items.map(|item| item.entry.clone()).collect()
     }
 
     pub(crate) fn append(&mut self, entry: Entry) {
-        postcard::to_io(&entry, &mut self.encoded).expect("it is memory");
-        match &entry.payload {
-            Payload::Data(data) => self.push(entry.term, data.len(), None),
-            _ => self.push(entry.term, 0, Some(Box::new(entry))),
-        }
-    }
-
-    pub(crate) fn append_encoded(&mut self, entry: Encoded) {
-        let Some(data) = entry.data else { return self.append(entry.decode()) };
-        self.encoded.extend_from_slice(entry.bytes);
-        self.push(entry.term, data.len(), None);
-    }
-
-    fn push(&mut self, term: Term, data_len: usize, other: Option<Box<Entry>>) {
-        if let Some(Entry { payload: Payload::Roster(roster), .. }) = other.as_deref() {
+        if let Payload::Roster(roster) = &entry.payload {
             self.roster.clone_from(roster);
         }
-        let bytes = self.items.back().map_or(self.base_bytes, |item| item.bytes) + Entry::OVERHEAD + data_len as u64;
-        self.items.push_back(Item { term, other, end: self.start + self.encoded.len(), data_len, bytes });
+        let bytes = self.items.back().map_or(self.base_bytes, |item| item.bytes) + entry.size();
+        self.items.push_back(Item { entry, bytes });
     }
 
     /// Drops every entry after `last`, and with them any roster that they held.
     pub(crate) fn truncate(&mut self, last: Index) {
         assert!(last >= self.commit(), "a committed entry is being replaced");
         self.items.truncate(self.count_to(last));
-        self.encoded.truncate(self.offset(self.items.len()));
-        let latest = self.items.range(self.count_to(self.commit())..).rev().find_map(|item| {
-            match &item.other.as_ref()?.payload {
+        let latest =
+            self.items.range(self.count_to(self.commit())..).rev().find_map(|item| match &item.entry.payload {
                 Payload::Roster(roster) => Some(&**roster),
                 _ => None,
-            }
-        });
+            });
         self.roster = latest.unwrap_or(self.ledger.roster()).clone();
     }
 
     pub(crate) fn commit_to(&mut self, index: Index) {
         let (start, end) = (self.count_to(self.commit()), self.count_to(index));
-        self.items.range(start..end.max(start)).for_each(|item| match &item.other {
-            Some(entry) => self.ledger.commit(entry),
-            None => self.ledger.commit_data(item.term),
-        });
+        self.items.range(start..end.max(start)).for_each(|item| self.ledger.commit(&item.entry));
     }
 
-    pub(crate) fn unapplied(&self) -> impl Iterator<Item = (Index, &[u8])> + Clone {
+    pub(crate) fn unapplied(&self) -> impl Iterator<Item = (Index, &Data)> + Clone {
         let items = self.items.range(self.count_to(self.applied)..self.count_to(self.commit()));
-        items.zip(1..).filter(|(item, _)| item.other.is_none()).map(|(item, count)| {
-            (self.applied + count, &self.encoded[item.end - item.data_len - self.start..item.end - self.start])
+        items.zip(1..).filter_map(|(item, count)| match &item.entry.payload {
+            Payload::Data(data) => Some((self.applied + count, data)),
+            _ => None,
         })
     }
 
@@ -228,13 +186,10 @@ impl Log {
 
     fn forget(&mut self, through: Index) {
         let forgotten = self.count_to(through.min(self.applied));
+        self.items.range(..forgotten).for_each(|item| item.entry.prefetch());
         for item in self.items.drain(..forgotten) {
-            self.base = Position { term: item.term, index: self.base.index + 1 };
-            (self.base_bytes, self.base_end) = (item.bytes, item.end);
-        }
-        if 3 * (self.base_end - self.start) > 2 * self.encoded.len() {
-            self.encoded.drain(..self.base_end - self.start);
-            self.start = self.base_end;
+            self.base = Position { term: item.entry.term, index: self.base.index + 1 };
+            self.base_bytes = item.bytes;
         }
         trim(&mut self.items);
     }

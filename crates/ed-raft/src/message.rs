@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entries, History, Incarnation, Index, Ledger, NodeId, Position, Standing, Term, Time};
+use crate::{Entry, History, Incarnation, Index, Ledger, NodeId, Position, Standing, Term, Time};
 
 /// One message from a replica to another of its group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -152,7 +152,7 @@ pub struct Append {
     /// The entry that comes before `entries`. The follower must hold it.
     pub previous: Position,
     /// The entries. An append without any is a heartbeat, and is answered without waiting for the disk.
-    pub entries: Entries,
+    pub entries: Vec<Entry>,
     /// The leader's commit index.
     pub commit: Index,
     /// Entries after this are still needed by someone, so whoever leads next should have them in memory.

@@ -122,7 +122,7 @@ impl Replica {
     }
 
     /// The committed writes that the host has yet to apply, in order. Once it has, it calls [`applied`](Self::applied).
-    pub fn unapplied(&self) -> impl Iterator<Item = (Index, &[u8])> + Clone {
+    pub fn unapplied(&self) -> impl Iterator<Item = (Index, &Data)> + Clone {
         self.local.log.unapplied()
     }
 
@@ -337,7 +337,7 @@ impl Replica {
     /// The entries that it does not know to be committed.
     pub fn uncommitted(&self) -> Vec<crate::Entry> {
         let log = &self.local.log;
-        log.batch(log.commit(), log.last().index, u64::MAX).iter().map(crate::Encoded::decode).collect()
+        log.batch(log.commit(), log.last().index, u64::MAX)
     }
 
     /// A follower that can only catch up from a snapshot, and is not being sent one.

@@ -70,7 +70,7 @@ pub struct Write {
     /// The entries that stay. Any stored beyond this index are dropped.
     pub after: Index,
     /// The entries that follow them.
-    pub entries: crate::Entries,
+    pub entries: Vec<Entry>,
     /// An index that is known to be committed.
     pub commit: Index,
 }
@@ -113,7 +113,7 @@ impl Stored {
         }
         self.hard = write.hard.or(self.hard);
         self.entries.truncate(write.after.since(base) as usize);
-        self.entries.extend(write.entries.iter().map(crate::Encoded::decode));
+        self.entries.extend(write.entries);
         self.commit = self.commit.max(write.commit);
         Ok(())
     }

@@ -24,8 +24,8 @@ impl Append {
         let mut term = self.previous.term;
         let is_in_order = self.entries.iter().all(|entry| {
             let earlier = std::mem::replace(&mut term, entry.term);
-            match entry.data.is_none().then(|| entry.decode().payload) {
-                Some(Payload::Settle { .. }) => entry.term > earlier,
+            match entry.payload {
+                Payload::Settle { .. } => entry.term > earlier,
                 _ => entry.term == earlier && entry.term > Term(0),
             }
         });

@@ -18,7 +18,7 @@ use crate::table::{Key, Table};
 pub const PREFETCH_KEYS: usize = 32;
 const LINE_BYTES: usize = 64;
 /// How much of a record to ask for, in order to replace it: enough for a usual key.
-pub(crate) const HEAD: usize = WHOLE;
+pub(crate) const HEAD: usize = 32;
 /// The same, to read it. The processor follows a longer one by itself.
 pub(crate) const WHOLE: usize = 256;
 

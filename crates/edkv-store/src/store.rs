@@ -9,7 +9,7 @@ use crate::commands::Spec;
 use crate::effect::{Change, Effect, Malformed, decode, decode_checked, validate};
 use crate::garbage::Garbage;
 use crate::keyspace::{Keyspace, apply};
-use crate::prefetch::{PREFETCH_KEYS, Prefetch, WHOLE, prefetch_keys};
+use crate::prefetch::{HEAD, PREFETCH_KEYS, Prefetch, WHOLE, fetch_shared, prefetch_keys};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 use crate::table::{Hasher, Key};
@@ -32,7 +32,7 @@ struct Decoded<'a> {
     key: Key<'a>,
     encoded: &'a [u8],
     /// The entry whose first change this is, with its index.
-    begins: Option<u64>,
+    begins: Option<(u64, &'a Effect)>,
 }
 
 /// Why a committed entry could not be applied. It changed nothing.
@@ -111,7 +111,7 @@ impl Store {
 
     /// Takes the next committed effect. One that this store holds speculatively becomes permanent, and any other
     /// is applied. Indexes may have gaps, for the log's other kinds of entry.
-    pub fn commit(&mut self, index: u64, effect: &[u8]) -> Result<Garbage, CommitError> {
+    pub fn commit(&mut self, index: u64, effect: &Effect) -> Result<Garbage, CommitError> {
         Ok(self.commit_all([(index, effect)].into_iter(), &mut { Work::UNLIMITED })?.0)
     }
 
@@ -119,7 +119,7 @@ impl Store {
     /// returns the index of the first that is left. Making speculation permanent is free.
     pub fn commit_all<'a>(
         &mut self,
-        mut effects: impl Iterator<Item = (u64, &'a [u8])> + Clone,
+        mut effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
         work: &mut Work,
     ) -> Result<(Garbage, Option<u64>), CommitError> {
         let mut garbage = Garbage::default();
@@ -134,10 +134,11 @@ impl Store {
         // Bounded by the work that a leader allows one command.
         let mut changes = SmallVec::<[_; PREFETCH_KEYS]>::new();
         loop {
+            effects.clone().take(PREFETCH_KEYS).for_each(|(_, effect)| fetch_shared(effect, HEAD));
             while changes.len() < PREFETCH_KEYS
                 && let Some((index, effect)) = effects.next()
             {
-                let mut begins = Some(index);
+                let mut begins = Some((index, effect));
                 decode_checked(effect, |change, encoded| {
                     let key = self.keyspace.table.key(change.key);
                     changes.push(Decoded { change, key, encoded, begins: begins.take() });
@@ -158,11 +159,15 @@ impl Store {
             prefetch_keys(table, batch.iter().map(|it| it.key));
             for &Decoded { ref change, key, encoded, begins } in batch {
                 // An entry is applied whole. Its leader has bounded it.
-                if let Some(index) = begins.filter(|_| work.is_spent()) {
+                if let Some((index, _)) = begins.filter(|_| work.is_spent()) {
                     return Some(index);
                 }
                 _ = work.pay(work::change(table, change));
-                garbage.keep_if_large(apply(table, change, key, || encoded.into()));
+                let record = || match begins {
+                    Some((_, effect)) if effect.len() == encoded.len() => effect.clone(),
+                    _ => encoded.into(),
+                };
+                garbage.keep_if_large(apply(table, change, key, record));
                 self.watches.notice(encoded);
             }
         }

@@ -141,7 +141,7 @@ impl Leader {
         for &id in self.followers.keys() {
             // The previous leader may be waiting to stop until it hears that this epoch began.
             if let Some(stamp) = self.confirmed.filter(|_| self.round_wanted) {
-                local.send(id, Body::Append(Append { stamp, previous, entries: Default::default(), commit, floor }));
+                local.send(id, Body::Append(Append { stamp, previous, entries: Vec::new(), commit, floor }));
             }
             local.send(id, Body::Release { release: Release(previous), successor: None });
         }

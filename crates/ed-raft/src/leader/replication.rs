@@ -4,7 +4,7 @@ use super::Leader;
 use super::progress::{FollowerState, Progress, Transfer};
 use crate::local::Local;
 use crate::log::trim;
-use crate::{Answer, Append, Body, Entries, Header, Index, Message, NodeId, Offer, Outcome, Stamp, Time};
+use crate::{Answer, Append, Body, Entry, Header, Index, Message, NodeId, Offer, Outcome, Stamp, Time};
 
 impl Leader {
     /// Sends a round: new entries to each follower that can take them, and heartbeats if they are due or wanted.
@@ -21,7 +21,7 @@ impl Leader {
         let (floor, before) = (self.floor(local), out.len());
 
         for (&id, progress) in &mut self.followers {
-            let mut send = |after: Index, entries: Entries| {
+            let mut send = |after: Index, entries: Vec<Entry>| {
                 let previous = local.log.position(after).unwrap_or(local.log.base());
                 let append = Append { stamp, previous, entries, commit: local.log.commit(), floor };
                 out.push(local.message(id, Body::Append(append)));
@@ -29,7 +29,7 @@ impl Leader {
             let sent_entries = stream(local, id, progress, &mut send);
             // Entries are answered only once they are flushed, and the lease must not depend on anybody's disk.
             if is_heartbeat || (wanted && !sent_entries) {
-                send(progress.sent, Entries::default());
+                send(progress.sent, Vec::new());
             }
             // Voters give a new leader little time, and its first append may wait behind other groups' entries.
             if self.round == 0 || (is_heartbeat && progress.followed.round < self.heartbeat_round) {
@@ -170,7 +170,7 @@ impl Leader {
 }
 
 /// Sends one follower as many entries as it has credit for. Returns whether there were any.
-fn stream(local: &Local, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Entries)) -> bool {
+fn stream(local: &Local, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Vec<Entry>)) -> bool {
     // A learner cannot campaign, so it must never hold the best log: an election that needs every vote would be stuck.
     let end = if local.log.roster().is_voter(id) { local.log.last().index } else { local.log.commit() };
     let start = progress.sent;

@@ -68,14 +68,14 @@ impl Checkpoint {
             std::thread::yield_now();
         }
         let Stored { hard, ledger, entries, commit } = std::mem::take(&mut self.image);
-        put(Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries: Default::default(), commit }))?;
+        put(Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries: Vec::new(), commit }))?;
         // The uncommitted tail goes an entry at a time, because a full window need not fit in one record.
         for (before, entry) in (0..).zip(entries) {
             put(Record::Write(Write {
                 hard: None,
                 snapshot: None,
                 after: commit + before,
-                entries: vec![entry].into(),
+                entries: vec![entry],
                 commit,
             }))?;
         }

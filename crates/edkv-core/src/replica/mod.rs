@@ -27,7 +27,7 @@ mod wall_clock;
 use std::mem::take;
 use std::task::Waker;
 
-use ed_raft::{Body, Boot, Encoded, History, Message, NodeId, Refusal, Replica, Term, Time, WriteId};
+use ed_raft::{Body, Boot, Entry, History, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
 use edkv_store::{Store, Work, validate};
 use serde::{Deserialize, Serialize};
 
@@ -363,6 +363,6 @@ impl Shard {
 /// committed, the node could neither go on nor start again.
 fn can_apply(message: &Message) -> bool {
     let Body::Append(append) = &message.body else { return true };
-    let is_malformed = |entry: Encoded| entry.data.is_some_and(|effect| validate(effect).is_err());
+    let is_malformed = |entry: &Entry| matches!(&entry.payload, Payload::Data(effect) if validate(effect).is_err());
     !append.entries.iter().any(is_malformed)
 }

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use ed_raft::{Boot, Config, Gap, History, NodeId, Replica, Stored, Write, WriteId};
+use ed_raft::{Boot, Config, Entry, Gap, History, NodeId, Replica, Stored, Write, WriteId};
 use edkv_log::{Batch, Log, Recovered};
 use edkv_store::{Malformed, Store, Work};
 use serde::{Deserialize, Serialize};
@@ -58,8 +58,7 @@ pub fn create_replicas(
     let mut batch = Batch::new();
     for FirstReplica { shard, voters, chunks } in replicas {
         let Stored { hard, ledger, entries, commit } = Stored::initial(history, voters);
-        let install =
-            Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries: entries.into(), commit });
+        let install = Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries, commit });
         let keys = chunks.into_iter().map(|chunk| Record::Keys(chunk.into()));
         for record in [Record::Begin].into_iter().chain(keys).chain([install]) {
             if batch.len() >= CREATE_BATCH_BYTES {
@@ -175,7 +174,7 @@ impl Replay {
                 Unfinished::Deferred(_) => {}
             },
             Record::Write(write) => {
-                self.recent_bytes += write.entries.size();
+                self.recent_bytes += write.entries.iter().map(Entry::size).sum::<u64>();
                 self.stored.apply(write)?;
                 if self.recent_bytes > self.kept_bytes / 4 {
                     let (base, entries) = self.stored.take_committed(self.kept_bytes);
