@@ -21,6 +21,15 @@ Billing is 3,000 trips behind when the leader crashes with two more, on three no
 
 The times are of three runs on a crowded machine, with the client beside the leader. A fourth, on a busier one, gave 11.8 and 0.18 ms. The counts were the same in each.
 
+Under load, `edkv torture billing` has both kinds of charge wait up to 3 s between the get and its confirmation, while leaders are killed. These runs, the last with five replicas, reached
+100,000 to 150,000 puts a second on a crowded machine. We stopped two more for lack of time, before their verdicts.
+
+| Charges by a scope | Answered `LOST` | Attempts by `durably` | Repeated | Failed as lost |
+|---|---|---|---|---|
+| 213,390 | 8,062 (3.8%) | 53,741 | 11 (0.02%) | 0 |
+| 46,555 | 4,485 (9.6%) | 11,783 | 41 (0.3%) | 0 |
+| 116,303 | 4,229 (3.6%) | 29,299 | 44 (0.2%) | 0 |
+
 Three more ways were not built.
 
 - **The old loop inside the client, with fates only after a `LOST`.** It hides the error, but keeps all 3,002 answers, and each charge waits for a majority.
@@ -43,4 +52,4 @@ is documented as saying nothing of other writes.
 ## How it is checked
 
 Eight scenarios hold both clients to it, and each client reads a fare on a real leader that then crashes. In torture, billing now makes a quarter as many charges again with
-`durably`, in every scenario, and the checker refutes any whose trip is later missing.
+`durably`, in every scenario, and the checker refutes any whose trip is later missing. With a `durably` that ignored its verdicts, the short form of `billing` failed in three runs of three.

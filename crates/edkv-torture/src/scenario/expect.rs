@@ -98,7 +98,17 @@ pub(super) fn a_charge_is_stopped(report: &Report) -> Line {
 
 pub(super) fn durable_reads_meet_no_loss(report: &Report) -> Line {
     let is_lost = |op: &Op| matches!(op.outcome, Outcome::Lost(_));
-    none_of(report, "A durable read never fails as lost", |op| matches!(op.call, Call::Durably(_)), is_lost)
+    let is_read = |op: &Op| matches!(op.call, Call::Durably(_));
+    let is_sync = |op: &Op| matches!((op.caller, op.call), (Caller::Billing(_), Call::Sync(_)));
+    let [reads, lost, repeated, syncs, lost_syncs] = [
+        report.count(is_read),
+        report.count(|op| is_read(op) && is_lost(op)),
+        report.count(|op| is_read(op) && op.outcome == Outcome::Unknown),
+        report.count(is_sync),
+        report.count(|op| is_sync(op) && is_lost(op)),
+    ];
+    let detail = format!("{lost} of {reads} did, and {repeated} were repeated; {lost_syncs} of {syncs} syncs did");
+    Line::new("A durable read never fails as lost", reads > 0 && lost == 0, detail)
 }
 
 fn charges_stopped(ops: &[Op]) -> usize {
