@@ -94,6 +94,7 @@ Each page begins where the one before fell short.
 - [One identity for a cluster](one-identity-for-a-cluster.md): only `edkv init` makes one, and an empty disk is always a loss. It supersedes what earlier pages say of founding and the roll call.
 - [When an empty node may join](when-an-empty-node-may-join.md): not while one of its shards could not rebuild it, since its volume may only be unmounted.
 - [When a replica may be deleted](when-a-replica-may-be-deleted.md): only on its own shard's word.
+- [Repairing without an operator](repairing-without-an-operator.md): heartbeats in the gossip, and a drain that holds back in an outage. Its 1 ms at full load is **not shown**.
 - [Refounding a shard](refounding-a-shard.md): a restore and a forced recovery both begin a new history, on one replica. Its ranking by a clock, and the restore in place, are superseded by the next page.
 - [Fencing a recovery](fencing-a-recovery.md): a majority promises first, no clock ranks histories, and a failed command says what is pending.
 
