@@ -793,3 +793,9 @@ Found by the case that had reported the disk of an earlier cluster. Held by `a_d
 
 `a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each` once ended with a counter of 99, on a machine with eight runnable threads for each core. No leader changed after the start.
 The test discards the replies, so it does not show whether that `EXEC` was refused, as a full window or a lapsed lease would allow, or was acknowledged and not applied.
+
+## Repair: the moves paused when the registry moved
+
+When repair gave the registry's lead to a node that had not held it, no move began for up to 10 s, while that node began to listen for silence. Now every node keeps watch.
+
+Found by timing a repair among twelve nodes. Held by the cluster simulator's rule `repair`, which seed 49 broke.

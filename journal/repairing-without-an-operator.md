@@ -31,7 +31,7 @@ serve, four times as often and in one byte a shard. The two overlap, and have no
 | A node that keeps failing | It waits for work, twice as long after each repair. The count is in the placement | `reinstate-at-once`, 53 |
 | Repair fills a node, and so stops its other shards' puts | All that is placed on a node must fit in four fifths of its capacity | `repair-without-room`, 5 |
 
-Repaired nodes go on counting as silent until an operator removes them. So a fault that kills each node to which a shard is moved can take a third of a zone, and then stops.
+Repaired nodes go on counting as silent until an operator removes them. So a fault that kills each node to which a shard is moved takes just over a third of a zone, and then stops.
 Room is judged by capacity and not by free space, since a report of free space is out of date as soon as a move begins.
 
 ## Measured
