@@ -6,11 +6,15 @@
 //! handed out next can be prefetched together.
 //!
 //! Each thread has a short stack for each size. All threads share a long one, because a leader allocates a record on a
-//! client thread and frees it on a replication worker. No thread waits for the shared stack: mimalloc serves instead.
+//! client thread and frees it on a replication worker. No allocation waits for a stack: mimalloc serves instead.
+//!
+//! One cached block keeps a whole page of mimalloc's from the system. So even a thread's own stacks are behind a lock, and
+//! [`release`] can empty those of a thread that is idle or has ended.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::ptr;
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
 
 use super::block_bytes;
 
@@ -27,12 +31,20 @@ const PREFETCH_AHEAD: usize = 2;
 const LINE_BYTES: usize = 64;
 /// The processor follows a longer block by itself.
 const PREFETCH_BYTES: usize = 320;
+/// Later threads use the stacks of earlier ones.
+const MAX_THREADS: usize = 128;
 
 static SHARED: [Mutex<Stack<SHARED_BLOCKS>>; SIZES] = [const { Mutex::new(Stack::EMPTY) }; SIZES];
+static LOCAL: [Mutex<[LocalStack; SIZES]>; MAX_THREADS] = [const { Mutex::new([Stack::EMPTY; SIZES]) }; MAX_THREADS];
+/// How many threads have used the cache.
+static THREADS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
-    static LOCAL: RefCell<[Stack<{ 2 * BATCH }>; SIZES]> = const { RefCell::new([Stack::EMPTY; SIZES]) };
+    /// This thread's place in [`LOCAL`].
+    static THREAD: Cell<Option<usize>> = const { Cell::new(None) };
 }
+
+type LocalStack = Stack<{ 2 * BATCH }>;
 
 /// The addresses of free blocks of one size, which the stack owns.
 struct Stack<const CAPACITY: usize> {
@@ -62,35 +74,33 @@ impl<const CAPACITY: usize> Stack<CAPACITY> {
     }
 }
 
-impl<const CAPACITY: usize> Drop for Stack<CAPACITY> {
-    fn drop(&mut self) {
-        self.free(self.len);
-    }
-}
-
 /// Numbers the results of [`block_bytes`] from 0.
 const fn size_class(size: usize) -> usize {
     let shift = ((size - 1) | 32).ilog2() - 2;
     4 * (shift as usize - 3) + ((size - 1) >> shift)
 }
 
+#[inline]
+fn local_stacks() -> Option<MutexGuard<'static, [LocalStack; SIZES]>> {
+    let thread = THREAD.get().unwrap_or_else(|| THREADS.fetch_add(1, Relaxed) % MAX_THREADS);
+    THREAD.set(Some(thread));
+    LOCAL[thread].try_lock().ok()
+}
+
 /// A free block of `block_bytes(size)`, if there is one. `size` is at most [`MAX_BLOCK_BYTES`].
 #[inline]
 pub(super) fn take(size: usize) -> Option<*mut u8> {
-    let take = |stacks: &RefCell<[Stack<_>; SIZES]>| {
-        let local = &mut stacks.borrow_mut()[size_class(size)];
-        if local.len == 0 {
-            refill(local, size)?;
-        }
-        // Most of a block was not in the processor's cache when it was freed.
-        local.len.checked_sub(1 + PREFETCH_AHEAD).inspect(|&ahead| prefetch(local.blocks[ahead], size));
-        Some(local.pop(1)?[0])
-    };
-    LOCAL.try_with(take).ok()?.map(ptr::with_exposed_provenance_mut)
+    let local = &mut local_stacks()?[size_class(size)];
+    if local.len == 0 {
+        refill(local, size)?;
+    }
+    // Most of a block was not in the processor's cache when it was freed.
+    local.len.checked_sub(1 + PREFETCH_AHEAD).inspect(|&ahead| prefetch(local.blocks[ahead], size));
+    Some(ptr::with_exposed_provenance_mut(local.pop(1)?[0]))
 }
 
 #[inline(never)]
-fn refill(local: &mut Stack<{ 2 * BATCH }>, size: usize) -> Option<()> {
+fn refill(local: &mut LocalStack, size: usize) -> Option<()> {
     local.push(SHARED[size_class(size)].try_lock().ok()?.pop(BATCH)?);
     local.blocks[..BATCH].iter().rev().for_each(|&block| prefetch(block, size));
     Some(())
@@ -102,7 +112,7 @@ fn prefetch(block: usize, size: usize) {
     lines.for_each(|line| branches::prefetch_write_data::<u8, 0>(ptr::without_provenance(line)));
 }
 
-/// Takes over a block. Returns false, and does not, if the thread is ending.
+/// Takes over a block. Returns false, and does not, if the thread's stacks are busy.
 ///
 /// # Safety
 ///
@@ -110,18 +120,17 @@ fn prefetch(block: usize, size: usize) {
 #[inline]
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
 pub(super) unsafe fn keep(block: *mut u8, size: usize) -> bool {
-    let keep = |stacks: &RefCell<[Stack<_>; SIZES]>| {
-        let local = &mut stacks.borrow_mut()[size_class(size)];
-        if local.len == 2 * BATCH {
-            spill(local, size);
-        }
-        local.push(&[block.expose_provenance()]);
-    };
-    LOCAL.try_with(keep).is_ok()
+    let Some(mut stacks) = local_stacks() else { return false };
+    let local = &mut stacks[size_class(size)];
+    if local.len == 2 * BATCH {
+        spill(local, size);
+    }
+    local.push(&[block.expose_provenance()]);
+    true
 }
 
 #[inline(never)]
-fn spill(local: &mut Stack<{ 2 * BATCH }>, size: usize) {
+fn spill(local: &mut LocalStack, size: usize) {
     let capacity = SHARED_BLOCKS.min(SHARED_BYTES / block_bytes(size));
     match SHARED[size_class(size)].try_lock().ok().filter(|shared| shared.len + BATCH <= capacity) {
         Some(mut shared) => shared.push(local.pop(BATCH).unwrap_or_default()),
@@ -129,10 +138,38 @@ fn spill(local: &mut Stack<{ 2 * BATCH }>, size: usize) {
     }
 }
 
-/// Gives the shared blocks back to mimalloc. Each of them may be all that keeps a page from the system.
+/// Gives every block back to mimalloc.
 pub(super) fn release() {
+    for mut stacks in LOCAL.iter().take(THREADS.load(Relaxed)).filter_map(|stacks| stacks.lock().ok()) {
+        stacks.iter_mut().for_each(|stack| stack.free(stack.len));
+    }
     for mut shared in SHARED.iter().filter_map(|shared| shared.lock().ok()) {
         let len = shared.len;
         shared.free(len);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_share_a_stack_only_if_they_share_a_block_size() {
+        for size in 1..MAX_BLOCK_BYTES {
+            let step = usize::from(block_bytes(size + 1) > block_bytes(size));
+            assert_eq!(size_class(size + 1), size_class(size) + step, "{size}");
+        }
+    }
+
+    #[test]
+    fn a_release_takes_the_blocks_of_another_thread() {
+        let cached = |thread: usize| LOCAL[thread].lock().unwrap()[SIZES - 1].len;
+        let free_some = || {
+            drop(std::hint::black_box(vec![vec![1u8; MAX_BLOCK_BYTES]; 8]));
+            THREAD.get().unwrap()
+        };
+        let thread = std::thread::spawn(free_some).join().unwrap();
+        release();
+        assert_eq!(cached(thread), 0);
     }
 }
