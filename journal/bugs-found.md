@@ -799,3 +799,10 @@ The test discards the replies, so it does not show whether that `EXEC` was refus
 When repair gave the registry's lead to a node that had not held it, no move began for up to 10 s, while that node began to listen for silence. Now every node keeps watch.
 
 Found by timing a repair among twelve nodes. Held by the cluster simulator's rule `repair`, which seed 49 broke.
+
+## Raft: two replicas of five on crawling links kept a shard from writing for over 20 leases
+
+A follower compared each pulse only with the message before, so a queue that grew slowly renewed its promise long after the leader had stepped down. Then the second sick replica won the election.
+Now delays are measured from the quickest message, and a follower that meets a late pulse probes before it campaigns. [One rarer case is left](simulating-half-broken-machines.md#two-crawling-links-of-five).
+
+Found by `edkv-sim node`, under `outage`. Held by `a_queue_of_pulses_that_grows_slowly_puts_off_no_election` and `a_follower_with_the_same_fault_leaves_the_election_though_it_was_never_asked`.

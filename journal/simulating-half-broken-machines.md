@@ -83,11 +83,26 @@ beside two followers whose probes passed in 10 ms. A test on real nodes even dem
 We chose to resign. A leader whose own link is far worse than its followers' has failed, and a failure may erase the tail. When all links are slow no probe shows a better
 replica, so the leader stays: 8,359 trials with every machine slow held no election. A planned stop still crawls to the end of its tail.
 
-### What still fails
+### Two crawling links of five
 
 Two of five machines on crawling links (27 KB/s, with three shards), so narrow that heartbeats starve too. The leader loses its lease before any probe is asked for, the other sick
 replica wins with its longer log, and then the first wins again. The shard took no write for 28 leases. That was one of 4,000 `node` seeds forced to be trials, so about one plain
-seed in 27,000; 15,000 such `raft` seeds were clean. It is not fixed, and `outage` makes no exception for it. Nothing that was promised about data is broken.
+seed in 27,000; 15,000 such `raft` seeds were clean. Nothing that was promised about data was broken.
+
+To see the case often, we forced 1,760 `node` seeds to be that trial: five replicas, with the leader's link and one other narrow.
+
+| | Outages over 15 leases | The longest |
+|---|---:|---:|
+| Before | 13 | 22.5 |
+| A deposed leader stands back once another has begun a term | 14 | 22.5 |
+| The delay of pulses adds up | 4 | 21.0 |
+| **And a follower that meets a late pulse probes before it campaigns** | 1 | 15.8 |
+
+The first idea came from the description above, and cured nothing, so it was never committed. In the traces two terms were enough. Each pulse was only a little later than the one before, so none
+counted as old, and they renewed the promises for three or four leases after the leader had stepped down. Then the other sick replica won, since nobody had asked it to probe.
+
+**What still fails** is the one seed. The sick leader also restarts, so no pulse is late. The other sick replica wins, takes four leases to settle, and then eight to resign. By the odds of
+that trial, this is about one plain seed in two million. `outage` makes no exception for it.
 
 ## The shortcuts
 

@@ -40,8 +40,8 @@ pub(crate) struct Local {
     released_end: Option<Release>,
     /// The latest term whose leader is known to have stepped down with no successor.
     pub(crate) abdicated: Option<Term>,
-    /// The term of the last append or pulse that it took, when the leader sent that, and when it arrived.
-    pub(crate) last_heard: (Term, Time, Time),
+    /// The term, the stamp and the arrival of the leader's message that [delays](Self::note_delay) are measured from.
+    quickest_message: (Term, Time, Time),
     /// See [`Replica::wills_used`](crate::Replica::wills_used).
     pub(crate) wills_used: u64,
     /// It promised the leader of this term not to vote or campaign until this time.
@@ -96,7 +96,7 @@ impl Local {
             received: 0,
             released_end: None,
             abdicated: None,
-            last_heard: Default::default(),
+            quickest_message: Default::default(),
             wills_used: 0,
             promise: (Term(0), Time::ZERO),
             followed: None,
@@ -192,11 +192,16 @@ impl Local {
         lease
     }
 
-    /// Whether a pulse took a whole lease longer to arrive than the last message did, so that its answer would win the
-    /// leader nothing. A backlog of such pulses, trickling through a narrow link, must not keep putting off an election.
-    pub(crate) fn is_stale(&self, now: Time, pulse: Stamp) -> bool {
-        let (term, sent, arrived) = self.last_heard;
-        term == self.term() && now - arrived > (pulse.sent - sent) + pulse.lease
+    /// Returns by how much a message of the leader's took longer to arrive than the quickest did, at least. A queue that
+    /// grows slowly thus adds up. An eighth of the time since is put down to the rates of the clocks.
+    pub(crate) fn note_delay(&mut self, now: Time, stamp: Stamp) -> Duration {
+        let (term, sent, arrived) = self.quickest_message;
+        let delay = ((now - arrived) * 7 / 8).saturating_sub(stamp.sent - sent);
+        if term != self.term() || delay.is_zero() {
+            self.quickest_message = (self.term(), stamp.sent, now);
+            return Duration::ZERO;
+        }
+        delay
     }
 
     /// Has `lease` stored: at once if it is longer than the last, and otherwise once it covers every earlier promise.

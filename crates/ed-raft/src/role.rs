@@ -79,11 +79,14 @@ impl Role {
             // A term has one leader, so these cannot be true.
             (Body::Append(_) | Body::Pulse(_), Self::Leader(_)) => {}
             (Body::Append(append), _) => {
-                local.last_heard = (header.term, append.stamp.sent, now);
+                local.note_delay(now, append.stamp);
                 self.follow(local, now, header).on_append(local, now, header.from, append)
             }
-            (Body::Pulse(stamp), _) if is_own_history && !local.is_stale(now, stamp) => {
-                local.last_heard = (header.term, stamp.sent, now);
+            (Body::Pulse(stamp), _) if is_own_history => {
+                // An answer would win the leader nothing, and a backlog of such pulses must not put off an election.
+                if local.note_delay(now, stamp) > stamp.lease {
+                    return local.yield_if_unfit(now);
+                }
                 self.follow(local, now, header);
                 let stamp = Stamp { lease: local.promise(now, stamp.lease), ..stamp };
                 let answer = Answer { stamp, phase: local.phase(now), outcome: Outcome::Present };

@@ -58,6 +58,12 @@ impl Network {
         self.arriving.extend(self.held.extract_if(.., |packet| filter.picks(packet)));
         assert!(self.arriving.len() > before, "the script delivers {} that were never held", filter.kind);
     }
+
+    /// Lets the oldest held packet that `filter` picks arrive.
+    pub(crate) fn trickle(&mut self, filter: Filter) {
+        let oldest = self.held.extract_if(.., |packet| filter.picks(packet)).next();
+        self.arriving.push_back(oldest.expect("a packet of that kind is held"));
+    }
 }
 
 impl Filter {

@@ -131,6 +131,7 @@ impl Group {
             ["lose", kind, "from", from, "to", to @ ..] => network.losing.extend(filters(kind, from, to)),
             ["hold", kind, "from", from, "to", to @ ..] => network.holding.extend(filters(kind, from, to)),
             ["deliver", kind, "from", from, "to", to @ ..] => filters(kind, from, to).for_each(|f| network.deliver(f)),
+            ["trickle", kind, "from", from, "to", to @ ..] => filters(kind, from, to).for_each(|f| network.trickle(f)),
             // Nothing more is lost or held. What is held already stays so.
             ["heal"] => (network.losing, network.holding) = Default::default(),
             ["held", kind] => {
