@@ -21,6 +21,8 @@ pub(super) struct Limit {
     /// Since when every sample has met a queue.
     queued_since: Option<Time>,
     adjusted_at: Time,
+    /// When a shard last had half of the limit in flight.
+    used_at: Time,
     /// The samples since then.
     sum: Sum,
 }
@@ -59,6 +61,9 @@ impl Limit {
         let ratio = ((round_trip - queue + bytes * TARGET_QUEUE.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
         // The samples are noisy, so a limit goes only half of the way there.
         let is_standing = self.queued_since.is_some_and(|since| now - since >= INTERVAL);
+        if self.bytes.is_none_or(|limit| 2 * most_in_flight >= limit) {
+            self.used_at = now;
+        }
         let next = match self.bytes {
             None if is_standing => most_in_flight as f64 * ratio,
             None => return,
@@ -68,6 +73,8 @@ impl Limit {
             Some(limit) if traffic == Traffic::CatchUp && self.queue < TARGET_QUEUE * 3 / 4 => {
                 limit as f64 * ratio.max(2.0).sqrt()
             }
+            // A lull in a flood shows nothing about how much more would fit. Only a longer one lifts the limit.
+            Some(limit) if now > self.used_at && now - self.used_at < 3 * INTERVAL => limit as f64,
             Some(limit) => limit as f64 * ratio.sqrt(),
         };
         self.bytes = Some(PACKET_BYTES.max(next as u64 + FAIR_STEP_BYTES)).filter(|&limit| limit < most);
