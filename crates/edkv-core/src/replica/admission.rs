@@ -69,7 +69,9 @@ impl Shard {
             if let Some(pace) = self.flow.pace {
                 // Paced writers may be woken as late as the next heartbeat, and may then make up for that.
                 let unused = (now.time - self.flow.next_write_at).saturating_sub(self.replica.config().heartbeat);
-                self.flow.next_write_at = self.flow.next_write_at + unused + pace.mul_f64(bytes as f64 / limit as f64);
+                // A write that is larger than the limit takes one round trip, like the limit.
+                let share = bytes.min(limit) as f64 / limit as f64;
+                self.flow.next_write_at = self.flow.next_write_at + unused + pace.mul_f64(share);
             }
         }
         Ok(outcome)
