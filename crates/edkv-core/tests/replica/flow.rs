@@ -108,6 +108,24 @@ fn one_slow_follower_and_a_hiccup_of_the_other_hold_no_put() {
 }
 
 #[test]
+fn a_follower_that_is_only_a_little_too_slow_holds_no_put() {
+    let (mut group, mut client) = (with_narrow_disks(&[2]), Client::default());
+    for _ in 0..300 {
+        run(&mut group, 1, &mut [(&mut client, 240)]);
+        run(&mut group, 9, &mut []);
+    }
+    assert_eq!((client.throttled, client.refused), (0, 0));
+}
+
+#[test]
+fn a_burst_that_queues_for_less_than_an_interval_holds_no_put() {
+    let (mut group, mut client) = (with_narrow_disks(&[1, 2]), Client::default());
+    run(&mut group, 35, &mut [(&mut client, 40)]);
+    run(&mut group, 500, &mut [(&mut client, 5)]);
+    assert_eq!((client.throttled, client.refused), (0, 0));
+}
+
+#[test]
 fn a_follower_catches_up_under_a_flood() {
     let (mut group, mut flood) = (with_narrow_disks(&[1]), Client::default());
     group.cut_off.insert(2);
@@ -124,9 +142,49 @@ fn a_follower_that_is_no_faster_than_the_quorum_catches_up_under_a_flood() {
     let (mut group, mut flood) = (with_narrow_disks(&[1, 2]), Client::default());
     run(&mut group, 1000, &mut [(&mut flood, 200)]);
     group.cut_off.insert(2);
-    run(&mut group, 150, &mut [(&mut flood, 200)]);
+    run(&mut group, 100, &mut [(&mut flood, 200)]);
     group.cut_off.clear();
-    run(&mut group, 3000, &mut [(&mut flood, 200)]);
+    run(&mut group, 2000, &mut [(&mut flood, 200)]);
     let lag = group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap();
-    assert!(lag < 1000, "the follower lacks {lag} entries");
+    assert!(lag < 500, "the follower lacks {lag} entries");
+}
+
+#[test]
+fn catching_up_starts_slowly_again_after_each_outage() {
+    let (mut group, mut client) = (Group::new(), Client::default());
+    // The first time, the follower takes its backlog as fast as it is sent, and the limit grows.
+    for flush in [Duration::ZERO, INTERVAL] {
+        group.cut_off.insert(2);
+        run(&mut group, 1000, &mut [(&mut client, 3)]);
+        group.cut_off.clear();
+        group.slow_disks.insert(2, flush);
+        run(&mut group, 80, &mut []);
+        let in_flight = group.shards[0].replica().followers().last().unwrap().in_flight_bytes;
+        assert!(flush.is_zero() || (1..16 << 10).contains(&in_flight), "{in_flight} bytes are in flight");
+        group.wait();
+    }
+}
+
+#[test]
+fn catching_up_gathers_speed_although_every_flush_is_slow() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    run(&mut group, 1000, &mut [(&mut Client::default(), 3)]);
+    group.cut_off.clear();
+    group.slow_disks.insert(2, INTERVAL);
+    group.shards[2].set_load(Load::new(Duration::ZERO, INTERVAL, 0));
+    (0..3).for_each(|_| group.wait());
+    assert_eq!(group.shards[0].replica().lag(ed_raft::NodeId(2)), Some(0));
+}
+
+#[test]
+fn pacing_ends_with_the_overload_although_a_follower_still_lags() {
+    let (mut group, mut client) = (with_narrow_disks(&[1]), Client::default());
+    group.disk_rates.insert(2, DISK_BYTES_PER_SECOND / 100);
+    run(&mut group, 3000, &mut [(&mut client, 200)]);
+    // This is more than paced writers get, and less than the quorum takes.
+    run(&mut group, 4000, &mut [(&mut client, 15)]);
+    (client.throttled, client.refused) = (0, 0);
+    run(&mut group, 4000, &mut [(&mut client, 15)]);
+    assert_eq!((client.throttled, client.refused), (0, 0));
 }
