@@ -806,3 +806,10 @@ A follower compared each pulse only with the message before, so a queue that gre
 Now delays are measured from the quickest message, and a follower that meets a late pulse probes before it campaigns. [One rarer case is left](simulating-half-broken-machines.md#two-crawling-links-of-five).
 
 Found by `edkv-sim node`, under `outage`. Held by `a_queue_of_pulses_that_grows_slowly_puts_off_no_election` and `a_follower_with_the_same_fault_leaves_the_election_though_it_was_never_asked`.
+
+## Raft: a leader with a crawling disk kept a shard that had nothing to flush
+
+Other shards' unflushed writes had used up the room in the node's log, so this shard's writes were held. None of its own entries was waiting, so its leader saw no stall, and took no write for 35 leases beside
+a healthy majority. Now a shard that is held so counts the age of the node's oldest unflushed write. A disk that is only full flushes promptly, and still causes no election.
+
+Found by `edkv-sim node`, under `outage`, in five seeds of 24,000. Held by `a_leader_whose_writes_wait_for_other_shards_flushes_resigns_but_not_one_whose_disk_is_only_full`.

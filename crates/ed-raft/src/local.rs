@@ -36,6 +36,8 @@ pub(crate) struct Local {
     pub(crate) prober: Prober,
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub(crate) received: u64,
+    /// See [`Replica::note_disk_wait`](crate::Replica::note_disk_wait).
+    pub(crate) disk_wait: Duration,
     /// A release that named the end of its log. That of a later term, which never settled, must not hide it.
     released_end: Option<Release>,
     /// The latest term whose leader is known to have stepped down with no successor.
@@ -94,6 +96,7 @@ impl Local {
             retiring: false,
             prober: Prober::default(),
             received: 0,
+            disk_wait: Duration::ZERO,
             released_end: None,
             abdicated: None,
             quickest_message: Default::default(),

@@ -90,6 +90,12 @@ impl Replica {
         self.local.received = bytes;
     }
 
+    /// Tells it, before a tick, for how long the host has held its writes back for other groups' flushes. That is a stall
+    /// like any other, though no entry of its own is waiting.
+    pub fn note_disk_wait(&mut self, wait: std::time::Duration) {
+        self.local.disk_wait = wait;
+    }
+
     /// Adds to `out` what should be sent now. None of it needs to wait for the disk.
     pub fn poll_messages(&mut self, now: Time, out: &mut Vec<Message>) {
         self.local.drain_outbox(|_| true, out);

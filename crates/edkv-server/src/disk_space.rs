@@ -51,9 +51,10 @@ impl DiskSpace {
 
     /// For a node whose replicas have `unflushed` bytes of entries in all, wherever those are waiting.
     #[inline]
-    pub(crate) fn limits(&self, unflushed: u64) -> DiskLimits {
+    pub(crate) fn limits(&self, unflushed: u64, backlog: impl FnOnce() -> Option<Duration>) -> DiskLimits {
         let (is_short, window) = (self.is_short.load(Relaxed), self.window.load(Relaxed));
-        DiskLimits { is_short, is_paused: unflushed >= self.credit.load(Relaxed), window }
+        let pause = (unflushed >= self.credit.load(Relaxed)).then(|| backlog().unwrap_or_default());
+        DiskLimits { is_short, pause, window }
     }
 
     pub(crate) fn status(&self) -> DiskStatus {

@@ -202,7 +202,7 @@ impl Node {
         // and that a node is drained.
         if shard.number() != self.registry_number() {
             shard.set_budget(self.memory.budget());
-            shard.set_disk_limits(self.disk.limits(self.memory.unflushed_bytes()));
+            shard.set_disk_limits(self.disk.limits(self.memory.unflushed_bytes(), || self.log.backlog()));
         }
         backlog.into_iter().for_each(|job| self.express.send_all(number, job(shard)));
         let result = visit(shard);

@@ -85,7 +85,7 @@ impl Leader {
     pub(crate) fn review_stall(&mut self, local: &mut Local, now: Time) -> bool {
         let (lease, last) = (local.config.lease, local.log.last().index);
         let commit_wait = self.stall.commit.update(now, lease, local.log.commit(), last);
-        let flush_wait = self.stall.flush.update(now, lease, local.disk.flushed(), last);
+        let flush_wait = self.stall.flush.update(now, lease, local.disk.flushed(), last).max(local.disk_wait);
         if commit_wait.max(flush_wait) < lease * LEASES_BEFORE_ASKING {
             if self.stall.inquiry.take().is_some() {
                 self.followers.values_mut().for_each(|progress| progress.reported = None);

@@ -109,7 +109,7 @@ impl Shard {
         let retained = self.budget.retained.filter(|_| !self.is_level());
         if self.budget.unflushed.is_some_and(|limit| would_pass(self.replica.unflushed_bytes(), limit))
             || retained.is_some_and(|limit| would_pass(self.replica.retained_bytes(), limit))
-            || (self.disk_limits.is_paused && has_data())
+            || (self.disk_limits.pause.is_some() && has_data())
         {
             entries.clear();
         }

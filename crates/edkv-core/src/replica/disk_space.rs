@@ -3,6 +3,8 @@
 //! The node decides, with [`edkv_log::Log::review_space`]. A disk that is *short* is reported to the leader, which then
 //! takes only writes that shrink the data. A log that is *paused* takes no data at all while checkpoints free it.
 
+use std::time::Duration;
+
 use edkv_log::StateSize;
 
 use super::budget::REPORT_LEASES;
@@ -20,15 +22,16 @@ const EPOCH_BYTES: u64 = 32;
 pub struct DiskLimits {
     /// There is no room for more data.
     pub is_short: bool,
-    /// There is no room for more log, until some has been reclaimed.
-    pub is_paused: bool,
+    /// There is no room for more log, until some has been flushed or reclaimed. It holds the age of the node's oldest
+    /// unflushed write, or zero.
+    pub pause: Option<Duration>,
     /// The most that a leader elsewhere should keep uncommitted. A follower cannot refuse what is needed for a commit.
     pub window: u64,
 }
 
 impl Default for DiskLimits {
     fn default() -> Self {
-        Self { is_short: false, is_paused: false, window: u64::MAX }
+        Self { is_short: false, pause: None, window: u64::MAX }
     }
 }
 
@@ -62,7 +65,7 @@ impl Shard {
     /// Whether a write must wait for this node's log, or until less is on its way to a voter with a small disk.
     pub(super) fn must_wait_for_disk(&self, now: Now) -> bool {
         let is_beyond = |window| self.replica.uncommitted_bytes() > window;
-        self.disk_limits.is_paused || self.any_voter(now, |shortage| shortage.disk_window.is_some_and(is_beyond))
+        self.disk_limits.pause.is_some() || self.any_voter(now, |shortage| shortage.disk_window.is_some_and(is_beyond))
     }
 
     /// A learner that is short of disk holds up only its own move.

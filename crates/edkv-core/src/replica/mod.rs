@@ -326,6 +326,7 @@ impl Shard {
     fn work(&mut self, now: Now, may_transfer: bool, limits: &mut Limits) -> Time {
         // A fenced replica stands for no election.
         if !self.is_fenced() {
+            self.replica.note_disk_wait(self.disk_limits.pause.unwrap_or_default());
             self.replica.tick(now.time);
         }
         self.steer(now);

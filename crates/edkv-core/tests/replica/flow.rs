@@ -5,6 +5,7 @@ use std::time::Duration;
 use ed_raft::{Refusal, Time};
 use edkv_core::flow::tuning::INTERVAL;
 use edkv_core::flow::{Load, WriteRate};
+use edkv_core::replica::DiskLimits;
 use edkv_wire::resp::Writer;
 
 use crate::group::Group;
@@ -187,4 +188,17 @@ fn pacing_ends_with_the_overload_although_a_follower_still_lags() {
     (client.throttled, client.refused) = (0, 0);
     run(&mut group, 4000, &mut [(&mut client, 15)]);
     assert_eq!((client.throttled, client.refused), (0, 0));
+}
+
+#[test]
+fn a_leader_whose_writes_wait_for_other_shards_flushes_resigns_but_not_one_whose_disk_is_only_full() {
+    for is_hung in [false, true] {
+        let mut group = Group::new();
+        for ms in 0..3_000 {
+            let pause = Some(Duration::from_millis(if is_hung { ms } else { 0 }));
+            group.shards[0].set_disk_limits(DiskLimits { pause, ..DiskLimits::default() });
+            group.tick();
+        }
+        assert_eq!((1..3).any(|node| group.set(node, b"trip", b"paid").is_ok()), is_hung);
+    }
 }

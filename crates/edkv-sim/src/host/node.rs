@@ -363,9 +363,10 @@ impl Node {
             }
         }
         let unflushed: u64 = self.shards.iter().map(|(shard, _)| shard.usage().unflushed).sum();
+        let backlog = self.flushing_since.or(self.batch_since).map(|since| io.now - since);
         DiskLimits {
             is_short: self.space.growth_bytes == 0,
-            is_paused: unflushed >= self.space.credit_bytes,
+            pause: (unflushed >= self.space.credit_bytes).then(|| backlog.unwrap_or_default()),
             window: self.space.in_flight_bytes / self.shards.len() as u64,
         }
     }
