@@ -813,3 +813,9 @@ Other shards' unflushed writes had used up the room in the node's log, so this s
 a healthy majority. Now a shard that is held so counts the age of the node's oldest unflushed write. A disk that is only full flushes promptly, and still causes no election.
 
 Found by `edkv-sim node`, under `outage`, in five seeds of 24,000. Held by `a_leader_whose_writes_wait_for_other_shards_flushes_resigns_but_not_one_whose_disk_is_only_full`.
+
+## Flow control: a follower never caught up in an overload
+
+Writers filled all that the fastest quorum could take, so a follower with an equally narrow link kept its lag for as long as the load lasted. Now the writers are [paced](overload-in-the-simulator.md#what-flow-control-had-wrong) while a voter lags.
+
+Found by the overload simulator, and on real processes by the independent checker. Held by `a_follower_catches_up_although_writers_could_fill_its_link`. The same page has four more that the simulator found.
