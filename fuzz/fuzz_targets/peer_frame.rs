@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use ed_raft::NodeId;
 use edkv_cluster::{ClusterFile, Placement};
 use edkv_core::Frame;
-use edkv_core::rebalance::{Host, Leaders};
+use edkv_core::rebalance::{Detector, Host, Leaders};
 use edkv_core::replica::{Now, Shard};
 use libfuzzer_sys::fuzz_target;
 
@@ -19,7 +19,7 @@ static FILE: LazyLock<ClusterFile> = LazyLock::new(|| {
 static FOUNDING: LazyLock<Arc<Placement>> = LazyLock::new(|| Placement::founding(&FILE).into());
 
 /// A node of a new cluster, which holds no replica and only takes in news.
-struct Listener(Leaders);
+struct Listener(Leaders, Detector);
 
 impl Host for Listener {
     fn id(&self) -> NodeId {
@@ -45,6 +45,14 @@ impl Host for Listener {
 
     fn leaders(&self) -> &Leaders {
         &self.0
+    }
+
+    fn detector(&self) -> &Detector {
+        &self.1
+    }
+
+    fn capacity(&self) -> u64 {
+        u64::MAX
     }
 
     fn with_shard<T>(&self, _: u32, _: impl FnOnce(&mut Shard) -> T) -> Option<T> {
@@ -77,6 +85,6 @@ fuzz_target!(|body: &[u8]| {
     assert_eq!(encoded(&twin), again);
 
     if let Frame::News(news) = frame {
-        news.tell(&Listener(Leaders::new(FOUNDING.groups().count())));
+        news.tell(&Listener(Leaders::new(FOUNDING.groups().count()), Detector::default()));
     }
 });
