@@ -69,6 +69,11 @@ Roughly in the order in which it happened.
 - [Where the tail came from](where-the-tail-came-from.md): the load's own threads, sleeping on locks, and the rota.
 - [Recycling a follower's records](recycling-a-followers-records.md): removed, since it only moved the cache misses.
 - [One event loop on one core](one-event-loop-on-one-core.md): a put waits for a slice of replication, and not for the scheduler.
+- [Caching freed blocks](caching-freed-blocks.md): a fifth off a put, since addresses in arrays can be prefetched and a free list cannot.
+- [Bytes that are written once](bytes-that-are-written-once.md): removed, though it saves 7%, until large entries can stay shared.
+- [Followers that apply late](followers-that-apply-late.md): removed, since waiting saves 3% and never applying costs seconds at a takeover.
+- [Cheaper or rarer checkpoints](cheaper-or-rarer-checkpoints.md): they are 6% of a put, and halving that slows a restart.
+- [Collapsing the heap into huge pages](collapsing-the-heap.md): removed, since it gained nothing.
 - [Three ideas that gained nothing](three-ideas-that-gained-nothing.md): direct writes, smaller pieces of checkpoint, and collapsing pages.
 
 ## Overload, and the loss of a zone

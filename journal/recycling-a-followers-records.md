@@ -24,3 +24,5 @@ every large value. `23150d1` removed both.
 
 What did raise capacity was [elsewhere](where-the-tail-came-from.md). Fewer misses would need smaller page tables, which
 [huge pages](huge-pages.md) give, or followers that apply less often.
+
+[A later design](caching-freed-blocks.md) did avoid most of these misses, by prefetching the blocks.
