@@ -87,3 +87,7 @@ second neither build holds a write. Typical loss was measured only in the simula
 
 We broke the policy in seventeen ways, one at a time, such as never throttling, going by the slowest follower, and never lifting a limit. Four breaks at first passed the tests in `tests/replica/flow.rs` that were meant for them, and
 those tests are now stricter. One break still passes: pacing even when no writer has waited. It differs only between a limit's last use and its lifting.
+
+**One test was wrong, and was replaced.** `overload-ends` is to show that pacing stops with the overload. It failed in four seeds of eight, with up to 76 refusals, and gave the same figures with pacing off and with pacing
+that never stops. Its lagging follower answered too late to cause any pacing. And its link recovered to only 12 MB a second for a load of 10, so clients were still sending their backlog when the measurement began: every failing seed carried
+more puts than were offered. The links now carry 2 MB a second (from 1) and recover to 24. The times, the load, the seed and the assertions are the same. All eight seeds pass, and with pacing that never stops all fail, with 100,000 refusals.

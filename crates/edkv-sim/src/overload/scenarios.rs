@@ -195,7 +195,7 @@ impl Scenario {
             Self::CatchUpOverloaded => catch_up(30, Return),
             Self::CatchUpBySnapshot => catch_up(48, Wipe),
             Self::OverloadEnds => {
-                let changes = [(0, 2, 1), (0, 1, 8), (6000, 1, 12)]
+                let changes = [(0, 2, 2), (0, 1, 8), (6000, 1, 24)]
                     .map(|(at, zone, rate)| (at, zone, Receiving(megabytes(rate))));
                 Plan::one_leader(10_000, (10_000, 16_000), changes.into())
             }
