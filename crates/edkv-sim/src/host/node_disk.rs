@@ -27,6 +27,8 @@ pub(crate) struct NodeDisk {
 struct Truth {
     /// The witness as it was whenever a process died or a copy was taken. The directory has all that those saw.
     reached: BTreeSet<Vec<u8>>,
+    /// Those that it had reached when it was last damaged. A replaced machine may bring one back.
+    doubtful: BTreeSet<Vec<u8>>,
     loss: Option<u64>,
     is_damaged: bool,
 }
@@ -47,6 +49,7 @@ impl NodeDisk {
         let owner = Owner { cluster: "simulated".into(), node: id.0 };
         let (data, tmpfs) = (self.data.clone(), self.tmpfs.clone());
         let is_behind = !self.truth.reached.is_empty() && self.truth.lacks_what_was_seen_by(&tmpfs);
+        let is_doubtful = tmpfs.files().values().any(|witness| self.truth.doubtful.contains(witness));
         let open = |entropy| edkv_log::open(Arc::new(data.clone()), Witness::on(&tmpfs), &owner, options, entropy);
         while rng.percent(20) {
             let entropy = rng.u64(..);
@@ -60,7 +63,8 @@ impl NodeDisk {
         }
         let (log, recovered) = opened.expect("a data directory can always be opened");
         let is_loss = recovered.loss != self.truth.loss;
-        assert!(self.truth.is_damaged || is_loss == is_behind, "n{id} misjudges its witness: {}", recovered.finding);
+        let is_excused = self.truth.is_damaged || (is_loss && is_doubtful);
+        assert!(is_excused || is_loss == is_behind, "n{id} misjudges its witness: {}", recovered.finding);
         (self.truth.loss, self.truth.is_damaged, self.is_open) = (recovered.loss, false, true);
         (log, recovered)
     }
@@ -124,7 +128,7 @@ impl Disk for NodeDisk {
     fn damage(&mut self, must_show: bool, rng: &mut Rng) {
         // Nobody can say which earlier witnesses a damaged directory will still satisfy.
         self.elsewhere.clear();
-        self.truth.is_damaged = true;
+        (self.truth.is_damaged, self.truth.doubtful) = (true, self.truth.reached.clone());
         // A flipped bit may fall in garbage, or in the last frame, where it looks like a torn write.
         for _ in 0..rng.u32(1..=4) {
             self.data.flip_bit(rng.u64(..));
