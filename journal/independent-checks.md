@@ -577,3 +577,34 @@ No shortcut's rule was changed. `shortcuts/run` then caught all 56, in 30 minute
 **`a_waiting_sync_does_not_outlive_its_term` failed once.** It is deterministic. It passes before `8188087`, fails from there on, and passes again from `259d2fe`, two minutes later, which mended the system and not the script.
 
 **The twelve reported cases on operations and security** all take their steps unchanged, so none needed a port. In their one run eleven passed. The other found [a needless wait](bugs-found.md#sessions-a-node-of-another-cluster-held-every-command).
+
+## Handovers, stalled leaders, slow commands and clocks, by a hostile reader
+
+2027-01-05. A reader who had not written the code read the stop, the steering, the stall rules, the probes, the bound on work and the majority's clock, together with the new flow control. The attacks used real nodes
+on loopback. The machine had a load average of 60 to 150 throughout.
+
+| Tried | Result |
+|---|---|
+| 12 stops, changes of home and drains, under values of up to 4 MiB: slow disks, narrow links, a hung leader or follower, a follower that was behind, two of five, and all nodes | No put was lost |
+| A change of home while writers overload links of 5 MB/s | **Not done after 45 s** |
+| A stop during which the replica is superseded or deleted (by reading, and then as a test) | **Exit code 0, with a lost tail.** Mended |
+| 41 sick leaders: links of 30 to 1,200 kB/s, paths that drop writes of over 1.4 to 200 kB, flushes of 0.3 to 2.5 s, and two sick of five | At 700 kB/s and at 200 kB the lead flapped, until [three quick probes](bugs-found.md#raft-the-lead-flapped-on-a-link-of-about-700-kbs) were required. Otherwise writes were durable again within 1.9 s, but for the next row |
+| A leader's links at 1,200 kB/s, which is just no stall | **No durable write for up to 7.6 s**, while the window drained. Not mended: a higher limit would lose more tails in an overload |
+| 8 kinds of heavy command: a hash of a million fields, 800,000 keys, transactions of 300,000 commands, long floats, 200 connections that watch | No shard was cut. Other shards paused for 0.43 s at most |
+| A clock 2 h ahead or behind: a jump with a follower down, cold starts of two nodes, a wiped follower, moves, a backup and restore, a recovery | No key expired early. After a cold start of two, new keys may live 2 h too long |
+| A node dies with a wrong clock, and then its leader's clock goes wrong in the same way | **Keys were erased.** A dead replica [counts with its last clock](expiry-by-the-majoritys-clock.md#what-is-not-mended), so the two are a majority. Not mended |
+| 30,000 `node` seeds of the simulator | Five broke `outage`, through [one bug](bugs-found.md#raft-a-leader-with-a-crawling-disk-kept-a-shard-that-had-nothing-to-flush). One broke the simulator's own check of witnesses. All six pass now |
+| 3,000 `cluster` seeds, and 1,000 of them again on the last build | Passed |
+
+The reader mended these bugs, so the fixes have had no second reader. Nor has one change to the simulator: it now excuses a start that reports a loss, if the disk has been damaged since it reached that witness.
+
+**Torture's full form failed in five runs of seven.** It kept the five promises in each. The machine carried only 83,000 to 136,000 of the 150,000 puts a second. That may be the cause, but it was not shown,
+so these stay failures. The nodes of `wrong-clocks` logged many stalls, and those of `greedy` hardly any.
+
+| Run | Verdict |
+|---|---|
+| `slow-handovers`, 5 replicas; `sick-leader`, 3 | Kept |
+| `slow-handovers`, 3 | The window was not half full within 90 s, so the last step was not taken. Flow control holds the writer that should fill it. With a new connection for each put, one run of two got there, so that change was not kept |
+| `sick-leader`, 5 | One shard did not go home within 90 s of the repair, and the other faults were not played |
+| `wrong-clocks`, 3 | A restarted node was not ready within 90 s |
+| `greedy`, 3 and 5 | 1% and 0.01% of ordinary calls failed. While memory was full, 23% and 12% did. The examples are puts that were refused, for a full window or on a hot key |
