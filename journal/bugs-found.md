@@ -819,3 +819,10 @@ Found by `edkv-sim node`, under `outage`, in five seeds of 24,000. Held by `a_le
 Writers filled all that the fastest quorum could take, so a follower with an equally narrow link kept its lag for as long as the load lasted. Now the writers are [paced](overload-in-the-simulator.md#what-flow-control-had-wrong) while a voter lags.
 
 Found by the overload simulator, and on real processes by the independent checker. Held by `a_follower_catches_up_although_writers_could_fill_its_link`. The same page has four more that the simulator found.
+
+## Not explained: a restarted node did not become ready at full load
+
+`edkv torture kill --replicas 3`, with the changes of `c5b1134`, once ended with "waited 90s for the cluster to be ready: b0 is not ready". The five promises were kept. The run had 16 cores of a machine with about
+100 runnable threads, took only 98,000 of its 150,000 puts a second, and lasted 165 s where others take 40, so each shard grew to 29 MB. b0 logged stalls of 100 to 150 ms to the end.
+Our guess is a follower that never catches up while it is short of processor, but nothing recorded its lag. With about 55 runnable threads the scenario passed twice with
+[the cache of freed blocks](caching-freed-blocks.md) and twice without. That does not clear the failure.

@@ -28,7 +28,8 @@ With `redis-benchmark --cluster -t set -P 32 -d SIZE`, these are the mean CPU an
 | 4 KiB, 100,000 | 34.2 | 29.7 | 53,000 | 60,000 |
 
 These are noisy. That load puts all of a node's keys on one shard, and in many runs of both builds memory rose as it does when a follower is sent a snapshot. An earlier pair with less of that had
-6.01 and 4.45 µs at 100 bytes. Records of 1 KiB and more pass the cache by, so the last two rows show only the noise: such a put is mostly copying, in the kernel and out of it.
+6.01 and 4.45 µs at 100 bytes. Records of 1 KiB and more pass the cache by, and such a put is mostly copying, so we claim no gain for them.
+A second pair at 1 KiB was worse too, at 12.3 µs without and 13.5 with, which we have not explained. At a fixed 70,000 puts a second over all shards, the two builds took 17.3 and 17.2.
 
 After a kill with 4,000,000 keys (`--event kill`, 100,000 puts a second) the longest gap was 59, 37 and 62 ms without, and 62, 60 and 46 with. A restart with 2,000,000 took 2.0 to 2.1 s without, and 1.9 with.
 
