@@ -826,3 +826,11 @@ Found by the overload simulator, and on real processes by the independent checke
 100 runnable threads, took only 98,000 of its 150,000 puts a second, and lasted 165 s where others take 40, so each shard grew to 29 MB. b0 logged stalls of 100 to 150 ms to the end.
 Our guess is a follower that never catches up while it is short of processor, but nothing recorded its lag. With about 55 runnable threads the scenario passed twice with
 [the cache of freed blocks](caching-freed-blocks.md) and twice without. That does not clear the failure.
+
+## Replica: a hung follower's snapshot delays that of a healthy one
+
+**Not mended.** Of five replicas, the leader's disk and a follower's hung, and a healthy follower fell behind the leader's buffer. A shard sends one snapshot at a time. Each of two leaders began with the hung
+follower, and a transfer is given up only after ten leases, so the quorum lacked its third member for 18 leases. No promise about data was broken. Giving up sooner would make two followers with slow disks
+take turns for ever, so the cure is probably to send the first, empty part to all who need a snapshot, and to go on with whoever stores that.
+
+Found by `edkv-sim node`, under `outage`, in one seed of 30,000.
