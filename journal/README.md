@@ -40,6 +40,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - [Stopping when data is known to be lost](stopping-when-data-is-known-to-be-lost.md): with half of its disks empty, a shard waits for an operator. Its founded entry is [superseded](one-identity-for-a-cluster.md).
 - [How long a lease](how-long-a-lease.md): 200 ms, since a shorter one turns stalls into elections.
 - [A will and its executor](a-will-and-its-executor.md): a child process proves a node's death, so that nobody waits for its lease.
+- [Shorter gaps](shorter-gaps.md): a pre-vote within the lease, a vote sent with the release, and a process that frees a dead node's memory.
 
 ## Keys and disks
 

@@ -40,7 +40,7 @@ Kestrel's load and `edkv bench --start --duration 3s --event kill`, on a machine
 away. For a plain test program that took 3 ms with 10 MiB, 22 to 34 with 150 MiB, and 218 to 234 with 1,500. The node's
 clients learn of the death no sooner, since its sockets stay open as long. Two ways round it were not built. The executor
 could read in `/proc` that each thread is exiting, but a listing of threads that are vanishing is a poor thing to rest a
-promise on. Or a third process could share the node's memory and be the one to free it, which needs a raw `clone`.
+promise on. Or a third process could share the node's memory and be the one to free it, which needs a raw `clone`. That was [built later](shorter-gaps.md#a-crash).
 
 Nor does it help when the machine dies, or a container whose first process is the node. Those take a lease, as before.
 

@@ -834,3 +834,22 @@ follower, and a transfer is given up only after ten leases, so the quorum lacked
 take turns for ever, so the cure is probably to send the first, empty part to all who need a snapshot, and to go on with whoever stores that.
 
 Found by `edkv-sim node`, under `outage`, in one seed of 30,000.
+
+## Recovery: a follower named no leader while the lease still ran
+
+Once the pre-vote began before the end of the promise, `edkv recover` stopped waiting for old leaders too soon, and left out the shards that still served. It changed nothing, and failed.
+Now a replica's status names its leader until the promise has ended. This never reached a release.
+
+Found by `a_recovery_does_not_wait_for_a_node_that_a_shard_is_leaving_or_that_is_down`. Held by `a_follower_names_its_leader_for_as_long_as_that_leader_may_serve`.
+
+## Not fixed: failures seen while the gaps were shortened
+
+The seeds are those of builds between `7357b10` and `836008f`, and have shifted since. No answer was wrong in any of them.
+
+- **`node` seed 13,530, `outage`.** Two of five replicas had crawling links, and the second won the election after the first: 18 leases without a write. [That case is known](simulating-half-broken-machines.md#what-still-fails).
+- **`node` seeds 15,145, 21,167, 21,689 and 22,582, `outage`.** The leader's disk crawled, and it resigned two of its three shards. The third took no write for 19 to 134 leases. In seed 21,167 that shard
+  never counted as stalled. Probably it had flushed everything, and the other shards' backlog paused its writes. 20,000 seeds at `7357b10` had no such case, and one other `outage`.
+- **`node` seed 23,154, `no-panic`.** A node took its witness for a sign of lost data, and the simulator's check of that verdict disagreed. Not traced.
+- **`cluster` seed 49, `storm`.** A node that was up for 1.5 s was given work, with a `repair_after` of 2 s. Probably the detector counts gossip's delay as time up.
+- **`a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it`** failed 3 times in 16 at `7357b10`, on a busy machine. A node that was killed just after the recovery came back
+  with the old placement. Probably the command returns before every node has saved the new one.

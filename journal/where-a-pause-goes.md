@@ -28,7 +28,7 @@ Not built:
 
 - *The old leader votes without being asked*, just behind its release. That would save a round trip and a flush. But it
   must leave its term to vote, and could then never send a lost entry again. A planned stop would lose puts to a broken
-  connection.
+  connection. ([Built later](shorter-gaps.md#a-handover), without leaving the term.)
 - *The candidate asks before its own vote is on disk.* That saves one flush, but a restart could then count the votes for
   a shorter log. They would have to name the log that they were given for.
 - *Letting the successor catch up first.* The last entries already travel with the release, and cost no time.
