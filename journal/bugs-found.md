@@ -847,8 +847,8 @@ Found by `a_recovery_does_not_wait_for_a_node_that_a_shard_is_leaving_or_that_is
 The seeds are those of builds between `7357b10` and `836008f`, and have shifted since. No answer was wrong in any of them.
 
 - **`node` seed 13,530, `outage`.** Two of five replicas had crawling links, and the second won the election after the first: 18 leases without a write. [That case is known](simulating-half-broken-machines.md#what-still-fails).
-- **`node` seeds 15,145, 21,167, 21,689 and 22,582, `outage`.** The leader's disk crawled, and it resigned two of its three shards. The third took no write for 19 to 134 leases. In seed 21,167 that shard
-  never counted as stalled. Probably it had flushed everything, and the other shards' backlog paused its writes. 20,000 seeds at `7357b10` had no such case, and one other `outage`.
+- **`node` seeds 15,145, 21,167, 21,689 and 22,582, `outage`.** The leader's disk crawled, and it resigned only two of its three shards. That looks like the bug that
+  `a_leader_whose_writes_wait_for_other_shards_flushes_resigns_but_not_one_whose_disk_is_only_full` now holds. These seeds were not run again.
 - **`node` seed 23,154, `no-panic`.** A node took its witness for a sign of lost data, and the simulator's check of that verdict disagreed. Not traced.
 - **`cluster` seed 49, `storm`.** A node that was up for 1.5 s was given work, with a `repair_after` of 2 s. Probably the detector counts gossip's delay as time up.
 - **`a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it`** failed 3 times in 16 at `7357b10`, on a busy machine. A node that was killed just after the recovery came back
