@@ -853,3 +853,11 @@ The seeds are those of builds between `7357b10` and `836008f`, and have shifted 
 - **`cluster` seed 49, `storm`.** A node that was up for 1.5 s was given work, with a `repair_after` of 2 s. Probably the detector counts gossip's delay as time up.
 - **`a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it`** failed 3 times in 16 at `7357b10`, on a busy machine. A node that was killed just after the recovery came back
   with the old placement. Probably the command returns before every node has saved the new one.
+
+## Flow control: pacing kept an overload going for ever
+
+Beside a follower that could never catch up, writers were paced for three seconds in four. Their backlog then filled the fourth second, which looked like an overload, so pacing began again.
+With a load at 88% of the quorum's link, a fifth of the puts were still lost to timeouts two minutes after the overload had ended. At 76% pacing stopped. Now some pauses are longer, without bound, and that run recovers within 45 s.
+We did not build the alternative, which is to pace only while the follower gains: no gain shows while a snapshot is on its way.
+
+Found by reviewing the replacement of `overload-ends`, whose wider link hid the bug. Held by `the_backlog_that_pacing_causes_does_not_keep_pacing_going`.

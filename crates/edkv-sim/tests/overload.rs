@@ -106,3 +106,9 @@ fn a_follower_that_never_catches_up_holds_no_put_once_an_overload_has_ended() {
     let outcome = run(Scenario::OverloadEnds);
     assert_eq!((outcome.catch_up, outcome.refused, outcome.throttled), (None, 0, 0));
 }
+
+#[test]
+fn the_backlog_that_pacing_causes_does_not_keep_pacing_going() {
+    let outcome = run(Scenario::OverloadBarelyEnds);
+    assert_eq!((outcome.catch_up, outcome.refused, outcome.throttled), (None, 0, 0));
+}

@@ -36,6 +36,8 @@ pub enum Scenario {
     CatchUpOverloaded,
     /// Links are too narrow for the load for 6 s, beside a follower whose own link stays far too narrow.
     OverloadEnds,
+    /// The same, but the quorum's link recovers to only a little more than the load.
+    OverloadBarelyEnds,
     /// One client floods a leader whose followers' links are narrow, beside a quiet client.
     Flood,
     /// Each node takes 300 puts a second.
@@ -173,6 +175,10 @@ impl Scenario {
                 vec![(0, 0, Sending(megabytes(link))), (3000, 2, CutOff), (4000, 2, change), (4000, 2, Return)];
             Plan::one_leader(20_000, (4000, 24_000), changes)
         };
+        let overload_ends = |link, measured| {
+            let rates = [(0, 2, 2), (0, 1, 8), (6000, 1, link)];
+            Plan::one_leader(10_000, measured, rates.map(|(at, zone, it)| (at, zone, Receiving(megabytes(it)))).into())
+        };
         match self {
             Self::Stall => {
                 let changes = [&[(2000, 2, CutOff)][..], &slowed(2500, 7_000), &slowed(4500, tunnel.packets)].concat();
@@ -194,11 +200,8 @@ impl Scenario {
             Self::CatchUpByLog => catch_up(48, Return),
             Self::CatchUpOverloaded => catch_up(30, Return),
             Self::CatchUpBySnapshot => catch_up(48, Wipe),
-            Self::OverloadEnds => {
-                let changes = [(0, 2, 2), (0, 1, 8), (6000, 1, 24)]
-                    .map(|(at, zone, rate)| (at, zone, Receiving(megabytes(rate))));
-                Plan::one_leader(10_000, (10_000, 16_000), changes.into())
-            }
+            Self::OverloadEnds => overload_ends(24, (10_000, 16_000)),
+            Self::OverloadBarelyEnds => overload_ends(12, (50_000, 56_000)),
             Self::Flood => {
                 let clients = [vec![loud(100_000)], quiet(1_000, 3_000)].concat();
                 Plan { clients, ..Plan::one_leader(0, (3000, 6000), narrow(0, 20)) }
