@@ -310,7 +310,7 @@ fn start_event_loops(node: &Arc<Node>, options: &Options, queue: express::Queue)
     };
     let clients = start("client", options.threads.get(), Slice::URGENT)?;
     // On one core, a second thread would add nothing but a wait for the scheduler.
-    let is_one_core = std::thread::available_parallelism()?.get() == 1;
+    let is_one_core = threads::cores() == 1;
     let lanes = if is_one_core { clients.clone() } else { start("lane", node.lanes.count(), Slice::BACKGROUND)? };
     let lane =
         |number| serve_peers(&lanes[number % lanes.len()], node, Some(number), move |node| Lane::run(node, number));

@@ -47,6 +47,11 @@ pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'st
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }
 
+/// The cores that the process may use, by its affinity and by its cgroup's quota.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 pub(crate) fn runtime() -> io::Result<Runtime> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()

@@ -29,7 +29,8 @@ impl Load {
         Self { busy: awake + 2 * (flush - latency), latency: 2 * latency }
     }
 
-    /// The same for a node that is using less than a core. If its thread has had no rest, other programs kept it waiting.
+    /// The same for a thread that has processor time to spare. If it has had no rest, that was for small pieces of work, or
+    /// because other programs kept it waiting.
     pub fn starved(awake: Duration, flush: Duration, bytes: u64) -> Self {
         let disk = Self::new(Duration::ZERO, flush, bytes);
         Self { latency: disk.latency + awake, ..disk }

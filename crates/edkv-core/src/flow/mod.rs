@@ -24,6 +24,7 @@ mod load;
 mod packets;
 mod rounds;
 mod scaler;
+mod target;
 pub mod tuning;
 
 use std::collections::BTreeMap;

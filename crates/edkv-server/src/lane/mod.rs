@@ -28,7 +28,7 @@ use crate::clock;
 use crate::node::Node;
 use crate::peers::Links;
 use crate::shard_lock::BRIEF_WAIT;
-use crate::threads::TimeSlice;
+use crate::threads::{self, TimeSlice};
 
 pub(crate) struct Lane {
     node: Arc<Node>,
@@ -41,8 +41,9 @@ pub(crate) struct Lane {
     tokens: Vec<(u32, FlushToken)>,
     /// When it last reported to the [`Scaler`], with its processor time then, and the process's.
     reported: (Time, [Duration; 2]),
-    /// How many cores the process has been using.
-    cores: Utilization,
+    /// The share of its time that it has been working, or of the node's cores that the process has, if that is more.
+    utilization: Utilization,
+    cores: f32,
 }
 
 /// A shard in a lane's charge, as the lane remembers it between rounds.
@@ -78,7 +79,8 @@ impl Lane {
             batch: Batch::new(),
             tokens: Vec::new(),
             reported: Default::default(),
-            cores: Utilization::default(),
+            utilization: Utilization::default(),
+            cores: threads::cores() as f32,
         };
         let inbox = node.lanes.inbox(number);
         let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
@@ -98,7 +100,7 @@ impl Lane {
             let (then, before) = std::mem::replace(&mut self.reported, (now, worked));
             let [share, cores] = [0, 1].map(|which| (worked[which] - before[which]).div_duration_f32(now - then));
             self.node.lanes.scaler.lock().report(self.number, share, now);
-            self.cores = self.cores.followed_by(cores, now);
+            self.utilization = self.utilization.followed_by(share.max(cores / self.cores), now);
         }
     }
 
@@ -156,7 +158,7 @@ impl Lane {
         let (now, lanes) = (clock::now(), &self.node.lanes);
         let lanes_in_use = lanes.scaler.lock().in_use();
         let (flush, bytes) = self.node.log.last_flush();
-        let load = if self.cores.as_of(now.time) > TARGET_UTILIZATION { Load::new } else { Load::starved };
+        let load = if self.utilization.as_of(now.time) > TARGET_UTILIZATION { Load::new } else { Load::starved };
         let load = load(awake::longest(now.time), flush, bytes);
         let transfers = self.shards.values().filter(|charge| charge.is_transferring).count();
         let heartbeat = self.node.settings().timing.heartbeat_interval();
