@@ -19,8 +19,7 @@ pub(super) struct Limit {
     pub(super) round_trip: Duration,
     /// The bytes that all shards together had in flight in that round trip.
     pub(super) in_flight: u64,
-    /// While live entries are limited, the queue to aim for.
-    target: Option<Target>,
+    target: Target,
     /// Since when every sample has met a queue.
     queued_since: Option<Time>,
     adjusted_at: Time,
@@ -50,7 +49,7 @@ impl Limit {
             queue: self.sum.queue + bytes * sample.queue.as_secs_f64(),
             most_in_flight: self.sum.most_in_flight.max(sample.in_flight),
         };
-        self.target.iter_mut().for_each(|target| target.observe(answered_at, sample.in_flight));
+        self.target.observe(answered_at, sample.in_flight, self.bytes.is_some());
         // Only what was sent after the last adjustment shows its effect.
         if sample.sent_at >= self.adjusted_at {
             self.adjust(answered_at, sample.traffic, most);
@@ -63,9 +62,7 @@ impl Limit {
         (self.in_flight, self.round_trip) = (bytes as u64, Duration::from_secs_f64(round_trip / bytes.max(1.0)));
         // A round trip of more than an interval is spent in a full link, which has no fixed costs to make up for.
         let is_in_nodes = traffic == Traffic::Live && self.round_trip < INTERVAL;
-        let target = self.target.filter(|_| self.bytes.is_some()).unwrap_or(Target::new(now));
-        self.target = (traffic == Traffic::Live).then_some(target);
-        let target = if is_in_nodes { target.queue() } else { TARGET_QUEUE };
+        let target = if is_in_nodes { self.target.queue() } else { TARGET_QUEUE };
         // By Little's law, this part of the bytes in flight would have met just the target.
         let ratio = ((round_trip - queue + bytes * target.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
         // The samples are noisy, so a limit goes only half of the way there.

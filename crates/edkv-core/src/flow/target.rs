@@ -1,53 +1,45 @@
 //! The queue that a limit aims for.
 //!
 //! Packets, flushes and wakings take time that does not depend on the bytes in flight. On a slow machine that time alone
-//! exceeds [`TARGET_QUEUE`], and a limit that insisted on the target would carry almost nothing. So the target is longer
-//! for as long as a shorter one would cost too much of the best rate.
+//! exceeds [`TARGET_QUEUE`], and a limit that insisted on the target would carry less than the usual load. The backlog
+//! would then never drain. So the target is longer for as long as the usual load needs that.
 
 use std::time::Duration;
 
 use ed_raft::Time;
 
-use super::tuning::{INTERVAL, TARGET_QUEUE, TARGET_UTILIZATION};
+use super::tuning::{INTERVAL, SCALE_DOWN_AFTER, TARGET_QUEUE, TARGET_UTILIZATION};
 
-/// A limit begins with this target, so that it first learns what the peer can take, and drains the backlog of a hiccup.
-const LONGEST: Duration = INTERVAL.checked_div(4).expect("4 is not zero");
-
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Target {
     queue: Duration,
-    /// The most bytes a second that the peer has taken in an [`INTERVAL`], since the limit was set.
-    best_rate: f32,
+    /// The bytes a second that the peer took in the last few seconds without a limit.
+    usual_rate: f32,
     /// The bytes that it has taken `since` the present interval began.
     bytes: u64,
     since: Time,
 }
 
 impl Target {
-    pub(super) fn new(now: Time) -> Self {
-        Self { queue: LONGEST, best_rate: 0.0, bytes: 0, since: now }
-    }
-
     pub(super) fn queue(&self) -> Duration {
-        self.queue
+        self.queue.clamp(TARGET_QUEUE, INTERVAL / 2)
     }
 
     /// Takes in that the peer has flushed so many more `bytes`.
-    pub(super) fn observe(&mut self, now: Time, bytes: u64) {
+    pub(super) fn observe(&mut self, now: Time, bytes: u64, is_limited: bool) {
         self.bytes += bytes;
-        if now - self.since < INTERVAL {
+        let span = now - self.since;
+        if span < INTERVAL {
             return;
         }
-        let rate = self.bytes as f32 / (now - self.since).as_secs_f32();
-        (self.bytes, self.since, self.best_rate) = (0, now, self.best_rate.max(rate));
-        if rate >= self.best_rate * TARGET_UTILIZATION {
-            self.queue = self.queue.mul_f32(TARGET_UTILIZATION).max(TARGET_QUEUE);
-        } else if self.queue < LONGEST {
-            self.queue = self.queue.div_f32(TARGET_UTILIZATION).min(LONGEST);
-        } else {
-            // No queue brings that rate back: the peer has become slower, or others share it.
-            self.best_rate = rate;
+        let rate = self.bytes as f32 / span.as_secs_f32();
+        (self.bytes, self.since) = (0, now);
+        if !is_limited {
+            self.usual_rate += (rate - self.usual_rate) * span.div_duration_f32(SCALE_DOWN_AFTER).min(1.0);
         }
+        // A backlog drains only if there is some rate to spare.
+        let is_short = is_limited && rate * TARGET_UTILIZATION < self.usual_rate;
+        self.queue = if is_short { 2 * self.queue() } else { self.queue().mul_f32(TARGET_UTILIZATION) };
     }
 }
 
@@ -55,28 +47,25 @@ impl Target {
 mod tests {
     use super::*;
 
-    /// The mean target and rate of the second half of `seconds`. Each round trip takes `fixed` besides its bytes, of which
-    /// a million take a second.
-    fn settle(target: &mut Target, now: &mut Time, fixed: Duration, seconds: u32) -> (Duration, f32) {
-        let (mut queues, mut rates) = (Duration::ZERO, 0.0);
-        for interval in 0..seconds * 10 {
-            let rate = 1e6 * target.queue().saturating_sub(fixed).div_duration_f32(target.queue());
-            *now = *now + INTERVAL;
-            target.observe(*now, (rate / 10.0) as u64);
-            if interval >= seconds * 5 {
-                (queues, rates) = (queues + target.queue(), rates + rate);
-            }
+    /// The mean target and rate over 20 s of limited writes, after a usual load of 300,000 bytes a second. Each round
+    /// trip takes `fixed` besides its bytes, of which a million take a second.
+    fn limited(fixed: Duration) -> (Duration, u64) {
+        let (mut target, mut queues, mut bytes) = (Target::default(), Duration::ZERO, 0);
+        let mut times = (1..).map(|count| Time::ZERO + INTERVAL * count);
+        times.by_ref().take(100).for_each(|now| target.observe(now, 30_000, false));
+        for now in times.take(200) {
+            let taken = (1e5 * target.queue().saturating_sub(fixed).div_duration_f32(target.queue())) as u64;
+            (queues, bytes) = (queues + target.queue(), bytes + taken);
+            target.observe(now, taken, true);
         }
-        (queues / (seconds * 5), rates / (seconds * 5) as f32)
+        (queues / 200, bytes / 20)
     }
 
     #[test]
-    fn a_target_is_short_on_a_fast_machine_and_keeps_most_of_the_rate_on_a_slow_one() {
-        let (mut target, mut now) = (Target::new(Time::ZERO), Time::ZERO);
-        assert_eq!(settle(&mut target, &mut now, Duration::from_micros(500), 4).0, TARGET_QUEUE);
-        // At `TARGET_QUEUE` this machine would carry nothing, and at the longest target it carries 680,000.
-        let (queue, rate) = settle(&mut target, &mut now, Duration::from_millis(8), 20);
-        assert!(queue < LONGEST && rate > 450_000.0, "{queue:?}, {rate}");
-        assert_eq!(settle(&mut target, &mut now, Duration::from_micros(500), 4).0, TARGET_QUEUE);
+    fn a_target_is_short_unless_the_usual_load_needs_a_longer_one() {
+        assert_eq!(limited(Duration::from_millis(1)), (TARGET_QUEUE, 750_000));
+        // At `TARGET_QUEUE` this machine would carry nothing.
+        let (queue, rate) = limited(Duration::from_millis(8));
+        assert!(queue < INTERVAL / 4 && rate > 300_000, "{queue:?}, {rate}");
     }
 }
