@@ -41,11 +41,6 @@ impl Writers {
         writer.bytes < self.typical / 2.0
     }
 
-    /// Whether `writer` is so light that it is no part of the overload, and gains by a short queue.
-    pub(crate) fn is_bystander(&self, writer: &WriteRate) -> bool {
-        writer.bytes < self.typical / 8.0
-    }
-
     /// Takes in a write of so many `bytes`. The average is over about the last `span` bytes.
     pub(crate) fn note(&mut self, writer: &WriteRate, bytes: u64, span: u64) {
         self.typical += (writer.bytes - self.typical) * bytes as f32 / (bytes + span) as f32;

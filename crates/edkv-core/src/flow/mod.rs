@@ -43,15 +43,13 @@ pub use self::rounds::Rounds;
 pub use self::scaler::{Scaler, Utilization};
 #[cfg(doc)]
 use self::tuning::{INTERVAL, TARGET_QUEUE};
-use self::tuning::{MAX_TRANSFERS, PACKET_BYTES, SCALE_DOWN_AFTER};
+use self::tuning::{MAX_TRANSFERS, PACKET_BYTES};
 
 /// The limits on one replication thread's traffic to each peer. All the thread's shards share them.
 #[derive(Debug, Default)]
 pub struct Limits {
     limits: BTreeMap<(NodeId, Traffic), Limit>,
     headroom: Headroom,
-    /// Until when some connection is taken to gain by a short queue.
-    bystander_until: Time,
 }
 
 impl Limits {
@@ -60,17 +58,12 @@ impl Limits {
         let limit = self.limits.entry((peer, sample.traffic)).or_default();
         if sample.traffic == Traffic::CatchUp {
             limit.bytes.get_or_insert(PACKET_BYTES);
-            limit.observe(sample, u64::MAX, true);
+            limit.observe(sample, u64::MAX);
             limit.bytes = limit.bytes.min(Some(most));
         } else if !self.headroom.is_pacing() {
             // Paced writers meet no queue, so the limit would grow for nothing.
-            limit.observe(sample, most, sample.sent_at < self.bystander_until);
+            limit.observe(sample, most);
         }
-    }
-
-    /// Takes in that a connection which is no part of the overload has written or synced.
-    pub(crate) fn note_bystander(&mut self, now: Time) {
-        self.bystander_until = now + SCALE_DOWN_AFTER;
     }
 
     /// Takes in whether a shard has both waiting writers and a lagging voter.

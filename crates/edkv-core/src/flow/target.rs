@@ -3,18 +3,12 @@
 //! Packets, flushes and wakings take time that does not depend on the bytes in flight. On a slow machine that time alone
 //! exceeds [`TARGET_QUEUE`], and a limit that insisted on the target would carry less than the usual load. The backlog
 //! would then never drain. So the target is longer for as long as the usual load needs that.
-//!
-//! Even on a fast machine, a short queue carries only about 60% of the best rate. If every connection is part of the
-//! overload, a short queue only moves their wait to the client. So the target is short only while there is a bystander.
 
 use std::time::Duration;
 
 use ed_raft::Time;
 
 use super::tuning::{INTERVAL, SCALE_DOWN_AFTER, TARGET_QUEUE, TARGET_UTILIZATION};
-
-/// A longer queue would carry no more.
-const LONGEST: Duration = INTERVAL.checked_div(2).expect("2 is not zero");
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Target {
@@ -27,8 +21,8 @@ pub(super) struct Target {
 }
 
 impl Target {
-    pub(super) fn queue(&self, has_bystander: bool) -> Duration {
-        if has_bystander { self.queue.clamp(TARGET_QUEUE, LONGEST) } else { LONGEST }
+    pub(super) fn queue(&self) -> Duration {
+        self.queue.clamp(TARGET_QUEUE, INTERVAL / 2)
     }
 
     /// Takes in that the peer has flushed so many more `bytes`.
@@ -45,7 +39,7 @@ impl Target {
         }
         // A backlog drains only if there is some rate to spare.
         let is_short = is_limited && rate * TARGET_UTILIZATION < self.usual_rate;
-        self.queue = if is_short { 2 * self.queue(true) } else { self.queue(true).mul_f32(TARGET_UTILIZATION) };
+        self.queue = if is_short { 2 * self.queue() } else { self.queue().mul_f32(TARGET_UTILIZATION) };
     }
 }
 
@@ -60,8 +54,8 @@ mod tests {
         let mut times = (1..).map(|count| Time::ZERO + INTERVAL * count);
         times.by_ref().take(100).for_each(|now| target.observe(now, 30_000, false));
         for now in times.take(200) {
-            let taken = (1e5 * target.queue(true).saturating_sub(fixed).div_duration_f32(target.queue(true))) as u64;
-            (queues, bytes) = (queues + target.queue(true), bytes + taken);
+            let taken = (1e5 * target.queue().saturating_sub(fixed).div_duration_f32(target.queue())) as u64;
+            (queues, bytes) = (queues + target.queue(), bytes + taken);
             target.observe(now, taken, true);
         }
         (queues / 200, bytes / 20)

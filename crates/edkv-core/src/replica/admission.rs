@@ -22,8 +22,6 @@ pub(super) struct Flow {
     pace: Option<Duration>,
     next_write_at: Time,
     throttled_at: Time,
-    /// Whether a bystander has written or synced since the last collection.
-    has_bystander: bool,
     /// The longest queue on the way to any follower.
     pub(super) queue: Duration,
     writers: Writers,
@@ -50,12 +48,6 @@ struct Stream {
 pub struct Throttled;
 
 impl Shard {
-    /// Takes in that a connection which has been writing at `rate` is about to write or to sync.
-    pub fn note_caller(&mut self, now: Now, rate: &mut WriteRate) {
-        rate.advance(now.time);
-        self.flow.has_bystander |= self.flow.writers.is_bystander(rate);
-    }
-
     /// Runs `write` for a connection that has been writing at `rate`, unless that connection must wait.
     pub fn admit<T>(
         &mut self,
@@ -63,7 +55,7 @@ impl Shard {
         rate: &mut WriteRate,
         write: impl FnOnce(&mut Self) -> T,
     ) -> Result<T, Throttled> {
-        self.note_caller(now, rate);
+        rate.advance(now.time);
         if self.is_throttling(now) && !self.flow.writers.is_light(rate) {
             (self.throttled, self.flow.throttled_at) = (self.throttled + 1, now.time);
             return Err(Throttled);
@@ -136,9 +128,6 @@ impl Shard {
     /// Gathers the protocol's messages. As a leader, it sends only within `limits` and the bound on [`Packets`].
     pub(super) fn send_within(&mut self, now: Now, limits: &mut Limits) {
         let config = self.replica.config().clone();
-        if std::mem::take(&mut self.flow.has_bystander) {
-            limits.note_bystander(now.time);
-        }
         self.flow.samples.drain(..).for_each(|(id, sample)| limits.observe(id, sample, config.in_flight_bytes));
         let before: SmallVec<[_; 4]> = self.replica.followers().map(|it| (it, self.traffic_to(&it))).collect();
         self.flow.streams.retain(|&id, _| before.iter().any(|(it, _)| it.id == id));

@@ -120,7 +120,6 @@ impl Session<'_> {
         let Some(mut waiter) = self.replies.take_waiter(number) else { return };
         let shard = self.shard_of(waiter.slot);
         let ask = |shard: &mut Shard| {
-            shard.note_caller(self.now, &mut self.write_rate);
             let (awaited, until) = match waiter.ask(shard, self.now, self.hold) {
                 Ok(end) => return Some(end),
                 Err(not_yet) => not_yet,
