@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ed_raft::Time;
 
-use super::tuning::{BATCH_INTERVAL, SCALE_DOWN_AFTER, TARGET_UTILIZATION};
+use super::tuning::{BATCH_INTERVAL, INTERVAL, SCALE_DOWN_AFTER, TARGET_UTILIZATION};
 
 /// The share of its time that a thread has worked, over about its last three reports.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,8 +35,8 @@ impl Utilization {
 pub struct Scaler {
     threads: Vec<Utilization>,
     in_use: usize,
-    /// When the load last needed all of those in use.
-    needed_at: Time,
+    /// When the last of those in use may go out of use.
+    kept_until: Time,
 }
 
 impl Scaler {
@@ -45,15 +45,20 @@ impl Scaler {
 
     /// For a pool of so many threads, with one in use.
     pub fn new(threads: usize) -> Self {
-        Self { threads: vec![Utilization::default(); threads], in_use: 1, needed_at: Time::ZERO }
+        Self { threads: vec![Utilization::default(); threads], in_use: 1, kept_until: Time::ZERO }
     }
 
     /// Takes in that `thread` has worked for a `share` of the time since its last report.
     pub fn report(&mut self, thread: usize, share: f32, now: Time) {
         self.threads[thread] = self.threads[thread].followed_by(share, now);
         let needed = self.threads.len().min(1 + (self.utilizations(now).sum::<f32>() / TARGET_UTILIZATION) as usize);
-        if needed >= self.in_use || now - self.needed_at >= SCALE_DOWN_AFTER {
-            (self.in_use, self.needed_at) = (needed.max(self.in_use - 1), now);
+        let longest = now + SCALE_DOWN_AFTER;
+        if needed >= self.in_use {
+            // A thread that polls takes a whole core, so one that was needed only for a moment is kept only briefly.
+            let earned = if needed > self.in_use { now } else { self.kept_until.max(now) };
+            (self.in_use, self.kept_until) = (needed, longest.min(earned + INTERVAL));
+        } else if now >= self.kept_until {
+            (self.in_use, self.kept_until) = (self.in_use - 1, longest);
         }
     }
 
@@ -92,5 +97,13 @@ mod tests {
         assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER / 2, 0.1), 4);
         assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 0.1), 3);
         assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER * 2, 0.1), 1);
+    }
+
+    #[test]
+    fn a_thread_that_was_needed_for_a_moment_soon_goes_out_of_use() {
+        let (mut scaler, mut now) = (Scaler::new(4), Time::ZERO);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 0.6), 1);
+        assert_eq!(after(&mut scaler, &mut now, Scaler::REPORT_EVERY * 2, 1.0), 2);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER / 4, 0.6), 1);
     }
 }

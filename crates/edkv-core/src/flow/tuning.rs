@@ -38,7 +38,7 @@ pub const MAX_TRANSFERS: usize = 2;
 /// event loop's own work, which is not counted.
 pub const TARGET_UTILIZATION: f32 = 0.75;
 
-/// A thread goes out of use after so long without being needed. Rushes tend to come again, and a connection or a shard
+/// A thread is kept for at most this long without being needed. Rushes tend to come again, and a connection or a shard
 /// that changes threads may lose a round trip.
 pub const SCALE_DOWN_AFTER: Duration = Duration::from_secs(2);
 
