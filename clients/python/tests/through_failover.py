@@ -38,12 +38,14 @@ def lose_a_put_in_a_crash():
     do_to_leader("cut off")
     tip = writer.put("{981}tip", "200")
     check.assertEqual(reader.get("{981}tip").value, b"200")
-    seen = []
+    seen, syncs, threads = [], [], ThreadPoolExecutor()
 
     def read_tip(reads):
         seen.append(reads.get("{981}tip").value)
         if seen[-1]:
             do_to_leader("crash")
+            # This sync, like the read, begins before there is a new leader.
+            syncs.append(threads.submit(writer.sync).result)
         return seen[-1]
 
     check.assertIsNone(client.durably(read_tip))
@@ -51,9 +53,9 @@ def lose_a_put_in_a_crash():
     with check.assertRaises(edkv.Lost):
         client.durably(lambda reads: reads.adopt(tip))
 
-    for scope, survivors in ((writer, [True, False]), (reader, [False]), (reader, [False])):
+    for sync, survivors in ((syncs[0], [True, False]), (reader.sync, [False]), (reader.sync, [False])):
         with check.assertRaises(edkv.Lost) as caught:
-            scope.sync()
+            sync()
         check.assertEqual([operation.survived for operation in caught.exception.operations], survivors)
     check.assertFalse(client.survived(tip))
 
