@@ -256,10 +256,11 @@ fn an_order_that_no_majority_confirms_is_unknown_and_shows_as_pending_until_it_i
     wait_until("the order to show as pending with no leader", is_pending)?;
     followers.iter().try_for_each(|node| node.start())?;
     cluster.wait_ready()?;
-    succeed(a0, "config set window.entries 8")?;
+    succeed(a0, "config set window.entries 7")?;
     assert!(!is_pending()?);
 
     // After a crash, no replica's disk says that the last order has committed.
+    succeed(a0, "config set window.entries 8")?;
     let (version, charter) = (cluster.node("a0").placement()?.version, cluster.node("a0").data_dir().join("charter"));
     wait_until("a0 to save it", || Ok(fs::read_to_string(&charter)?.contains(&format!("\"version\":{version},"))))?;
     cluster.kill_all();
