@@ -9,7 +9,7 @@ use std::process::Command;
 use edkv_sim::{Count, Tally, Target, Until, run, sweep};
 
 const TARGETS: [(Target, u64); 4] =
-    [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000), (Target::Cluster, 100)];
+    [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000), (Target::Cluster, 200)];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn pass(target: Target, first: u64, seeds: u64) -> Tally {
