@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ed_raft::Time;
 
-use super::tuning::{BATCH_INTERVAL, INTERVAL, SCALE_DOWN_AFTER, TARGET_UTILIZATION};
+use super::tuning::{BATCH_INTERVAL, SCALE_DOWN_AFTER, TARGET_UTILIZATION};
 
 /// The share of its time that a thread has worked, over about its last three reports.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,7 +56,7 @@ impl Scaler {
         if needed >= self.in_use {
             // A thread that polls takes a whole core, so one that was needed only for a moment is kept only briefly.
             let earned = if needed > self.in_use { now } else { self.kept_until.max(now) };
-            (self.in_use, self.kept_until) = (needed, longest.min(earned + INTERVAL));
+            (self.in_use, self.kept_until) = (needed, longest.min(earned + 3 * Self::REPORT_EVERY));
         } else if now >= self.kept_until {
             (self.in_use, self.kept_until) = (self.in_use - 1, longest);
         }
