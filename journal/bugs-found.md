@@ -842,6 +842,15 @@ Now a replica's status names its leader until the promise has ended. This never 
 
 Found by `a_recovery_does_not_wait_for_a_node_that_a_shard_is_leaving_or_that_is_down`. Held by `a_follower_names_its_leader_for_as_long_as_that_leader_may_serve`.
 
+## Recovery: the command returned before the registry's new placement was saved
+
+A recovered registry's leader writes a placement of the new generation at its next review, up to half a second after it begins to serve. `edkv recover` waited only for the serving.
+A node that was killed just then came back with its old placement, took a later one of the old history from a node that had been down, and for good refused the member that this one had removed.
+Now the registry counts as recovered, and the shards' turn comes, only once a majority of its nodes have the new generation on disk. Until then the recovery is pending.
+The same order of events is still possible if the command itself is killed in that half second. We did not let a refused caller hand over its placement, since a removed node is not trusted.
+
+Found and held by `a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it`. Run 16 at once, it failed 3 times in 16 at `7357b10`, and with the fix 0 times in 32.
+
 ## Not fixed: failures seen while the gaps were shortened
 
 The seeds are those of builds between `7357b10` and `836008f`, and have shifted since. No answer was wrong in any of them.
@@ -851,8 +860,6 @@ The seeds are those of builds between `7357b10` and `836008f`, and have shifted 
   `a_leader_whose_writes_wait_for_other_shards_flushes_resigns_but_not_one_whose_disk_is_only_full` now holds. These seeds were not run again.
 - **`node` seed 23,154, `no-panic`.** A node took its witness for a sign of lost data, and the simulator's check of that verdict disagreed. Not traced.
 - **`cluster` seed 49, `storm`.** A node that was up for 1.5 s was given work, with a `repair_after` of 2 s. Probably the detector counts gossip's delay as time up.
-- **`a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it`** failed 3 times in 16 at `7357b10`, on a busy machine. A node that was killed just after the recovery came back
-  with the old placement. Probably the command returns before every node has saved the new one.
 
 ## Flow control: pacing kept an overload going for ever
 

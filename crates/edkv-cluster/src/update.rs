@@ -43,7 +43,12 @@ impl Placement {
 
     /// The generation of the last recovery of the registry, or zero.
     pub fn generation(&self) -> u64 {
-        self.version >> (CHANGE_BITS + RANDOM_BITS)
+        Self::generation_of(self.version)
+    }
+
+    /// The [generation](Self::generation) of any placement that has this `version`.
+    pub fn generation_of(version: u64) -> u64 {
+        version >> (CHANGE_BITS + RANDOM_BITS)
     }
 
     /// The first version after a recovery of the registry, unless this is later. It outranks whatever a node that was out

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ pub(crate) struct Node {
     pub(crate) linger: Duration,
     /// The latest that this node has heard of.
     placement: watch::Sender<Arc<Placement>>,
+    /// The version of the placement that is on the disk.
+    pub(crate) saved_version: AtomicU64,
     /// One for every shard of the cluster, and one for the registry.
     berths: Vec<Berth>,
     pub(crate) lanes: Lanes,
@@ -113,6 +115,7 @@ impl Node {
             removed: Notify::new(),
             cluster_name: placement.name.clone(),
             shards: placement.shards.len() as u32,
+            saved_version: AtomicU64::new(0),
             placement: watch::Sender::new(Arc::new(placement)),
             security: options.security.clone(),
             linger: options.linger,

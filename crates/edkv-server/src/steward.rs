@@ -36,8 +36,6 @@ pub(crate) struct Steward {
     disk: Reserve,
     /// What the log found out about the disk at the start.
     boot: Boot,
-    /// The version of the placement that is on the disk.
-    saved: u64,
 }
 
 impl Steward {
@@ -45,8 +43,9 @@ impl Steward {
     pub(crate) fn new(node: Arc<Node>, data: PathBuf, disk: Reserve, log: &Recovered) -> io::Result<Self> {
         let placement = node.placement();
         save_placement(&disk, &placement)?;
+        node.saved_version.store(placement.version, Ordering::Relaxed);
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
-        Ok(Self { node, data, disk, boot, saved: placement.version })
+        Ok(Self { node, data, disk, boot })
     }
 
     /// Starts the replica of `group`, from whatever `log` holds for it.
@@ -71,11 +70,12 @@ impl Steward {
     }
 
     async fn follow(&mut self, placement: &Placement, is_quiet: bool) -> io::Result<()> {
+        let saved = self.node.saved_version.load(Ordering::Relaxed);
         // News of other nodes can wait for a lull.
-        if placement.version > self.saved && (is_quiet || rebalance::concerns(&*self.node, placement, self.saved)) {
+        if placement.version > saved && (is_quiet || rebalance::concerns(&*self.node, placement, saved)) {
             let (latest, disk) = (placement.clone(), self.disk.clone());
             tokio::task::spawn_blocking(move || save_placement(&disk, &latest)).await??;
-            self.saved = placement.version;
+            self.node.saved_version.store(placement.version, Ordering::Relaxed);
         }
         if !self.node.stopping.load(Ordering::Relaxed) {
             self.set_aside_superseded().await?;

@@ -340,7 +340,8 @@ impl<E: Environment> Command<E> {
         loop {
             self.look().await?;
             for (&group, &history) in begun {
-                if self.view.leader(group).is_some_and(|leader| holds(leader, history)) {
+                let is_served = self.view.leader(group).is_some_and(|leader| holds(leader, history));
+                if is_served && (group != self.registry() || self.view.is_generation_saved()) {
                     self.pending.remove(&group);
                     self.recovered.insert(group, history);
                 }

@@ -80,6 +80,8 @@ struct Description {
     replicas: Vec<ReplicaStatus>,
     /// For each group, the latest epoch that gossip has told of.
     epochs: Vec<Term>,
+    /// The version of the placement on its disk.
+    saved: u64,
 }
 
 impl Request {
@@ -96,12 +98,12 @@ impl Request {
         })
     }
 
-    /// Has `host` carry it out.
-    pub fn handle(&self, host: &impl Host) -> Reply {
+    /// Has `host` carry it out. `saved` is the version of the placement on its disk.
+    pub fn handle(&self, host: &impl Host, saved: u64) -> Reply {
         let placement = host.placement();
         Reply(match &self.body {
             _ if self.to != (placement.cluster_id, host.id().0) => Answer::WrongNode,
-            Body::Describe(known) => Answer::Description(describe(host, &placement, *known)),
+            Body::Describe(known) => Answer::Description(describe(host, &placement, *known, saved)),
             Body::Learn(later) => {
                 placement.replaced_by(Placement::clone(later)).into_iter().for_each(|later| host.learn(later));
                 Answer::Steps(Vec::new())
@@ -142,7 +144,7 @@ impl Step {
     }
 }
 
-fn describe(host: &impl Host, placement: &Placement, known: u64) -> Description {
+fn describe(host: &impl Host, placement: &Placement, known: u64, saved: u64) -> Description {
     let name_of = |id: NodeId| placement.node(id.0).map(|node| node.id.clone());
     let groups = || placement.groups().map(|(group, _)| group);
     Description {
@@ -150,5 +152,6 @@ fn describe(host: &impl Host, placement: &Placement, known: u64) -> Description 
         placement: (placement.version > known).then(|| Box::new(placement.clone())),
         replicas: groups().filter_map(|group| host.with_shard(group, |it| it.status(host.now(), name_of))).collect(),
         epochs: groups().map(|group| host.leaders().of(group).map_or(Term(0), |reign| reign.epoch)).collect(),
+        saved,
     }
 }

@@ -67,6 +67,16 @@ impl View {
         self.placement.group(group).holders().filter(|node| nodes.contains(node)).count()
     }
 
+    /// Whether a majority of the registry's nodes have saved a placement of its leader's generation. Until then, a node
+    /// that returns with a later placement of the old history can make them take that one, and shut each other out.
+    pub(super) fn is_generation_saved(&self) -> bool {
+        let registry = self.placement.registry_number();
+        let Some(generation) = self.leader(registry).and_then(|leader| leader.refounded_in) else { return false };
+        let savers = self.nodes.iter().filter(|(_, node)| Placement::generation_of(node.saved) >= generation);
+        let savers = savers.map(|(&node, _)| node).collect();
+        self.holders_among(registry, &savers) > self.placement.registry.replicas.len() / 2
+    }
+
     /// The latest generation of any fence on `group`.
     pub(super) fn promised(&self, group: u32) -> Term {
         Term(self.replicas(group).map(|(_, replica)| replica.promised).max().unwrap_or(0))

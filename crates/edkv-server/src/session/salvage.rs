@@ -1,6 +1,8 @@
 //! The node's side of `edkv backup` and `edkv recover`. Each command is about this node's own replica of a shard,
 //! whatever its role: the tool chooses the node.
 
+use std::sync::atomic::Ordering;
+
 use edkv_core::recovery::Request;
 use edkv_core::replica::Shard;
 use edkv_wire::ErrorReply;
@@ -33,7 +35,7 @@ impl Session<'_> {
     pub(super) fn recover(&mut self, args: Args) -> Result<(), Stop> {
         let request = postcard::from_bytes::<Request>(args[2]).ok().filter(|_| args[1] == self.node.me.id.as_bytes());
         let request = request.ok_or_else(|| bad_input("that is no request for this node; use `edkv recover`"))?;
-        let reply = request.handle(self.node);
+        let reply = request.handle(self.node, self.node.saved_version.load(Ordering::Relaxed));
         for (shard, action) in request.actions().filter(|_| reply.is_success()) {
             self.audit(format_args!("{action}, in group {shard}"));
             tracing::warn!(shard, "an operator has {action}");

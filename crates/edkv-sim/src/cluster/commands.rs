@@ -289,8 +289,8 @@ impl Cluster {
     fn answer(&mut self, InFlight { to, request, sender: (record, round, place), .. }: InFlight) {
         let reply = match request {
             Request::Init(request) => self.handle_init(to, request).map(Reply::Init),
-            Request::Recover(request) => self.node(to).map(|node| {
-                let reply = request.handle(node);
+            Request::Recover(request) => self.machines[to].process().map(|process| {
+                let reply = request.handle(&process.node, process.saved);
                 for (group, action) in request.actions().filter(|_| reply.is_success()) {
                     self.trace(format_args!("{}, group {group}: {action}", self.machines[to].name));
                 }

@@ -18,7 +18,7 @@ pub(super) struct Process {
     pub(super) node: Node,
     boot: Boot,
     /// The version of the placement on its disk.
-    saved: u64,
+    pub(super) saved: u64,
     log: Log,
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
