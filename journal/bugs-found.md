@@ -851,6 +851,14 @@ The same order of events is still possible if the command itself is killed in th
 
 Found and held by `a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it`. Run 16 at once, it failed 3 times in 16 at `7357b10`, and with the fix 0 times in 32.
 
+## Repair: gossip's delay counted as time up
+
+The detector measured a node's steadiness from the arrival of its first heartbeat to the arrival of its last. The first comes at once, with the connection. The last may wait at every node on its way.
+So a node that was up for 1.5 s was given work with a `repair_after` of 2 s, 0.7 s after it had died again. Now the detector takes off its timeout, the longest delay that it allows a heartbeat: at most 10 s.
+A heartbeat could carry the sender's uptime instead, but that says nothing about a node that runs and keeps being cut off.
+
+Found by `cluster` seed 49 at `e7b9c71`, as `storm`. Held by `the_delay_of_gossip_does_not_count_as_time_up`.
+
 ## Not fixed: failures seen while the gaps were shortened
 
 The seeds are those of builds between `7357b10` and `836008f`, and have shifted since. No answer was wrong in any of them.
@@ -859,7 +867,6 @@ The seeds are those of builds between `7357b10` and `836008f`, and have shifted 
 - **`node` seeds 15,145, 21,167, 21,689 and 22,582, `outage`.** The leader's disk crawled, and it resigned only two of its three shards. That looks like the bug that
   `a_leader_whose_writes_wait_for_other_shards_flushes_resigns_but_not_one_whose_disk_is_only_full` now holds. These seeds were not run again.
 - **`node` seed 23,154, `no-panic`.** A node took its witness for a sign of lost data, and the simulator's check of that verdict disagreed. Not traced.
-- **`cluster` seed 49, `storm`.** A node that was up for 1.5 s was given work, with a `repair_after` of 2 s. Probably the detector counts gossip's delay as time up.
 
 ## Flow control: pacing kept an overload going for ever
 

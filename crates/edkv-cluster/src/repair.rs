@@ -31,7 +31,7 @@ pub struct Health {
 pub enum NodeHealth {
     /// It has lately been heard.
     Up {
-        /// For how long it has been heard without a break.
+        /// For how long it has been heard without a break, less the time that a heartbeat may spend on its way.
         steady_for: Duration,
         /// The bytes of keys that its memory and its disk can hold in all.
         capacity: u64,

@@ -142,10 +142,9 @@ impl Detector {
             let record = nodes.get(&number).copied().unwrap_or_default();
             let rose_at = record.rose_at.unwrap_or(watch.began);
             if record.is_live(now, timeout) {
-                return Some((
-                    number,
-                    NodeHealth::Up { steady_for: rose_at - record.steady_since, capacity: record.bytes() },
-                ));
+                // The first heartbeat may have come at once, and the last after as much as a timeout on its way.
+                let steady_for = (rose_at - record.steady_since).saturating_sub(timeout);
+                return Some((number, NodeHealth::Up { steady_for, capacity: record.bytes() }));
             }
             (now > watch.began + timeout).then(|| (number, NodeHealth::Silent(now - rose_at.max(watch.counts_from))))
         };
@@ -159,5 +158,33 @@ impl Detector {
             watches.entry(node.number).and_modify(|watch| watch.counts_from = now);
         }
         health
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edkv_cluster::ClusterFile;
+
+    use super::*;
+
+    #[test]
+    fn the_delay_of_gossip_does_not_count_as_time_up() {
+        let file = "name='t'\nshards=1\nreplicas=1\n[[node]]\nid='a'\nzone='a'\nclient='a:1'\npeer='a:2'";
+        let mut placement = Placement::founding(&file.parse::<ClusterFile>().unwrap());
+        placement.settings.repair_after = Some(Duration::from_secs(2));
+        let (node, sender, hearer) = (placement.nodes[0].number, Detector::default(), Detector::default());
+        let at = |millis| Time::default() + Duration::from_millis(millis);
+        let mut steady_for = Duration::ZERO;
+        // The first heartbeats come at once, and the rest by a longer way.
+        for sent in (0..=4000).step_by(200) {
+            let heard = at(if sent < 400 { sent } else { sent + 700 });
+            hearer.merge(&placement, heard, sender.heartbeats(&placement, at(sent), NodeId(node), 0));
+            if let Some(&NodeHealth::Up { steady_for: latest, .. }) = hearer.assess(&placement, heard).nodes.get(&node)
+            {
+                steady_for = latest;
+            }
+            assert!(steady_for <= Duration::from_millis(sent), "steady for {steady_for:?} after {sent} ms up");
+        }
+        assert!(steady_for >= Duration::from_secs(3), "{steady_for:?}");
     }
 }
