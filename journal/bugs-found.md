@@ -875,3 +875,15 @@ With a load at 88% of the quorum's link, a fifth of the puts were still lost to 
 We did not build the alternative, which is to pace only while the follower gains: no gain shows while a snapshot is on its way.
 
 Found by reviewing the replacement of `overload-ends`, whose wider link hid the bug. Held by `the_backlog_that_pacing_causes_does_not_keep_pacing_going`.
+
+## Flow control: a slow disk counted as a queue on a busy node
+
+A node of one core never rests under full load, so all of a round trip counted as a queue, the follower's flushes included. The limit fell to its least. It then grew by 1 or 2% in each round trip of 160 ms.
+Now the time of two flushes beyond the longest target is no queue, and is added to the target.
+
+    edkv bench --start --node-cores 1 --leader-zones a,b --event slow-disks --duration 10s --gets 200000
+
+On a shared and busy machine, that missed 560, 597 and 1,342,227 calls before, and 540, 190 and 37,632 after. So the collapse is smaller, and not gone. Before the target could lengthen, it missed 96,000 to 1,255,000.
+Excusing every flush of over 4 ms missed only 6 to 128, but sync p99 in a flood was worse in three noisy pairs of three.
+
+Found by reading: the overload simulator's nodes are never busy. Held by `slow_flushes_hold_no_put_on_nodes_that_never_rest` and `a_limit_that_suited_quick_flushes_grows_once_flushes_are_slow`.

@@ -52,17 +52,17 @@ impl Limit {
         self.target.observe(answered_at, sample.in_flight, self.bytes.is_some());
         // Only what was sent after the last adjustment shows its effect.
         if sample.sent_at >= self.adjusted_at {
-            self.adjust(answered_at, sample.traffic, most);
+            self.adjust(answered_at, sample, most);
         }
     }
 
-    fn adjust(&mut self, now: Time, traffic: Traffic, most: u64) {
+    fn adjust(&mut self, now: Time, Sample { traffic, slow_flushes, .. }: Sample, most: u64) {
         let Sum { bytes, round_trip, queue, most_in_flight } = std::mem::take(&mut self.sum);
         (self.adjusted_at, self.queue) = (now, Duration::from_secs_f64(queue / bytes.max(1.0)));
         (self.in_flight, self.round_trip) = (bytes as u64, Duration::from_secs_f64(round_trip / bytes.max(1.0)));
         // A round trip of more than an interval is spent in a full link, which has no fixed costs to make up for.
         let is_in_nodes = traffic == Traffic::Live && self.round_trip < INTERVAL;
-        let target = if is_in_nodes { self.target.queue() } else { TARGET_QUEUE };
+        let target = slow_flushes + if is_in_nodes { self.target.queue() } else { TARGET_QUEUE };
         // By Little's law, this part of the bytes in flight would have met just the target.
         let ratio = ((round_trip - queue + bytes * target.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
         // The samples are noisy, so a limit goes only half of the way there.

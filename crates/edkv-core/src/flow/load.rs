@@ -9,6 +9,7 @@ use std::time::Duration;
 use ed_raft::Time;
 use serde::{Deserialize, Serialize};
 
+use super::target::Target;
 use super::tuning::{FLUSH_BYTES, INTERVAL, SYNC_INTERVAL, TARGET_QUEUE};
 
 /// How busy a node is. It is part of each replica's report to its leader.
@@ -18,6 +19,8 @@ pub struct Load {
     busy: Duration,
     /// The delay in the node that fewer writes would not shorten.
     latency: Duration,
+    /// The part of that which is the disk's, and which no [`Target`] allows for. It is no queue, however busy the node is.
+    slow_flushes: Duration,
 }
 
 impl Load {
@@ -26,7 +29,8 @@ impl Load {
     pub fn new(awake: Duration, flush: Duration, bytes: u64) -> Self {
         let latency = flush.mul_f64(FLUSH_BYTES as f64 / bytes.max(FLUSH_BYTES) as f64);
         // An entry may wait for one flush to end, and then for its own.
-        Self { busy: awake + 2 * (flush - latency), latency: 2 * latency }
+        let slow_flushes = (2 * latency).saturating_sub(Target::LONGEST);
+        Self { busy: awake + 2 * (flush - latency), latency: 2 * latency, slow_flushes }
     }
 
     /// The same for a thread that has processor time to spare. If it has had no rest, that was for small pieces of work, or
@@ -61,12 +65,15 @@ pub(crate) struct Sample {
     pub(super) in_flight: u64,
     pub(super) round_trip: Duration,
     pub(super) queue: Duration,
+    /// What the follower's slow disk may have added. A limit may leave as much queue again, or it could hardly grow.
+    pub(super) slow_flushes: Duration,
 }
 
 impl Sample {
     /// Begins to time an append.
     pub(crate) fn begin(now: Time, traffic: Traffic, in_flight: u64) -> Self {
-        Self { traffic, sent_at: now, in_flight, round_trip: Duration::ZERO, queue: Duration::ZERO }
+        let (round_trip, queue, slow_flushes) = Default::default();
+        Self { traffic, sent_at: now, in_flight, round_trip, queue, slow_flushes }
     }
 
     /// Ends it. `shortest` is the least time that the follower has ever taken to answer.
@@ -79,7 +86,7 @@ impl Sample {
             Traffic::CatchUp => (INTERVAL / 4, TARGET_QUEUE / 2),
         };
         let in_network = delay.saturating_sub(leader.latency + follower.latency + jitter);
-        let queue = delay.min(leader.busy + follower.busy).max(in_network) + margin;
-        Self { round_trip, queue, ..self }
+        let in_nodes = delay.saturating_sub(follower.slow_flushes).min(leader.busy + follower.busy);
+        Self { round_trip, queue: in_nodes.max(in_network) + margin, slow_flushes: follower.slow_flushes, ..self }
     }
 }

@@ -21,8 +21,10 @@ pub(super) struct Target {
 }
 
 impl Target {
+    pub(super) const LONGEST: Duration = INTERVAL.checked_div(2).expect("2 is not zero");
+
     pub(super) fn queue(&self) -> Duration {
-        self.queue.clamp(TARGET_QUEUE, INTERVAL / 2)
+        self.queue.clamp(TARGET_QUEUE, Self::LONGEST)
     }
 
     /// Takes in that the peer has flushed so many more `bytes`.

@@ -86,6 +86,32 @@ fn floods_share_what_is_carried_whichever_comes_first() {
 }
 
 #[test]
+fn slow_flushes_hold_no_put_on_nodes_that_never_rest() {
+    let (mut group, mut client, flush) = (Group::new(), Client::default(), Duration::from_millis(80));
+    for node in 0..3 {
+        group.slow_disks.insert(node, flush);
+        group.shards[node as usize].set_load(Load::new(Duration::from_secs(1), flush, 0));
+    }
+    run(&mut group, 2000, &mut [(&mut client, 5)]);
+    assert_eq!((client.throttled, client.refused), (0, 0));
+}
+
+#[test]
+fn a_limit_that_suited_quick_flushes_grows_once_flushes_are_slow() {
+    let (mut group, mut client) = (with_narrow_disks(&[1, 2]), Client::default());
+    run(&mut group, 1000, &mut [(&mut client, 200)]);
+    group.disk_rates.clear();
+    for node in 0..3 {
+        group.slow_disks.insert(node, INTERVAL);
+        group.shards[node as usize].set_load(Load::new(Duration::ZERO, INTERVAL, 0));
+    }
+    run(&mut group, 1500, &mut [(&mut client, 10)]);
+    (client.throttled, client.refused) = (0, 0);
+    run(&mut group, 1000, &mut [(&mut client, 10)]);
+    assert_eq!((client.throttled, client.refused), (0, 0));
+}
+
+#[test]
 fn the_limit_is_lifted_once_a_flood_has_ended() {
     let (mut group, mut client) = (with_narrow_disks(&[1, 2]), Client::default());
     run(&mut group, 1000, &mut [(&mut client, 200)]);
