@@ -609,3 +609,23 @@ so these stay failures. The nodes of `wrong-clocks` logged many stalls, and thos
 | `sick-leader`, 5 | One shard did not go home within 90 s of the repair, and the other faults were not played |
 | `wrong-clocks`, 3 | A restarted node was not ready within 90 s |
 | `greedy`, 3 and 5 | 1% and 0.01% of ordinary calls failed. While memory was full, 23% and 12% did. The examples are puts that were refused, for a full window or on a hot key |
+
+## Failover, flow control, one core and repair, by a hostile reader
+
+2027-01-05. A reader who had not written the code read the changes from `e763336` to `e2b4422` that the table names. The machine had a load average of 12 to 130. No wrong answer, loss of a durable write, crash or hang was found.
+
+| Read or tried | Result |
+|---|---|
+| The early pre-vote, the early vote and the executor, by reading | No way was found to free a follower while its leader serves |
+| The memory holder killed; and stopped while its node was killed and restarted | No election in the first case. The node restarted in the second |
+| The allocator's cache, decoding once, and the checkpoint's buffer; the detector, repair and `durably`. By reading only | Nothing |
+| Torture's 56 short runs at `f868624`, with each node on one core | 55 passed, and all kept the five promises. See below for `greedy` |
+| Floods on nodes of one core: 1,024 shards, one shard, and five replicas. Values of 64 KB on one shard | No wrong answer or election. With 1,024 shards the **quiet client's put p99 was 518 ms**, and with five replicas its sync p99 was 276 ms. One run each, on shared cores |
+| 36 random mixes of cuts and restarts with repair on, following `MOVED` from every node | No loop |
+| Flushes of 80 ms on busy nodes of one core | [**Up to 1,300,000 calls missed.**](bugs-found.md#flow-control-a-slow-disk-counted-as-a-queue-on-a-busy-node) Partly mended |
+| The replacement of `overload-ends` | It fails if pacing never stops, which the old test did not. But its wider link hid [**pacing that kept itself going**](bugs-found.md#flow-control-pacing-kept-an-overload-going-for-ever). Mended, and `overload-barely-ends` has the old rate |
+
+**`greedy` with five replicas, each on one core, exceeded `max_memory`** in 3 runs of 10, with peaks of 272 to 295 MiB where 256 are allowed. At `e763336` it did so in 2 of 12. In the three failures that were sampled, a follower grew while the
+memory was being filled. That suggests the [second copy of a shard](../docs/sizing.md) during a snapshot, but no snapshot was observed. It is not mended.
+
+The reader made both fixes, so they have had no second reader.
