@@ -226,7 +226,7 @@ impl Shard {
             Letter::Raft(message, report) => self.step(now, from, message, report, false),
             Letter::ShortHanded(message) => self.step(now, from, message, None, true),
             Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
-            Letter::Stored { transfer, parts } => self.parts_stored(now, transfer, parts),
+            Letter::Stored { transfer, parts } => self.parts_stored(now, from, transfer, parts),
             Letter::Leaving => self.let_go(now, from),
             Letter::Dismissed(dismissal) => self.take_leave(now, dismissal),
             Letter::HistoryQuery(theirs) => self.answer_history_query(from, theirs),

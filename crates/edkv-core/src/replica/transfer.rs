@@ -6,7 +6,9 @@
 //! and the protocol asks for a new one. A transfer for a [move](super::moving) is in no hurry, and also keeps to a rate.
 //!
 //! The leader takes the snapshot only once the follower has flushed the first part, which holds no keys. A snapshot keeps
-//! old versions alive, and writes wait when those fill the memory, so none is kept for a disk that has hung.
+//! old versions alive, and writes wait when those fill the memory, so none is kept for a disk that has hung. A shard sends
+//! one snapshot at a time. So the first part goes to every follower that needs a snapshot, and the rest to whichever
+//! flushes the first part first: a hung disk delays no other follower.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +45,8 @@ pub enum Part {
 
 pub(super) struct Outgoing {
     source: Source,
+    /// The other followers that have been sent the first part.
+    others: Vec<NodeId>,
     has_snapshot: bool,
     ordered: u64,
     stored: u64,
@@ -151,14 +155,22 @@ impl Shard {
             !self.replica.is_awaiting_snapshot(outgoing.source.to) || now.time - outgoing.progressed_at > patience
         };
         if let Some(over) = self.outgoing.take_if(is_over) {
-            if self.replica.is_awaiting_snapshot(over.source.to) {
-                self.replica.abandon_snapshot(over.source.to);
-            }
+            over.others.iter().for_each(|&other| self.abandon_transfer(other));
+            self.abandon_transfer(over.source.to);
             self.output.garbage.push(Box::new(over));
         }
 
         if self.outgoing.is_none() && may_start && self.is_level() {
             self.outgoing = self.start_transfer(now);
+        }
+        while self.is_level()
+            && let Some(outgoing) = self.outgoing.as_mut().filter(|it| it.stored == 0)
+            && let Some(to) = self.replica.snapshot_wanted(now.time)
+            && self.replica.offer_snapshot(to, 0).is_some()
+        {
+            let transfer = outgoing.source.transfer;
+            outgoing.others.push(to);
+            self.output.letters.push((to, Letter::Part { transfer, number: 0, part: Part::Begin }));
         }
         if self.is_level()
             && let Some(outgoing) = self.outgoing.as_mut().filter(|it| it.stored > 0 && !it.has_snapshot)
@@ -178,30 +190,43 @@ impl Shard {
         self.replica.offer_snapshot(to, 0)?;
         let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, snapshot: None }));
         let source = Source { to, transfer: TransferId(self.rng.u64(..)), part_bytes: 0, rest };
-        let rate = self.next_copy_rate(to);
         Some(Outgoing {
             source,
+            others: Vec::new(),
             has_snapshot: false,
             ordered: 0,
             stored: 0,
             progressed_at: now.time,
-            rate,
+            rate: None,
             next_part_at: now.time,
             timed: None,
         })
     }
 
-    pub(super) fn parts_stored(&mut self, now: Now, transfer: TransferId, parts: u64) {
-        let Some(outgoing) = self.outgoing.as_mut().filter(|outgoing| outgoing.source.transfer == transfer) else {
-            return;
-        };
-        if parts > outgoing.stored && parts <= outgoing.ordered {
-            (outgoing.stored, outgoing.progressed_at) = (parts, now.time);
-            if let Some((_, sample)) = outgoing.timed.take_if(|(count, _)| *count <= parts) {
-                let to = outgoing.source.to;
-                self.end_sample(now, to, sample);
-            }
+    fn abandon_transfer(&mut self, to: NodeId) {
+        if self.replica.is_awaiting_snapshot(to) {
+            self.replica.abandon_snapshot(to);
         }
+    }
+
+    pub(super) fn parts_stored(&mut self, now: Now, from: NodeId, transfer: TransferId, parts: u64) {
+        let is_news = |it: &mut Outgoing| {
+            let is_expected = it.source.to == from || it.others.contains(&from);
+            it.source.transfer == transfer && is_expected && parts > it.stored && parts <= it.ordered
+        };
+        let Some(mut outgoing) = self.outgoing.take_if(is_news) else { return };
+        if outgoing.stored == 0 {
+            // The first to answer gets the rest.
+            outgoing.timed.take_if(|_| outgoing.source.to != from);
+            outgoing.others.push(std::mem::replace(&mut outgoing.source.to, from));
+            outgoing.others.drain(..).filter(|&other| other != from).for_each(|other| self.abandon_transfer(other));
+            outgoing.rate = self.next_copy_rate(from);
+        }
+        (outgoing.stored, outgoing.progressed_at) = (parts, now.time);
+        if let Some((_, sample)) = outgoing.timed.take_if(|(count, _)| *count <= parts) {
+            self.end_sample(now, from, sample);
+        }
+        self.outgoing = Some(outgoing);
     }
 
     pub(super) fn receive_part(&mut self, now: Now, from: NodeId, transfer: TransferId, number: u64, part: Part) {

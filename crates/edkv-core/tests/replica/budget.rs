@@ -90,3 +90,16 @@ fn no_write_waits_for_the_snapshot_of_a_follower_whose_disk_has_hung() {
         assert_eq!(group.set(0, b"k", b"v"), Ok(()));
     }
 }
+
+#[test]
+fn a_follower_whose_disk_has_hung_delays_no_snapshot_for_another() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.fill(8);
+    group.cut_off.clear();
+    group.slow_disks.insert(2, Duration::from_secs(3600));
+    (0..200).for_each(|_| group.tick());
+    assert!(group.shards[0].is_transferring());
+    group.aim(&[0, 1, 3], &[2]);
+    assert!(group.voters().contains(&3));
+}
