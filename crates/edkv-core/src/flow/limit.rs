@@ -1,5 +1,6 @@
 //! The controller: a limit on bytes in flight, scaled once in each round trip so that queues stay at the target.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ed_raft::Time;
@@ -27,6 +28,8 @@ pub(super) struct Limit {
     used_at: Time,
     /// The samples since then.
     sum: Sum,
+    /// The end of the last silence that the limit fell for. Every shard reports the same silence.
+    silent_until: Time,
 }
 
 /// Samples added up, with each time weighted by its bytes.
@@ -53,6 +56,16 @@ impl Limit {
         // Only what was sent after the last adjustment shows its effect.
         if sample.sent_at >= self.adjusted_at {
             self.adjust(answered_at, sample, most);
+        }
+    }
+
+    /// Falls to a quarter for each `lease` of the peer's `silence` after the first. So an outage brings the limit to the
+    /// least, but the stalls of a machine that is short of processor do not undo what took many round trips to gain.
+    pub(super) fn decay(&mut self, silence: Range<Time>, lease: Duration) {
+        if silence.start >= self.silent_until {
+            let halvings = (silence.end - silence.start).saturating_sub(lease).div_duration_f32(lease / 2) as u32;
+            let bytes = self.bytes.map(|bytes| PACKET_BYTES.max(bytes.unbounded_shr(halvings)));
+            *self = Self { bytes, silent_until: silence.end, ..Self::default() };
         }
     }
 

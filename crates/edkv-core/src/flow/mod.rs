@@ -28,6 +28,7 @@ mod target;
 pub mod tuning;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use ed_raft::{NodeId, Time};
@@ -76,9 +77,9 @@ impl Limits {
         self.limits.get(&(peer, Traffic::Live)).filter(|_| self.headroom.is_pacing()).map(|limit| 2 * limit.round_trip)
     }
 
-    /// Forgets how fast `peer` could catch up before an outage. It may be back together with its whole zone.
-    pub(crate) fn restart_catch_up(&mut self, peer: NodeId) {
-        self.limits.remove(&(peer, Traffic::CatchUp));
+    /// Trusts less how fast `peer` could catch up before a `silence`. It may be back together with its whole zone.
+    pub(crate) fn slow_catch_up(&mut self, peer: NodeId, silence: Range<Time>, lease: Duration) {
+        self.limits.entry((peer, Traffic::CatchUp)).and_modify(|limit| limit.decay(silence, lease));
     }
 
     /// The bytes that one snapshot may have in flight to `peer`. Few shards send one at a time, so their guaranteed share

@@ -136,7 +136,7 @@ impl Shard {
             let stream = self.flow.streams.entry(follower.id).or_default();
             let earlier = std::mem::replace(&mut stream.answered, follower.answered);
             if earlier > Time::ZERO && follower.answered - earlier > config.lease {
-                limits.restart_catch_up(follower.id);
+                limits.slow_catch_up(follower.id, earlier..follower.answered, config.lease);
             }
             if *traffic == Traffic::Live {
                 stream.live_at = now.time;

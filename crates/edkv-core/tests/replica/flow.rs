@@ -205,6 +205,22 @@ fn catching_up_gathers_speed_although_every_flush_is_slow() {
 }
 
 #[test]
+fn catching_up_gathers_speed_although_the_follower_often_stalls() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    run(&mut group, 1000, &mut [(&mut Client::default(), 3)]);
+    group.slow_disks.insert(2, INTERVAL);
+    group.shards[2].set_load(Load::starved(3 * INTERVAL, INTERVAL, 0));
+    for _ in 0..10 {
+        group.cut_off.clear();
+        run(&mut group, 800, &mut []);
+        group.cut_off.insert(2);
+        run(&mut group, 220, &mut []);
+    }
+    assert_eq!(group.shards[0].replica().lag(ed_raft::NodeId(2)), Some(0));
+}
+
+#[test]
 fn pacing_ends_with_the_overload_although_a_follower_still_lags() {
     let (mut group, mut client) = (with_narrow_disks(&[1]), Client::default());
     group.disk_rates.insert(2, DISK_BYTES_PER_SECOND / 100);
