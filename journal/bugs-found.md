@@ -827,13 +827,30 @@ Found by the overload simulator, and on real processes by the independent checke
 Our guess is a follower that never catches up while it is short of processor, but nothing recorded its lag. With about 55 runnable threads the scenario passed twice with
 [the cache of freed blocks](caching-freed-blocks.md) and twice without. That does not clear the failure.
 
-## Replica: a hung follower's snapshot delays that of a healthy one
+That build put all of a node's time awake down to a queue, which holds catching up at its least limit. Since `f8a2e88` only a busy replication thread counts. That is the likely cause, but the old build was not traced.
+With that change the scenario passed in two runs of two, with up to 110 runnable threads, and a trace of the limit showed hardly any queue. The trace also showed the next bug.
 
-**Not mended.** Of five replicas, the leader's disk and a follower's hung, and a healthy follower fell behind the leader's buffer. A shard sends one snapshot at a time. Each of two leaders began with the hung
+## Flow control: every stall put catching up back to its least limit
+
+A follower that was silent for over a lease was taken to be back from an outage, and its limit for catching up began again at 4 KiB. On a machine short of processor, such stalls came every few seconds, and round trips
+took 50 to 600 ms. The limit needs 16 round trips to reach 1 MiB, and in one trace it fell back three times in two seconds. Now the limit falls to a quarter for each lease of silence after the first.
+We did not measure how much sooner a real node is ready.
+
+Found by tracing the limit in `edkv torture kill`. Held by `catching_up_gathers_speed_although_the_follower_often_stalls`.
+
+## Not fixed: a follower on one core falls behind under a pipelined flood
+
+Under `benchmarks/per-core` with `-P 32`, followers fall behind the leader's buffer and are sent snapshots again and again. Each node peaked at 540 to 590 MiB. We guessed that the limit for catching up was too low, and that was wrong:
+in one traced run, on shared cores, the limit was mostly at its greatest, 2 MiB, with round trips of 50 to 140 ms. So the follower is short of processor. Writers are paced only while the quorum makes them wait.
+The cure is probably for a node's one thread to serve its peers before its clients. That was not built.
+
+## Replica: a hung follower's snapshot delayed that of a healthy one
+
+Of five replicas, the leader's disk and a follower's hung, and a healthy follower fell behind the leader's buffer. A shard sends one snapshot at a time. Each of two leaders began with the hung
 follower, and a transfer is given up only after ten leases, so the quorum lacked its third member for 18 leases. No promise about data was broken. Giving up sooner would make two followers with slow disks
-take turns for ever, so the cure is probably to send the first, empty part to all who need a snapshot, and to go on with whoever stores that.
+take turns for ever, so now the first, empty part goes to all that need a snapshot, and the rest to whichever flushes that part first. A disk that hangs later in a transfer still delays the others, once.
 
-Found by `edkv-sim node`, under `outage`, in one seed of 30,000.
+Found by `edkv-sim node`, under `outage`, in one seed of 30,000. That seed was not run again. Held by `a_follower_whose_disk_has_hung_delays_no_snapshot_for_another`.
 
 ## Recovery: a follower named no leader while the lease still ran
 

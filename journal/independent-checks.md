@@ -594,7 +594,7 @@ on loopback. The machine had a load average of 60 to 150 throughout.
 | A clock 2 h ahead or behind: a jump with a follower down, cold starts of two nodes, a wiped follower, moves, a backup and restore, a recovery | No key expired early. After a cold start of two, new keys may live 2 h too long |
 | A node dies with a wrong clock, and then its leader's clock goes wrong in the same way | **Keys were erased.** A dead replica [counts with its last clock](expiry-by-the-majoritys-clock.md#what-is-not-mended), so the two are a majority. Not mended |
 | 30,000 `node` seeds of the simulator | Five broke `outage`, through [one bug](bugs-found.md#raft-a-leader-with-a-crawling-disk-kept-a-shard-that-had-nothing-to-flush). One broke the simulator's own check of witnesses. All six pass now |
-| The same 30,000, after those fixes | **One broke `outage`**, for [a reason that is not mended](bugs-found.md#replica-a-hung-followers-snapshot-delays-that-of-a-healthy-one) |
+| The same 30,000, after those fixes | **One broke `outage`**, for [a reason that was mended later](bugs-found.md#replica-a-hung-followers-snapshot-delayed-that-of-a-healthy-one) |
 | 3,000 `cluster` seeds, and 1,000 of them again on the last build | Passed |
 
 The reader mended these bugs, so the fixes have had no second reader. Nor has one change to the simulator: it now excuses a start that reports a loss, if the disk has been damaged since it reached that witness.
