@@ -876,6 +876,15 @@ A heartbeat could carry the sender's uptime instead, but that says nothing about
 
 Found by `cluster` seed 49 at `e7b9c71`, as `storm`. Held by `the_delay_of_gossip_does_not_count_as_time_up`.
 
+## Disk space: a follower that was behind did not know that its disk was too small
+
+A node judged its disk by the keys that it had. A follower with 40 MiB of its leaders' 61 MiB, and room for 2.5 MiB more, was full only at moments, and between them `edkv status` said only "catching up".
+On a busy machine the leaders took twice the size of such a disk without one refusal. Now a replica's report carries the size of its data, and a voter counts what its leader has as its own. A learner does not, so that it holds up only its move.
+We first had `edkv status` compare the replicas' sizes. That named the disk, and left the puts unrefused.
+
+Found by `a_follower_that_is_short_of_disk_shows_and_stops_growth_only_while_it_runs`, which failed 10 times in 24 when run 12 at once on a busy machine.
+Held by that test and by `a_disk_is_as_full_with_data_that_are_to_come_as_with_data_that_have_come`.
+
 ## Not fixed: failures seen while the gaps were shortened
 
 The seeds are those of builds between `7357b10` and `836008f`, and have shifted since. No answer was wrong in any of them.

@@ -26,6 +26,8 @@ use crate::{Group, Options, Position};
 pub struct StateSize {
     /// The part that lasts.
     pub data: u64,
+    /// By how much that will grow as the group catches up with its leader.
+    pub to_come: u64,
     /// What it would hold besides only because some writes are not committed yet.
     pub uncommitted: u64,
     /// Whether a snapshot is arriving in its records, so that it cannot take a checkpoint.
@@ -43,8 +45,11 @@ pub struct Space {
     pub used_bytes: u64,
     /// The reserve, as far as those may use it.
     pub reserved_bytes: u64,
-    /// By how much the data may still grow. At 0, the host should take only writes that delete.
+    /// By how much the data may still grow.
     pub growth_bytes: u64,
+    /// Whether that is not at all, or no more than is [to come](StateSize::to_come). The host should then take only writes
+    /// that delete.
+    pub is_full: bool,
     /// The host should delay all writes while those that it has taken and not yet flushed come to this much.
     pub credit_bytes: u64,
     /// The most that other hosts should have on its way here, since they hear late that there is no more room.
@@ -167,18 +172,28 @@ impl<'a> Review<'a> {
             // A byte of new data takes one in the log and one in the next checkpoint, and a review may be a flush late.
             spare => (spare / 4).min(self.most_credit()).max(self.least_garbage()),
         };
+        let growth_bytes = if is_stuck && !is_deleting { 0 } else { self.growth() };
         let space = Space {
             total_bytes: self.measured.capacity.total,
             free_bytes: self.measured.capacity.free,
             used_bytes: self.measured.used,
             reserved_bytes: self.measured.reserved,
-            growth_bytes: if is_stuck && !is_deleting { 0 } else { self.growth() },
+            growth_bytes,
+            is_full: growth_bytes == 0 || self.is_full_once_caught_up(),
             credit_bytes,
             in_flight_bytes: (self.growth() + self.margin / 2) / 4,
             checkpoints_due,
             snapshots_to_abandon: self.snapshots_to_abandon(low_water),
         };
         (space, limits)
+    }
+
+    /// Whether there will be no [growth](Self::growth) left once all that is to come has arrived.
+    fn is_full_once_caught_up(&self) -> bool {
+        let sizes = self.groups.iter().map(|it| it.size.data.saturating_add(it.size.to_come));
+        let (data, largest) = (sizes.clone().fold(0, u64::saturating_add), sizes.max().unwrap_or(0));
+        let ours = self.measured.capacity.free + self.measured.reserved + self.measured.used;
+        ours.saturating_sub(data).saturating_sub(largest).saturating_sub(largest) <= self.margin
     }
 
     /// Supposes that the groups go on growing in proportion.
@@ -282,6 +297,26 @@ impl<'a> Review<'a> {
             is_trimming: self.has_garbage_over(1, 2) || self.is_idle_and_wasteful(),
             max_recycled_checkpoint: self.largest + self.largest / 2,
             new_reserve: (!is_right || self.measured.was_refused).then_some(wanted + wanted / 8),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_is_as_full_with_data_that_are_to_come_as_with_data_that_have_come() {
+        let is_full = |data, to_come| {
+            let size = StateSize { data, to_come, ..StateSize::default() };
+            let group = GroupUse { group: 0, size, checkpoint: 0, first_record: None, written: None, may_begin: true };
+            let capacity = crate::Capacity { total: 64 << 20, free: 64 << 20 };
+            let measured = Measurement { capacity, used: 0, reserved: 0, was_refused: false };
+            Review::new(&[group], measured, Options::default(), false).decide(Vec::new(), false).0.is_full
+        };
+        assert!(!is_full(1 << 20, 0) && is_full(40 << 20, 0));
+        for size in (1..=40).map(|mebibytes| mebibytes << 20) {
+            assert_eq!(is_full(0, size), is_full(size, 0), "{size}");
         }
     }
 }

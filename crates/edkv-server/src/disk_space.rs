@@ -121,7 +121,8 @@ impl Reviewer {
         let size_of = |group: u32| *disk.sizes.get(group as usize)?.lock();
         let Some(space) = log.review_space(size_of, self.busy_at.elapsed() > IDLE_AFTER)? else { return Ok(None) };
         // A checkpoint needs two entries in the log.
-        let blocked = Space { growth_bytes: 0, credit_bytes: 0, checkpoints_due: Vec::new(), ..space.clone() };
+        let blocked =
+            Space { growth_bytes: 0, is_full: true, credit_bytes: 0, checkpoints_due: Vec::new(), ..space.clone() };
         (self.space, self.reviewed_at) = (if is_blocked { blocked } else { space }, Instant::now());
         self.bytes_since_review = 0;
         node.metrics.log_bytes.store(log.log_bytes(), Relaxed);
@@ -139,7 +140,7 @@ impl Reviewer {
             used_bytes: *used_bytes,
             reserved_bytes: *reserved_bytes,
             growth_bytes: *growth_bytes,
-            is_full: *growth_bytes == 0,
+            is_full: self.space.is_full,
         };
         *disk.status.lock() = status;
         let replicas = disk.sizes.iter().filter(|size| size.lock().is_some()).count() as u64;

@@ -107,7 +107,7 @@ pub struct DiskStatus {
     pub reserved_bytes: u64,
     /// By how much the node's data may still grow.
     pub growth_bytes: u64,
-    /// Whether that is not at all, so that the node's shards take only writes that delete.
+    /// Whether that is not at all, or too little to catch up, so that the node's shards take only writes that delete.
     pub is_full: bool,
 }
 

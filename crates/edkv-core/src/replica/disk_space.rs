@@ -41,14 +41,23 @@ impl Shard {
         self.disk_limits = limits;
     }
 
-    /// How large a checkpoint would be. Keys take less on disk than in memory.
-    pub fn state_size(&self) -> StateSize {
-        let incoming = self.incoming.as_ref().map(|incoming| incoming.store.memory());
+    /// Keys take less on disk than in memory.
+    pub(super) fn data_bytes(&self) -> u64 {
+        let incoming = self.incoming.as_ref().map_or(0, |incoming| incoming.store.memory());
         let ledger = CHECKPOINT_OVERHEAD_BYTES + EPOCH_BYTES * self.replica.ledger().epochs().len() as u64;
+        self.store.memory().max(incoming) as u64 + ledger
+    }
+
+    /// How large a checkpoint would be. Nothing counts as to come at a learner: if the shard does not fit, only its
+    /// move is held up.
+    pub fn state_size(&self) -> StateSize {
+        let (data, replica) = (self.data_bytes(), &self.replica);
+        let leader = replica.leader().filter(|_| replica.roster().is_voter(replica.id()));
         StateSize {
-            data: self.store.memory().max(incoming.unwrap_or(0)) as u64 + ledger,
+            data,
+            to_come: leader.and_then(|it| self.reports.data_bytes_of(it)).map_or(0, |it| it.saturating_sub(data)),
             uncommitted: self.replica.uncommitted_bytes() + self.store.undo_memory() as u64,
-            is_receiving: incoming.is_some(),
+            is_receiving: self.incoming.is_some(),
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Shortage {
 pub struct Report {
     shortage: Shortage,
     load: Load,
+    /// The size of the sender's [data](edkv_log::StateSize::data).
+    data_bytes: u64,
     /// The sender's wall clock.
     unix_ms: u64,
     /// The sender's monotonic clock, for the receiver to echo.
@@ -50,6 +52,7 @@ struct Heard {
 pub(super) struct Reports {
     shortage: Shortage,
     load: Load,
+    data_bytes: u64,
     /// The latest clock reading that the replica has been given. Readings may be given out of order.
     latest: Now,
     /// At most one for each member.
@@ -62,6 +65,7 @@ impl Reports {
         Self {
             shortage: Shortage::default(),
             load: Load::default(),
+            data_bytes: 0,
             latest: now,
             heard: Vec::new(),
             majority_clock: MajorityClock::OWN,
@@ -86,14 +90,17 @@ impl Reports {
         [self.load, theirs.unwrap_or_default()]
     }
 
+    /// The size of the data that `member` last reported.
+    pub(super) fn data_bytes_of(&self, member: NodeId) -> Option<u64> {
+        self.heard.iter().find(|heard| heard.from == member).map(|heard| heard.report.data_bytes)
+    }
+
     /// Adds this node's report to `message`.
     pub(super) fn attach(&self, message: Message) -> (NodeId, Letter) {
         let echo_ms = self.heard.iter().find(|heard| heard.from == message.to).map(|heard| heard.report.sent_ms);
         let (unix_ms, sent_ms) = (self.majority_clock.corrected(self.latest), self.latest.monotonic_ms());
-        (
-            message.to,
-            Letter::Raft(message, Some(Report { shortage: self.shortage, load: self.load, unix_ms, sent_ms, echo_ms })),
-        )
+        let Self { shortage, load, data_bytes, .. } = *self;
+        (message.to, Letter::Raft(message, Some(Report { shortage, load, data_bytes, unix_ms, sent_ms, echo_ms })))
     }
 }
 
@@ -104,6 +111,7 @@ impl Shard {
         let DiskLimits { is_short, window, .. } = self.disk_limits;
         let disk_window = (window < self.replica.config().window.bytes).then_some(window);
         self.reports.shortage = Shortage { disk: shortage.disk || is_short, disk_window, ..shortage };
+        self.reports.data_bytes = self.data_bytes();
     }
 
     /// Sets the load that this replica reports, and that its flow control goes by. Call it before collecting.
