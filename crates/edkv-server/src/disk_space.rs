@@ -19,8 +19,9 @@ const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// A node is idle when it has taken this long to log so much.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 const IDLE_BYTES: u64 = 1 << 20;
-/// A disk at its limit can change state with every write. The log says so no more often than this.
-const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
+/// A disk at its limit can seem to change state with every write, and a file that is being deleted can count twice. So
+/// a disk stays full until every review has found room for this long.
+const FULL_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct DiskSpace {
     /// One for each group, while the node has a replica of it.
@@ -72,8 +73,8 @@ pub(crate) struct Reviewer {
     bytes_since_busy: u64,
     /// How much it has written since the last review.
     bytes_since_review: u64,
-    /// Whether the node's log last said that the disk is short, and when.
-    announced: (bool, Option<Instant>),
+    /// When a review last found the disk full.
+    full_at: Option<Instant>,
 }
 
 impl Reviewer {
@@ -86,7 +87,7 @@ impl Reviewer {
             busy_at: now,
             bytes_since_busy: 0,
             bytes_since_review: 0,
-            announced: (false, None),
+            full_at: None,
         }
     }
 
@@ -134,13 +135,16 @@ impl Reviewer {
     fn publish(&mut self, node: &Node) {
         let (disk, Space { total_bytes, free_bytes, used_bytes, reserved_bytes, growth_bytes, .. }) =
             (&node.disk, &self.space);
+        if self.space.is_full {
+            self.full_at = Some(self.reviewed_at);
+        }
         let status = DiskStatus {
             total_bytes: *total_bytes,
             free_bytes: *free_bytes,
             used_bytes: *used_bytes,
             reserved_bytes: *reserved_bytes,
             growth_bytes: *growth_bytes,
-            is_full: self.space.is_full,
+            is_full: self.full_at.is_some_and(|at| self.reviewed_at - at < FULL_FOR),
         };
         *disk.status.lock() = status;
         let replicas = disk.sizes.iter().filter(|size| size.lock().is_some()).count() as u64;
@@ -153,9 +157,7 @@ impl Reviewer {
         for &group in &self.space.snapshots_to_abandon {
             node.with_shard(group, Shard::abandon_incoming_snapshot);
         }
-        let (was_full, at) = self.announced;
-        if status.is_full != was_full && at.is_none_or(|at| at.elapsed() > ANNOUNCE_EVERY) {
-            self.announced = (status.is_full, Some(Instant::now()));
+        if status.is_full != was_short {
             if status.is_full {
                 tracing::warn!(free_bytes, used_bytes, "{}", DiskStatus::ADVICE);
             } else {
