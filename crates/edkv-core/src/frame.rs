@@ -8,7 +8,7 @@ use crate::rebalance::{Ages, News};
 use crate::replica::Letter;
 
 /// Raised whenever a frame's encoding changes. Nodes of different versions refuse each other.
-pub const VERSION: u32 = 7;
+pub const VERSION: u32 = 8;
 /// Room for the largest entry, twice over.
 const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
 
