@@ -882,8 +882,16 @@ A node judged its disk by the keys that it had. A follower with 40 MiB of its le
 On a busy machine the leaders took twice the size of such a disk without one refusal. Now a replica's report carries the size of its data, and a voter counts what its leader has as its own. A learner does not, so that it holds up only its move.
 We first had `edkv status` compare the replicas' sizes. That named the disk, and left the puts unrefused.
 
-Found by `a_follower_that_is_short_of_disk_shows_and_stops_growth_only_while_it_runs`, which failed 10 times in 24 when run 12 at once on a busy machine.
+A second cause remained: a file that is being deleted can count as both used and free, which is our best account of a full disk that showed 13 MiB of room. Now a disk stays full until there has been room for a second.
+The price is that a disk which is full for only a moment refuses puts for a second.
+
+Found by `a_follower_that_is_short_of_disk_shows_and_stops_growth_only_while_it_runs`. Run 12 at once on a busy machine, it failed 11 times in 24, with the first fix 2 times in 24, and with both 0 times in 48.
 Held by that test and by `a_disk_is_as_full_with_data_that_are_to_come_as_with_data_that_have_come`.
+
+## Not fixed: `catch-up-overloaded` takes over 6 s in about one seed of eight
+
+`a_follower_catches_up_although_writers_could_fill_its_link` runs seed 0, and failed with 7.5 s when the reports grew by a few bytes. It passes since the unrelated `6048879`, by chance.
+Seeds 0 to 7 take 2.4 to 6.2 s at that commit without the larger reports, and 2.5 to 6.4 s with them. The slow seeds are not traced.
 
 ## Not fixed: failures seen while the gaps were shortened
 
