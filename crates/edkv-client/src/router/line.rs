@@ -1,12 +1,15 @@
 //! The calls of one kind for one shard, and how their order survives a refusal.
 //!
-//! When a call is refused, later ones may already be on their way, and the node may accept those. So the line stops
-//! sending, and collects the *bounced* calls until every reply is in. Then they go back to its head, in order. A
-//! bounced call whose key a later write has reached is failed instead, since sent now it would undo that write or see it.
+//! When a call is refused, later ones may already be on their way. So the line stops sending, and collects the *bounced*
+//! calls until every reply is in. Then they go back to its head, in order. The node refuses the later writes until it is
+//! told `ED.RESUME`, unless it is an older one or has only just begun to lead. A bounced call whose key a later write
+//! has reached after all is failed instead, since sent now it would undo that write or see it.
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::time::Instant;
+
+use edkv_wire::ErrorReply;
 
 use super::CALL_KINDS;
 use super::backoff::Backoff;
@@ -66,6 +69,8 @@ pub(super) struct Line {
     queue: VecDeque<Call>,
     /// Sent and to be sent again, oldest first. Empty unless other calls are still in flight.
     bounced: Vec<Call>,
+    /// Whether a call has got `TRYAGAIN` since a write was last sent.
+    pub(super) must_resume: bool,
     /// How many calls await a reply. They are all on `link`.
     in_flight: usize,
     max_in_flight: usize,
@@ -91,6 +96,7 @@ impl Line {
         Self {
             queue: VecDeque::new(),
             bounced: Vec::new(),
+            must_resume: false,
             in_flight: 0,
             max_in_flight: MAX_IN_FLIGHT,
             link: None,
@@ -176,6 +182,7 @@ impl Line {
 
     /// A call in flight was certainly not applied.
     pub(super) fn bounce(&mut self, call: Call, cause: Cause) {
+        self.must_resume |= matches!(cause, Cause::Node(ErrorReply::TryAgain(_)));
         self.trouble = Some(cause);
         self.bounced.push(call);
         self.landed();

@@ -54,6 +54,8 @@ pub(crate) struct Dial {
 /// What a reply will be the answer to.
 pub(super) enum Awaited {
     Call(Call),
+    /// An `ED.RESUME`. An older node does not know it, so any reply will do.
+    Resumption,
     Nodes,
     /// Who leads these shards, or with none, every shard.
     Shards(Vec<u32>),
@@ -68,6 +70,8 @@ impl Awaited {
 pub(super) struct Link {
     pub(super) kind: CallKind,
     pub(super) greeted: bool,
+    /// Whether it has sent an `ED.RESUME`, and so has asked that refusals stand.
+    has_resumed: bool,
     /// The lines that have asked to be taken from. One may since have gone elsewhere.
     pub(super) due: VecDeque<LineId>,
     /// In the order of sending, which is that of the replies, and each with the time of sending.
@@ -145,7 +149,13 @@ impl Link {
         }
     }
 
-    pub(super) fn send(&mut self, call: Call, outbox: &mut Vec<u8>, now: Instant) {
+    /// A write goes behind an `ED.RESUME` if it is the link's first, or if its line `must_resume`.
+    pub(super) fn send(&mut self, call: Call, must_resume: &mut bool, outbox: &mut Vec<u8>, now: Instant) {
+        if call.writes() && (*must_resume || !self.has_resumed) {
+            (*must_resume, self.has_resumed) = (false, true);
+            encode_request(outbox, &["ED.RESUME", &call.shard.to_string()]);
+            self.await_reply(Awaited::Resumption, now);
+        }
         outbox.extend_from_slice(&call.request.bytes);
         self.await_reply(Awaited::Call(call), now);
     }
@@ -259,6 +269,7 @@ impl Links {
             Link {
                 kind,
                 greeted: false,
+                has_resumed: false,
                 gathering: false,
                 distance: Duration::MAX,
                 due,

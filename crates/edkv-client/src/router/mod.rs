@@ -190,7 +190,7 @@ impl Router {
                 && outbox.len() < BATCH_BYTES
                 && let Some(call) = line.next_to_send()
             {
-                link.send(call, outbox, now);
+                link.send(call, &mut line.must_resume, outbox, now);
             }
             line.due = leads && line.can_send();
             if line.due {
@@ -230,7 +230,7 @@ impl Router {
             (Awaited::Shards(_), Ok(it)) => {
                 self.learn_shards(rows(&it.reply, ShardInfo::parse).unwrap_or_default(), Some(id.node), now)
             }
-            (Awaited::Nodes | Awaited::Shards(_), Err(_)) => {}
+            (Awaited::Nodes | Awaited::Shards(_), Err(_)) | (Awaited::Resumption, _) => {}
         }
         Ok(())
     }

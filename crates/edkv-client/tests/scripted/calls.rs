@@ -194,3 +194,20 @@ fn no_call_waits_for_a_runtime_that_has_gone() {
         assert_eq!(client.get(X).await, Err(Error::Unavailable { shard: 0, cause: Cause::Closed }));
     });
 }
+
+#[tokio::test]
+async fn the_node_is_told_to_resume_before_the_first_write_and_after_each_round_of_refusals() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let puts = [client.put(X, "1"), client.put(X, "2")];
+    let refused = [fake.next().await, fake.next().await];
+    assert_eq!(fake.resumptions(), 1);
+    refused.into_iter().for_each(|put| put.fail("TRYAGAIN window full"));
+
+    for value in ["1", "2"] {
+        fake.expect("a", &["ED.SET", X, value]).await.succeed("0-1-9");
+        assert_eq!(fake.resumptions(), 2);
+    }
+    for put in puts {
+        put.await.unwrap();
+    }
+}

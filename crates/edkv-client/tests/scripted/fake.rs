@@ -37,6 +37,7 @@ struct World {
     always: BTreeMap<String, String>,
     /// How often a node has been asked for the list of every shard.
     whole_maps: usize,
+    resumptions: usize,
     /// The node of every connection so far.
     dialled: Vec<String>,
     to_test: mpsc::UnboundedSender<Asked>,
@@ -71,7 +72,7 @@ impl Fake {
         };
         let shards = (0..shards).map(shard).collect();
         let (nodes, paused, crashed, always, dialled) = Default::default();
-        let world = World { nodes, shards, paused, crashed, always, whole_maps: 0, dialled, to_test };
+        let world = World { nodes, shards, paused, crashed, always, whole_maps: 0, resumptions: 0, dialled, to_test };
         let fake = Self { world: Arc::new(Mutex::new(world)), asked };
         for id in &ids {
             fake.add_node(id).await;
@@ -144,6 +145,10 @@ impl Fake {
 
     pub(crate) fn always(&self, command: &str, reply: &str) {
         self.world.lock().always.insert(command.into(), format!("{reply}\r\n"));
+    }
+
+    pub(crate) fn resumptions(&self) -> usize {
+        self.world.lock().resumptions
     }
 
     pub(crate) fn whole_maps(&self) -> usize {
@@ -244,6 +249,11 @@ impl World {
         let mut out = Writer::default();
         match asked.args[0].as_str() {
             "ED.HOLD" => out.ok(),
+            // As a node from before that command would.
+            "ED.RESUME" => {
+                self.resumptions += 1;
+                out.error("ERR unknown command");
+            }
             "ED.NODES" => {
                 out.array(self.nodes.len());
                 self.nodes.iter().for_each(|node| node.encode(&mut out));

@@ -53,6 +53,7 @@ static CATALOG: LazyLock<Vec<Command>> = LazyLock::new(|| {
         ("ed.mark", 2, Mark),
         ("ed.scan", -3, Routed(|session, args| session.scan_shard(args))),
         ("ed.hold", 2, Local(|session, args| session.set_hold(args))),
+        ("ed.resume", 2, Local(|session, args| session.resume(args))),
         ("ed.init", 3, Admin(|session, args| session.init(args))),
         ("ed.nodes", 1, Local(|session, args| session.list_nodes(args))),
         ("ed.place", 2, Admin(|session, args| session.place(args))),

@@ -9,7 +9,7 @@ use edkv_core::replica::{Awaited, Now, Shard, Throttled};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, shard_of};
 
-use super::{Session, Stop};
+use super::{Args, Session, Stop, number};
 
 /// A client that never pauses between requests still starts a new batch this often.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
@@ -21,17 +21,32 @@ pub(super) struct Batch {
     /// The shards that have refused one of them. A client sends that one again, so the writes that it sent behind it
     /// must not overtake it.
     refused: Vec<(u32, Refusal)>,
+    /// Once the client has said `ED.RESUME`, the refusals of earlier batches that it has not yet answered with another.
+    standing: Option<Vec<(u32, Refusal)>>,
 }
 
 impl Session<'_> {
     /// Notes that more input has arrived, which `continues` a request that was cut short, or not.
     pub(crate) fn begin_batch(&mut self, continues: bool) {
         if !continues || self.batch.began.is_some_and(|began| self.now.time - began > MAX_BATCH_AGE) {
-            self.batch.refused.clear();
+            // A redirection would go out of date, and the client may not come back to end it.
+            let lasting = self.batch.refused.drain(..).filter(|(_, it)| !matches!(it, Refusal::NotLeader(_)));
+            if let Some(standing) = &mut self.batch.standing {
+                standing.extend(lasting);
+            }
         }
         if self.batch.refused.is_empty() {
             self.batch.began = None;
         }
+    }
+
+    /// `ED.RESUME shard`: the client has seen the shard's refusals so far, and what it sends next is in order.
+    pub(super) fn resume(&mut self, args: Args) -> Result<(), Stop> {
+        let (resumed, Batch { refused, standing, .. }) = (number(args[1])?, &mut self.batch);
+        for refusals in [refused, standing.get_or_insert_default()] {
+            refusals.retain(|&(shard, _)| u64::from(shard) != resumed);
+        }
+        self.accept(args)
     }
 
     pub(super) fn shard_of(&self, slot: u16) -> u32 {
@@ -47,7 +62,8 @@ impl Session<'_> {
     ) -> Result<T, Stop> {
         let (number, now) = (self.shard_of(slot), self.now);
         self.last_shard = number;
-        let earlier = self.batch.refused.iter().find(|(shard, _)| *shard == number).map(|&(_, refusal)| refusal);
+        let mut refusals = self.batch.refused.iter().chain(self.batch.standing.iter().flatten());
+        let earlier = refusals.find(|(shard, _)| *shard == number).map(|&(_, refusal)| refusal);
         if let Some(refusal) = earlier.filter(|_| writes) {
             return Err(self.explain(slot, refusal).into());
         }

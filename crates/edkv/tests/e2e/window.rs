@@ -88,6 +88,26 @@ fn a_full_window_stalls_only_its_own_shard() -> Result<()> {
 }
 
 #[test]
+fn a_refusal_stands_until_the_client_resumes_if_it_has_asked_for_that() -> Result<()> {
+    let cluster = start(with_window(Window { entries: 100, ..WIDE }))?;
+    let key = key_for_shard(0, cluster.file().shards);
+    let (mut plain, _) = fill_window(&cluster, "here")?;
+    let mut client = cluster.home_node(0).connect()?;
+    let is_refused = |reply| matches!(reply, Reply::Error(ErrorReply::TryAgain(_)));
+    assert_eq!(client.call(&["ED.RESUME", "0"])?, ok());
+    assert!(is_refused(client.call(&["SET", &key, "earlier"])?));
+
+    cluster.heal();
+    wait_for("the window to empty", || receipt(&plain.call(&["ED.SET", &key, "", "DURABLE"])?))?;
+    assert!(is_refused(client.call(&["SET", &key, "later"])?));
+    assert_eq!(client.call(&["ED.RESUME", "1"])?, ok());
+    assert!(is_refused(client.call(&["SET", &key, "later"])?));
+    assert_eq!(client.call(&["ED.RESUME", "0"])?, ok());
+    assert_eq!(client.call(&["SET", &key, "earlier"])?, ok());
+    Ok(())
+}
+
+#[test]
 fn a_backlog_that_outlasts_the_lease_costs_no_election() -> Result<()> {
     let cluster = start(with_window(WIDE))?;
     let (leader, key) = (cluster.home_node(0), key_for_shard(0, cluster.file().shards));
