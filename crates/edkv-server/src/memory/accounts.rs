@@ -303,9 +303,7 @@ mod tests {
     /// Accounts that have 24 MiB between them.
     fn accounts<const N: usize>() -> [Arc<Account>; N] {
         static HEAP: AtomicI64 = AtomicI64::new(0);
-        static IS_SHORT: AtomicBool = AtomicBool::new(false);
-        let memory =
-            Arc::new(Memory::new(Allocator { heap_bytes: &HEAP, is_short: &IS_SHORT, release: || () }, Some(1)));
+        let memory = Arc::new(Memory::new(Allocator { heap_bytes: &HEAP, release: || () }, Some(1)));
         std::array::from_fn(|_| Account::open(&memory, false).unwrap())
     }
 

@@ -12,7 +12,7 @@ mod monitor;
 mod shares;
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use edkv_core::replica::{Budget, Usage};
 use edkv_wire::status::MemoryStatus;
@@ -33,8 +33,6 @@ const BYTES_PER_REPLAY: u64 = 12 << 20;
 pub struct Allocator {
     /// The bytes that are allocated and not freed, give or take a little for each thread.
     pub heap_bytes: &'static AtomicI64,
-    /// While this is set, a thread that frees a large block gives its pages back to the system at once.
-    pub is_short: &'static AtomicBool,
     /// Gives free memory back to the system. It may take tens of milliseconds.
     pub release: fn(),
 }

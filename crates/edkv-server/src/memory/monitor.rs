@@ -13,8 +13,6 @@ const RELEASE_EVERY: Duration = Duration::from_secs(10);
 const RELEASE_WHEN_SHORT_EVERY: Duration = Duration::from_millis(100);
 /// The thread looks again before the process, growing by so many bytes a second, could reach its bound.
 const FASTEST_GROWTH: f64 = 4e9;
-/// On a busy machine the process may grow by this much before the thread gets a core.
-const UNWATCHED_GROWTH: u64 = 128 << 20;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -26,7 +24,6 @@ pub(crate) fn monitor_for_ever(memory: &Memory) {
         memory.review_accounts();
         let (shares, began, resident) = (memory.shares(), Instant::now(), resident_bytes());
         let (is_short, waited) = (resident > shares.heap(), began - released_at);
-        memory.allocator.is_short.store(resident + UNWATCHED_GROWTH > shares.heap(), Relaxed);
         let is_wanted = waited >= RELEASE_WHEN_SHORT_EVERY || resident > left + shares.overhead / 16;
         if (is_short && is_wanted) || waited >= RELEASE_EVERY {
             (memory.allocator.release)();

@@ -5,16 +5,13 @@
 //!
 //! And it gives each page back to the thread that first filled it, as soon as that frees something there. But a node's
 //! threads go off duty, and nobody could then use the room in their pages. So a page goes to whoever next needs one.
-//!
-//! On a busy machine that thread can fall behind those that free large blocks. So while memory is short, a thread that
-//! frees such a block gives its pages back itself.
 
 mod cache;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::c_long;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use edkv_server::Allocator;
 use libmimalloc_sys::{mi_collect, mi_malloc, mi_option_set, mi_option_t, mi_realloc, mi_zalloc};
@@ -27,7 +24,6 @@ static ALLOCATOR: Counting = Counting;
 #[repr(align(64))]
 struct HeapBytes(AtomicI64);
 static HEAP_BYTES: HeapBytes = HeapBytes(AtomicI64::new(0));
-static IS_SHORT: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// What this thread has allocated, less what it has freed, since it last told [`HEAP_BYTES`].
@@ -36,10 +32,6 @@ thread_local! {
 
 /// All threads share the count, so none adds less than this to it.
 const MAX_UNCOUNTED: i64 = 128 << 10;
-/// A block of this size takes far longer to fill than a system call takes.
-const LARGE_BYTES: usize = 1 << 20;
-/// No system has larger pages.
-const PAGE_BYTES: usize = 64 << 10;
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
 /// `mi_option_page_reclaim_on_free`, likewise.
@@ -66,21 +58,6 @@ fn is_plain(layout: Layout) -> bool {
 #[inline]
 fn is_cached(layout: Layout) -> bool {
     layout.size() <= cache::MAX_BLOCK_BYTES && is_plain(layout)
-}
-
-#[inline]
-fn is_given_back(layout: Layout) -> bool {
-    layout.size() >= LARGE_BYTES && IS_SHORT.load(Ordering::Relaxed)
-}
-
-/// Gives the whole pages within a block back to the system. The caller must own the block, and need its bytes no more.
-#[expect(unsafe_code, reason = "the system call has no safe wrapper")]
-unsafe fn give_back(block: *mut u8, size: usize) {
-    let skipped = block.addr().next_multiple_of(PAGE_BYTES) - block.addr();
-    // SAFETY: the range lies within the block. If the call fails, the pages only stay resident.
-    unsafe {
-        libc::madvise(block.add(skipped).cast(), (size - skipped) / PAGE_BYTES * PAGE_BYTES, libc::MADV_DONTNEED)
-    };
 }
 
 #[inline]
@@ -119,9 +96,6 @@ unsafe impl GlobalAlloc for Counting {
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count(-(block_bytes(layout.size()) as i64));
-        if is_given_back(layout) {
-            unsafe { give_back(block, layout.size()) }
-        }
         if !(is_cached(layout) && unsafe { cache::keep(block, layout.size()) }) {
             unsafe { MiMalloc.dealloc(block, layout) }
         }
@@ -130,17 +104,6 @@ unsafe impl GlobalAlloc for Counting {
     #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         let bytes = block_bytes(size);
-        // Otherwise mimalloc would free the old block itself.
-        if is_given_back(layout) && bytes != block_bytes(layout.size()) {
-            unsafe {
-                let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
-                if !moved.is_null() {
-                    moved.copy_from_nonoverlapping(block, size.min(layout.size()));
-                    self.dealloc(block, layout);
-                }
-                return moved;
-            }
-        }
         count(bytes as i64 - block_bytes(layout.size()) as i64);
         unsafe {
             if is_plain(layout) {
@@ -165,7 +128,7 @@ pub(crate) fn tune() -> Allocator {
         // SAFETY: it has no preconditions, and touches only memory that is free.
         unsafe { mi_collect(true) }
     };
-    Allocator { heap_bytes: &HEAP_BYTES.0, is_short: &IS_SHORT, release }
+    Allocator { heap_bytes: &HEAP_BYTES.0, release }
 }
 
 #[cfg(test)]
@@ -187,17 +150,6 @@ mod tests {
         let default = |option| unsafe { libmimalloc_sys::mi_option_get(option) };
         assert_eq!(default(super::PURGE_DELAY), 1000);
         assert_eq!([-1, 0, 1].map(|beside| default(super::RECLAIM_ON_FREE + beside)), [10_000, 0, 2]);
-    }
-
-    /// The neighbours would lose their bytes if more than the freed block were given back.
-    #[test]
-    fn large_blocks_keep_their_bytes_while_freed_ones_are_given_back() {
-        super::IS_SHORT.store(true, super::Ordering::Relaxed);
-        let mut blocks: Vec<_> =
-            (1..=12u8).map(|byte| vec![byte; super::LARGE_BYTES + 1000 * usize::from(byte)]).collect();
-        blocks.retain(|bytes| bytes[0] % 3 != 0);
-        blocks.iter_mut().step_by(2).for_each(|bytes| bytes.resize(3 * super::LARGE_BYTES, bytes[0]));
-        assert!(blocks.iter().all(|bytes| bytes[0] != 0 && bytes.iter().all(|&byte| byte == bytes[0])));
     }
 
     /// A block that is reused for a larger size of its class, or that is handed out twice, would spoil another's bytes.
