@@ -109,6 +109,7 @@ Each page begins where the one before fell short.
 ## Clients and strangers
 
 - [What a client may send again, and in what order](what-a-client-may-send-again.md): a shard's calls stop at the first refusal.
+- [A refusal stands until the client resumes](a-refusal-stands-until-the-client-resumes.md): no pipelined write overtakes one that met a full window.
 - [Keeping one shard from delaying another](keeping-one-shard-from-delaying-another.md): calls that wait get connections of their own.
 - [How many calls go in a packet](calls-in-a-packet.md): more, but only while the link is slow.
 - [Expiry by the majority's clock](expiry-by-the-majoritys-clock.md): the median of the voters' wall clocks, and a range when it is in doubt.
