@@ -921,3 +921,18 @@ On a shared and busy machine, that missed 560, 597 and 1,342,227 calls before, a
 Excusing every flush of over 4 ms missed only 6 to 128, but sync p99 in a flood was worse in three noisy pairs of three.
 
 Found by reading: the overload simulator's nodes are never busy. Held by `slow_flushes_hold_no_put_on_nodes_that_never_rest` and `a_limit_that_suited_quick_flushes_grows_once_flushes_are_slow`.
+
+## Client: a put that met a full window failed, because a later put overtook it
+
+A node took a connection's next batch once the window opened, though it had refused the batch before. The client then had to fail each refused call whose key a later write had reached.
+Now [a refusal stands until the client resumes](a-refusal-stands-until-the-client-resumes.md). The Python client does not say `ED.RESUME`.
+
+Found by torture's `greedy`, in three runs of eight on a busy machine. Held by `a_refusal_stands_until_the_client_resumes_if_it_has_asked_for_that`.
+
+## Not fixed: `greedy` still fails on a starved machine
+
+- **Freed memory stays resident.** One node peaked at 282 MiB of 256 with a heap of 136, while the thread that gives memory back took no reading for 0.47 s. The cure that we tried cost more than it gave.
+- **A peak of 303 MiB,** in a run with that cure and no instruments. Probably a follower held its old keys beside a snapshot: another run showed 96 MiB of keys with 74 arriving. [The documents](../docs/sizing.md#memory) allow that, and the scenario does not.
+- **Puts run out of time** when five nodes and their load share one core with other programs. The windows are then full by age, on all shards.
+- **The full form** has not been run since `ED.RESUME`. Its puts that failed within a second on a hot key look like the bug above. Those that ran out of time while memory was full are not explained.
+- **A survey's late answer can undo a newer `MOVED`** in the Rust client, at the cost of one more redirection. That is probably why the scenario "a refused write is sent again" failed while an earlier design sent `ED.RESUME` after every kind of refusal.
