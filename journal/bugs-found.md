@@ -838,6 +838,13 @@ We did not measure how much sooner a real node is ready.
 
 Found by tracing the limit in `edkv torture kill`. Held by `catching_up_gathers_speed_although_the_follower_often_stalls`.
 
+## Not fixed: a node with 3 GiB of keys takes over 90 s to catch up on a starved machine
+
+With the change above, and 90 to 220 runnable threads on the machine, `kill` with 3 replicas and `sick-leader` with 5 passed, once each. **`wrong-clocks` with 3 failed again**: a restarted node was not ready in 90 s.
+The five promises were kept. Torture writes new keys all the time, so each slow restart makes the next slower, and this run reached 12 million keys. The node was gaining: a shard came home every few seconds until the end,
+and ten shards were still catching up a few seconds before it. That run was not traced. A snapshot has at most four parts of 256 KiB in flight, and a replication thread sends two snapshots at once.
+With round trips of hundreds of milliseconds, that may be the bound.
+
 ## Not fixed: a follower on one core falls behind under a pipelined flood
 
 Under `benchmarks/per-core` with `-P 32`, followers fall behind the leader's buffer and are sent snapshots again and again. Each node peaked at 540 to 590 MiB. We guessed that the limit for catching up was too low, and that was wrong:
