@@ -941,5 +941,6 @@ Found by torture's `greedy`, in three runs of eight on a busy machine. Held by `
 - **Freed memory stays resident.** One node peaked at 282 MiB of 256 with a heap of 136, while the thread that gives memory back took no reading for 0.47 s. The cure that we tried cost more than it gave.
 - **A peak of 303 MiB,** in a run with that cure and no instruments. Probably a follower held its old keys beside a snapshot: another run showed 96 MiB of keys with 74 arriving. [The documents](../docs/sizing.md#memory) allow that, and the scenario does not.
 - **Puts run out of time** when five nodes and their load share one core with other programs. The windows are then full by age, on all shards.
-- **The full form** has not been run since `ED.RESUME`. Its puts that failed within a second on a hot key look like the bug above. Those that ran out of time while memory was full are not explained.
+- **The full form failed its one run since `ED.RESUME`,** with 3 replicas, in the dev build, at a load average of 50 to 175. It kept the five promises and `max_memory`. An election at about 7 s lost 2 unsynced writes and failed 5 calls.
+  While memory was full, 13,024 of 10.3 million calls failed, the first after 5 s at a full window. Neither is explained. Earlier runs failed 12 to 23% there, but under another load, so the figures do not compare.
 - **A survey's late answer can undo a newer `MOVED`** in the Rust client, at the cost of one more redirection. That is probably why the scenario "a refused write is sent again" failed while an earlier design sent `ED.RESUME` after every kind of refusal.
