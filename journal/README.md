@@ -147,4 +147,4 @@ These four are running records, and are long.
 - [Bugs found](bugs-found.md): each with what found it, and the test that now holds it.
 - [Independent checks](independent-checks.md): a second checker's verdict on each promise, and its review of every change to a fault test.
 - [Torture at full load](torture-at-full-load.md): every run of every scenario, with those that failed.
-- [On separate machines](on-separate-machines.md): loss of power, clocks that jump, speed, and a thousand nodes.
+- [On separate machines](on-separate-machines.md): loss of power, clocks that jump, speed, a thousand nodes, and repair on a hundred machines.

@@ -241,3 +241,77 @@ cores, with the three cases in turn. Each cell is the best, median and worst put
 
 In the best drain, put p99 was 0.8 ms even in its worst second, and sync p99 was 11 ms. A backup does not show above the noise. A drain added about half a millisecond on 8 cores, which then also ran a fourth node. It pauses
 each leading shard once, for 20 to 35 ms on 32 cores. One overloaded drain missed two requests.
+
+## A hundred machines, one node on each (5 January 2027)
+
+Commit `e9e8af7`, which is from before that day's last changes to flow control, snapshots and repair's detector. There were 96 servers of two cores, 32 in each zone, with
+192 shards, three replicas, the delays above, and the default lease and `repair_after`. A load machine in each zone sent that zone's part of Kestrel's load. A fourth
+added 31,000 puts a second from `edkv torture load`, which is what the checker saw. One cluster served every run, and these are all the runs.
+
+| Target | Verdict |
+|---|---|
+| The promises | Kept in all twelve runs under `edkv torture check`, and in three under the independent checker. The benchmark had no wrong answer. |
+| A dead machine is replaced with no operator | Holds: 66 s after its death. |
+| A machine's death stops its shards for at most 230 ms | **Missed in both runs:** 280 and 239 ms. |
+| A zone's loss stops no shard for 350 ms | **Missed in three runs of three** when the zone was cut off: 420, 382 and 384 ms. Met when it only lost power, or was paused: 258 to 314 ms. |
+| No needless election | Holds in every run. |
+| Other shards' put p99 stays under 1 ms during repair | Cannot be shown here: the floor's *median* is 7 to 9 ms. |
+| Sync p99 under 20 ms | Missed even with no fault, at 34 to 39 ms. The floor's own is 20 to 25. |
+
+Each cell gives zones a, b and c, in ms. The floor carried only the benchmark's load, which is a sixth fewer puts. Under edkv's load the median machine used 65% of its cores, tunnel included.
+
+| | Put p50 | Put p99 | Worst second's | Sync p99 | Longest gap |
+|---|---|---|---|---|---|
+| The floor, for 20 s before all runs | 8.9, 7.1, 6.6 | 19, 16, 14 | 36, 25, 19 | 25, 22, 20 | 49, 50, 37 |
+| edkv, for 30 s with no fault | 10, 7.3, 8.6 | 20, 16, 20 | 23, 20, 23 | 35, 34, 39 | 28, 36, 29 |
+| a0 dies and is replaced, 95 s | 8.7, 9.3, 7.2 | 18, 20, 16 | 81, 28, 48 | 33, 38, 34 | **280**, 56, 55 |
+| a0 returns and is given work, 90 s | 7.1, 13, 7.9 | 15, 34, 18 | 32, 47, 23 | 29, 52, 37 | 41, 39, 35 |
+| The floor, for 20 s after all runs | 8.6, 6.8, 7.6 | 17, 14, 17 | 21, 16, 21 | 24, 20, 25 | 62, 47, 28 |
+
+### A machine
+
+a0 led two shards and the registry. It was cut off in silence, and lost power 3 s later. The two shards stopped for 273 and 280 ms, and 20 requests were missed. Repair began
+after 63 s. A second later both shards were led from their own zone again, and after 66 s all seven of a0's replicas had been rebuilt. That took three failovers and three handovers, and
+no other term rose. A minute after a0 returned it was given replicas again, in 2 s and with two handovers. In a later run a0 lost power without being cut off, and the gap was 239 ms.
+
+### A zone
+
+Zone c's 32 servers led 64 shards. Its clients stayed up, and crossed zones. Each fault brought 64 elections, and each return 64 handovers. In the first run the zone stayed down for two
+minutes: repair moved nothing, and `edkv status` said that it looked like an outage. Lost writes are those of the checker's load.
+
+| Fault | Longest gap, ms | In the median shard | Shards at 350 ms or more | Requests missed | Writes lost | Longest loss, ms |
+|---|---|---|---|---|---|---|
+| Cut off from every machine, then loses power | **420** | 257 | 6 | 345 | 180 | 112 |
+| The same | **382** | 246 | 2 | 447 | 119 | 39 |
+| The same | **384** | 236 | 4 | 386 | 43 | under 1 |
+| Loses power, and its machines then answer with resets | 258 | 235 | 0 | 342 | 106 | 8 |
+| Cut off from the other servers but not from clients, then loses power | 152 | 96 | 0 | 408 | 2,226 | 159 |
+| Every node is paused for 5 s, at one time by its own clock | 314 | 242 | 0 | 280 | 89 | under 1 |
+| The same | 276 | 244 | 0 | 285 | 72 | under 1 |
+| The same | 266 | 240 | 0 | 297 | 52 | 4 |
+
+The first three are the test as planned, and they miss. The likely cause is that the cut does not reach a hundred machines at one instant. By their own clocks, the old leaders stepped down over a span of
+180 to 220 ms. A client that loses a leader before its followers do waits for that difference, and then for the lease. We added the pauses afterwards to try this, since a pause silences a node to everyone
+at once. They fit it, but no slow shard was traced, and a paused node's kernel still acknowledges packets. So they do not clear the miss.
+
+After the first three, the zone led all its shards again within 4 s of its first node's start, and the longest gap was 53 ms. **One return of the three failed nine calls** as `Unavailable`: three puts and six gets.
+No gap was near a timeout. They may have been refused during a handover and overtaken by a later write to the same key, which the client does not send again. The benchmark does not keep the cause, so that has not been shown.
+
+### The independent checker
+
+In three runs the recorder of the [independent checks](independent-checks.md), which shares no code with edkv, took the place of `edkv torture load`. The benchmark ran beside it at Kestrel's load. Each run
+included the restart, with no witness. Its judge found no fault.
+
+| Fault | Calls | Writes acknowledged | Lost | Syncs that succeeded | Calls to nodes with no majority | Longest gap, ms |
+|---|---|---|---|---|---|---|
+| A leader loses power | 4,131,500 | 1,770,347 | 0 | 201,257 | | 520 |
+| A zone loses power | 4,816,322 | 1,971,822 | 106 | 221,556 | | 982 |
+| A zone is cut off from the other servers, then loses power | 5,335,548 | 2,178,044 | 2,226 | 244,844 | 68,147 | 954 |
+
+The recorder looks for a new leader by asking a random node every 200 ms, so its gaps are longer than our client's. Its limit, set beforehand, was 2 s.
+
+To repeat the runs, start the nodes as [above](#power-loss-and-clocks-that-jump), and then on each zone's load machine and on the checker's:
+
+    edkv bench --addr b0:7000 --zone a --home-only --expect-losses --duration 95s --begin-at SECONDS
+    edkv torture load run.record --cluster cluster.toml --puts 30000 --charges 600 --duration 113s --patience 1m
+    edkv torture check run.record --faults faults.txt
