@@ -69,6 +69,7 @@ Roughly in the order in which it happened.
 - [Lanes that size themselves](lanes-that-size-themselves.md): by the processor time that they use.
 - [Where the tail came from](where-the-tail-came-from.md): the load's own threads, sleeping on locks, and the rota.
 - [Recycling a follower's records](recycling-a-followers-records.md): removed, since it only moved the cache misses.
+- [What got faster, and what slower](what-got-faster-and-slower.md): this round's changes against `0699a59` and Valkey, and why the slower ones stay.
 - [One event loop on one core](one-event-loop-on-one-core.md): a put waits for a slice of replication, and not for the scheduler.
 - [Caching freed blocks](caching-freed-blocks.md): a fifth off a put, since addresses in arrays can be prefetched and a free list cannot.
 - [Bytes that are written once](bytes-that-are-written-once.md): removed, though it saves 7%, until large entries can stay shared.
