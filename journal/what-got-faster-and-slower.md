@@ -8,7 +8,7 @@ One flow control, one scaler for threads, one event loop on one core, a bound on
 
 ## Better
 
-- Beside a flood, a quiet client's sync p99 fell from over 400 ms to between 16 and 25, and its put p99 to under 5.
+- Beside a flood, a quiet client's sync p99 fell from over 400 ms to between 16 and 35, and its put p99 to under 5.
 - Under `redis-benchmark -P 32` on one-core nodes, p99 fell from 45-55 ms to 15-20, which is under Valkey's.
 - At Kestrel's load, resident memory through our client fell by a quarter. A crash stops a shard for 42 ms, where it took 74 to 156.
 
@@ -32,6 +32,22 @@ below that range anyway, but **that range used to work, with long queues, and no
 
 Making each core carry 2.5 times what Valkey's does is far off. We reached 1.5 to 1.8 times with pipelining, as before, and parity without. The designs that were to get there each saved 0 to 7%
 ([bytes written once](bytes-that-are-written-once.md) and the pages beside it), but for [the cache of freed blocks](caching-freed-blocks.md), which saved 20%. Without pipelining, a put's cost is mostly the kernel's, for edkv and Valkey alike.
+
+## Other numbers, tried afterwards
+
+Three runs of 4 s each, after a warm-up of 2 s, on the same kind of machine. None was kept.
+
+| Change | Measured | With it | Without |
+|---|---|---|---|
+| A limit begins at a queue of 20 ms, and not 8 | Put p99 at 400,000 a second, one core | 1,794, 13, 38 | Misses in all three |
+| That, and a target of 6 ms | The same | Misses, 12, 173 | |
+| The same two | Sync p99 beside a flood of 1,000,000 | 92, 46, 98 | 26, 29, 35 |
+| The scaler's memory is 120 ms, and not 30 | Cores at Kestrel's load | 8.3, 6.8, 7.3 | 8.6, 8.6, 8.6 |
+| Replication gets a quarter of the clients' time in each slice | `redis-benchmark -P 32`, thousands a second | 454, 454, 312 | 384, 399, 434 |
+
+The first and the fourth look like gains, but we had not measured what they cost in a flood's onset or in surges. **The sync p99 of 26 to 35 ms beside that flood misses the target**, and is worse
+than the 13 to 14 that `e9e8af7` gave beside a flood of 1,500,000, before [the target became adaptive](a-limit-must-carry-the-usual-load.md). The benchmark writes every key at full speed just before it begins, which raises the
+usual rate, and may be the cause.
 
 ## What to try next
 
