@@ -3,7 +3,7 @@
 `edkv torture` and the simulator share their authors' picture of the system. So the promises were also judged by a second
 checker, written apart from the code, from the five promises and the documents. It has its own RESP client, relay and faults,
 and is kept out of this repository so that it stays apart. The first check went up to `ce4b094`. It has been
-repeated after each round of fixes, [most lately on `0a9bd3e`](#a-fresh-list-and-the-last-check-at-0a9bd3e).
+repeated after each round of fixes, [most lately on `30ded81`](#the-last-check-at-30ded81).
 
 ## What it found
 
@@ -629,3 +629,50 @@ so these stay failures. The nodes of `wrong-clocks` logged many stalls, and thos
 memory was being filled. That suggests the [second copy of a shard](../docs/sizing.md) during a snapshot, but no snapshot was observed. It is not mended.
 
 The reader made both fixes, so they have had no second reader.
+
+## A new checker, from `7872596` to `de39c74`
+
+2027-01-05. Someone who had not written the code listed the promises afresh, and wrote a recorder and a judge that share no code with edkv. Its 33 scenarios break real nodes on loopback, under load. It catches six
+seeded bugs, two of them only after it was made stricter, and 19 falsified records. In 16 runs on five builds it recorded 69 million operations, at a load average of 66 to 152. **No answer was wrong.** These failed:
+
+| Failure | Runs |
+|---|---|
+| A follower did not catch up while writers filled its link | `narrow-catch-up`, 3 of 3. Writers are now [paced](overload-in-the-simulator.md) |
+| Probably the same | `flood` once, `flood-catch-up` twice, `narrow-handovers` twice, `default-lease-stops` once |
+| Two shards refused all puts for 1.1 s, where the limit is 1 s. Their node had stalled. Not explained | `flood`, at `5fcce96` |
+| The checker's own faults, which are the first two rows below | The first three scenarios, and `bad-disks` |
+
+## Changes to fault tests, from `7872596` to `30ded81`
+
+Read by someone who had written neither the system nor the checker. The mendings only add checks, and have had no second reader.
+
+| Change | Verdict |
+|---|---|
+| The checker takes the error `LOST` as a fate's verdict | As strict. That is the documented answer, and the judge checks it against the last syncs |
+| The checker allows gets from two nodes with hung disks | Right, but too loose: it allowed any node. Now only the sitting leader may answer, in its old epoch. The first record passes, and a falsified one fails |
+| The checker calls its own timeouts `STUCK` | As strict. They still fail |
+| `through_failover.py` | **Weaker, and mended.** A durable read waited out the election, so no sync met one |
+| The test of a pending order | **Weaker, and mended.** It no longer repeated the same order |
+| Repair is on in odd `cluster` seeds | **Weaker, and mended.** Half as many seeds ran without repair, so `cargo test` runs twice as many |
+| `overload-ends` | **Weaker.** Another reader found [the bug that this hid](bugs-found.md#flow-control-pacing-kept-an-overload-going-for-ever), and added a scenario |
+| `cluster` allows an operator after an old disk brings back a fence unnoticed | **Weaker, and stays so.** The node cannot tell that from a reboot. Only progress is excused |
+| The simulator counts a node that was created twice as a loss, and excuses a loss that a witness shows in a disk damaged since | Narrow corrections. A loss that goes unreported still fails |
+| Raft's scripts, with early votes and pre-votes | As strict. Of nine deliberate bugs the old scripts caught six, and the new ones eight. Neither caught a release that is taken from another history, so that has a new script |
+| Repair is off in older tests and benchmarks; torture's charges by `durably`; only `node` must throttle | As strict. The first keeps the old conditions, the second adds calls, and `raft` has no flow control |
+| The mendings [above](#changes-to-fault-tests-from-0699a59-to-7872596) | Stricter. Their three shortcuts, and two whose patches moved, were caught again, each by seed 247 |
+
+## The last check, at `30ded81`
+
+The release build, after the round's last fix, with the same seed and limits. **No answer was wrong** in 11.4 million operations, with 289,109 syncs, 540 cuts and 34,095 lost puts. 31 of 33 scenarios passed, and so did
+all 25 reported cases. `kills`, `partitions` and `flood` also passed on nodes of one core, with four client threads and with one.
+
+**Two scenarios failed, and are not mended.** Both flood six shards while a node is killed and started again. In `flood` the cluster was not healthy within 40 s, and in `flood-catch-up` not within 30 s.
+Every shard served. But the third replica of most shards kept falling up to 290,000 entries behind, also on nodes that had had no fault. So a follower is **not** sure to catch up under a flood.
+
+The checker saw no stall of the machine, and this is probably a regression. To place it, `flood-catch-up` was then run on older builds, at a load average of about 30:
+
+| Build | `7872596` | `de39c74` | `e9e8af7` | `dd7a53a` | `30ded81`, with the run above |
+|---|---|---|---|---|---|
+| Passed | 4 of 4 | 2 of 2 | 1 of 2 | 0 of 1 | 0 of 2 |
+
+The runs are few, and builds from before `de39c74` had failed on a busier machine. The cause was not found. The pacing of writers, and several savings in the cost of a put, came between `de39c74` and `e9e8af7`.
