@@ -944,3 +944,9 @@ Found by torture's `greedy`, in three runs of eight on a busy machine. Held by `
 - **The full form failed its one run since `ED.RESUME`,** with 3 replicas, in the dev build, at a load average of 50 to 175. It kept the five promises and `max_memory`. An election at about 7 s lost 2 unsynced writes and failed 5 calls.
   While memory was full, 13,024 of 10.3 million calls failed, the first after 5 s at a full window. Neither is explained. Earlier runs failed 12 to 23% there, but under another load, so the figures do not compare.
 - **A survey's late answer can undo a newer `MOVED`** in the Rust client, at the cost of one more redirection. That is probably why the scenario "a refused write is sent again" failed while an earlier design sent `ED.RESUME` after every kind of refusal.
+
+## Not fixed: followers lag for as long as a fast flood lasts
+
+[The last independent check](independent-checks.md) saw third replicas up to 290,000 entries behind under a sustained flood on six shards, with no fault. The same happens if a node counts as busy by the
+older rule, so that rule is not the cause. A lag grows by a whole second of writes at a time, which suggests a follower that waits for a snapshot. Our guess, not traced: the log's buffer
+holds only about 120 ms of such a flood, so one hiccup calls for a snapshot, and each snapshot causes a hiccup in other shards. Pacing begins only after a second, and only if writers are already waiting.
