@@ -945,6 +945,11 @@ Found by torture's `greedy`, in three runs of eight on a busy machine. Held by `
   While memory was full, 13,024 of 10.3 million calls failed, the first after 5 s at a full window. Neither is explained. Earlier runs failed 12 to 23% there, but under another load, so the figures do not compare.
 - **A survey's late answer can undo a newer `MOVED`** in the Rust client, at the cost of one more redirection. That is probably why the scenario "a refused write is sent again" failed while an earlier design sent `ED.RESUME` after every kind of refusal.
 
+## Memory: the shares left no slack
+
+The short form of `greedy` failed once in a whole run of the tests, with a peak of 257 MiB of 256. The shares added up to all of `max_memory`, though each is enforced a little late. A sixteenth now belongs
+to nobody, and comes out of the keys' share. That covers a small overshoot, and not the peaks of 282 and 303 MiB above.
+
 ## Not fixed: followers lag for as long as a fast flood lasts
 
 [The last independent check](independent-checks.md) saw third replicas up to 290,000 entries behind under a sustained flood on six shards, with no fault. The same happens if a node counts as busy by the

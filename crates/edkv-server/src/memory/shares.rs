@@ -4,7 +4,7 @@ use edkv_core::replica::{Budget, Usage};
 
 const MIB: u64 = 1 << 20;
 
-/// The parts of `max_memory`, in bytes. All but the keys have a floor, which the largest request needs on its way to
+/// The parts of `max_memory`, in bytes. All but the keys and the slack have a floor, which the largest request needs on its way to
 /// the disks. So below 192 MiB they add up to more than `max_memory`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shares {
@@ -15,6 +15,8 @@ pub(super) struct Shares {
     pub(super) log: u64,
     /// For the program, its threads, the allocator's gaps, and the copies of entries that go to peers and the disk.
     pub(super) overhead: u64,
+    /// For nobody. Every other share is enforced a little late, and freed memory stays resident for a moment.
+    slack: u64,
     /// By how much the overhead has passed its share. It comes out of the keys' share.
     pub(super) fragmented: u64,
 }
@@ -24,17 +26,18 @@ impl Shares {
     pub(super) fn of(max_memory: u64, fragmented: u64) -> Self {
         let sixteenths = |count: u64, floor: u64| (max_memory / 16 * count).max(floor);
         Self {
-            keys: sixteenths(10, 0),
+            keys: sixteenths(9, 0),
             clients: sixteenths(2, 24 * MIB),
             log: sixteenths(1, 4 * MIB),
             overhead: sixteenths(3, 32 * MIB),
+            slack: sixteenths(1, 0),
             fragmented,
         }
     }
 
     /// The bound on the whole process.
     pub(super) fn process(self) -> u64 {
-        self.heap() + self.overhead
+        self.heap() + self.overhead + self.slack
     }
 
     /// The most that the allocator should have handed out.
@@ -89,7 +92,7 @@ mod tests {
     fn only_a_share_that_is_used_up_limits_a_replica() {
         let shares = Shares::of(256 * MIB, 0);
         let calm = shares.budget(Usage { keys: 60 * MIB, ..Usage::default() }, 64, 100 * MIB);
-        assert_eq!(calm, Budget { free_for_keys: 100 * MIB, ..Budget::default() });
+        assert_eq!(calm, Budget { free_for_keys: 84 * MIB, ..Budget::default() });
         let busy = shares.budget(Usage { window: 16 * MIB, ..Usage::default() }, 64, 100 * MIB);
         assert_eq!((busy.window, busy.retained), (Some(128 << 10), None));
     }
@@ -97,8 +100,8 @@ mod tests {
     #[test]
     fn memory_that_no_owner_counts_exceeds_the_budget_but_keys_alone_do_not() {
         let shares = Shares::of(256 * MIB, 0);
-        assert!(shares.budget(Usage::default(), 1, 230 * MIB).snapshot.is_some());
-        let busy = shares.budget(Usage { window: 4 * MIB, ..Usage::default() }, 1, 210 * MIB);
+        assert!(shares.budget(Usage::default(), 1, 214 * MIB).snapshot.is_some());
+        let busy = shares.budget(Usage { window: 4 * MIB, ..Usage::default() }, 1, 194 * MIB);
         assert!(busy.window.is_some() && busy.snapshot.is_none());
         let overfull = shares.budget(Usage { keys: 500 * MIB, ..Usage::default() }, 1, 510 * MIB);
         assert_eq!(overfull, Budget { free_for_keys: 0, ..Budget::default() });
