@@ -676,3 +676,8 @@ The checker saw no stall of the machine, and this is probably a regression. To p
 | Passed | 4 of 4 | 2 of 2 | 1 of 2 | 0 of 1 | 0 of 2 |
 
 The runs are few, and builds from before `de39c74` had failed on a busier machine. The cause was not found. The pacing of writers, and several savings in the cost of a put, came between `de39c74` and `e9e8af7`.
+
+### Once more, after the last fix
+
+The same checker, unchanged, ran on the code of `bcf2403`, which only leaves more slack in `max_memory`. The author of that change started it. No answer was wrong in 11.4 million operations with 545 cuts, and 31 of 33
+scenarios passed. `flood-catch-up` failed as before. In `narrow-handovers`, `edkv home` did not finish in 90 s, as had happened twice on earlier commits. `flood` passed this time, which does not clear its failure.
