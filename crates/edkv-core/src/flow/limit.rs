@@ -26,7 +26,7 @@ pub(super) struct Limit {
     adjusted_at: Time,
     /// When a shard last had half of the limit in flight.
     used_at: Time,
-    /// The samples since then.
+    /// The samples since the last adjustment.
     sum: Sum,
     /// The end of the last silence that the limit fell for. Every shard reports the same silence.
     silent_until: Time,
@@ -78,11 +78,11 @@ impl Limit {
         let target = slow_flushes + if is_in_nodes { self.target.queue() } else { TARGET_QUEUE };
         // By Little's law, this part of the bytes in flight would have met just the target.
         let ratio = ((round_trip - queue + bytes * target.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
-        // The samples are noisy, so a limit goes only half of the way there.
         let is_standing = self.queued_since.is_some_and(|since| now - since >= INTERVAL);
         if self.bytes.is_none_or(|limit| 2 * most_in_flight >= limit) {
             self.used_at = now;
         }
+        // The samples are noisy, so a limit goes only half of the way to that ratio.
         let next = match self.bytes {
             None if is_standing => most_in_flight as f64 * ratio,
             None => return,
