@@ -2,7 +2,7 @@
 
 Why edkv is as it is. Each page is one decision: the problem, the options, what was measured, and what we had guessed wrong.
 A page tells how things stood when it was written, and its figures are of that day's code and machine. For how things stand now, see
-[the documents](../README.md#read-on), and for figures to quote, [the performance page](../docs/performance.md).
+[the documents](../README.md#read-on), and for figures to quote, [the performance page](../docs/operations/performance.md).
 
 | If you want to know | Begin with |
 |---|---|
@@ -12,12 +12,12 @@ A page tells how things stood when it was written, and its figures are of that d
 | Where it falls short | [Waiting out a full link](waiting-out-a-full-link.md), [The core that the disk interrupts](the-core-that-the-disk-interrupts.md#what-is-not-mended) |
 | Whether your idea has been tried | [Three ideas that gained nothing](three-ideas-that-gained-nothing.md), [Recycling a follower's records](recycling-a-followers-records.md) |
 
-The pages use [the protocol's words](../docs/protocol.md#words) and [the node's](../ARCHITECTURE.md#a-nodes-words), and these:
+The pages use [the protocol's words](../docs/internals/protocol.md#words) and [the node's](../ARCHITECTURE.md#a-nodes-words), and these:
 
 - *Kestrel's load* is 150,000 puts, as many gets and 3,000 syncs a second, on 400,000 keys. *Peak* is ten times that.
 - *The floor* is a server that only answers. No real one can beat it, so it shows what the machine and the benchmark cost.
 - *Plain connections* have one request in flight each, as most Redis clients do. *Our client* batches.
-- A *shortcut* is [a deliberate bug](../shortcuts), kept to show that the tests can fail.
+- A *shortcut*, now called a mutant, is [a deliberate bug](../testing/mutants), kept to show that the tests can fail.
 
 Each line below gives what was chosen. Pages marked † were written afterwards, from the code and its history.
 

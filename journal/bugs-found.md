@@ -939,7 +939,7 @@ Found by torture's `greedy`, in three runs of eight on a busy machine. Held by `
 ## Not fixed: `greedy` still fails on a starved machine
 
 - **Freed memory stays resident.** One node peaked at 282 MiB of 256 with a heap of 136, while the thread that gives memory back took no reading for 0.47 s. The cure that we tried cost more than it gave.
-- **A peak of 303 MiB,** in a run with that cure and no instruments. Probably a follower held its old keys beside a snapshot: another run showed 96 MiB of keys with 74 arriving. [The documents](../docs/sizing.md#memory) allow that, and the scenario does not.
+- **A peak of 303 MiB,** in a run with that cure and no instruments. Probably a follower held its old keys beside a snapshot: another run showed 96 MiB of keys with 74 arriving. [The documents](../docs/operations/sizing.md#memory) allow that, and the scenario does not.
 - **Puts run out of time** when five nodes and their load share one core with other programs. The windows are then full by age, on all shards.
 - **The full form failed its one run since `ED.RESUME`,** with 3 replicas, in the dev build, at a load average of 50 to 175. It kept the five promises and `max_memory`. An election at about 7 s lost 2 unsynced writes and failed 5 calls.
   While memory was full, 13,024 of 10.3 million calls failed, the first after 5 s at a full window. Neither is explained. Earlier runs failed 12 to 23% there, but under another load, so the figures do not compare.

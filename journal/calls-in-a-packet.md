@@ -23,7 +23,7 @@ about four times in a round trip. A fixed linger would tax every call on a fast 
 This way the wait is at most a quarter of what calls are taking anyway, and a network that starts to queue is sent less. It needs no timer,
 since a reply is always on its way.
 
-That cannot help a client that has less than a call for each node in that time. Only routing can, so the [runbook](../docs/sizing.md)
+That cannot help a client that has less than a call for each node in that time. Only routing can, so the [runbook](../docs/operations/sizing.md)
 advises it, `edkv bench --by-node` measures it, and [the results](on-separate-machines.md#speed-again) give both.
 
 ## Wrong guesses

@@ -17,7 +17,7 @@ stops new writes at 250 ms, but by then a backlog of clients has filled it. So e
 ## Options
 
 The usual cure is for a leader to keep pace with its slowest live follower. We did not build it: one bad disk would then set the speed of every shard that it holds,
-and [a slow follower must cost nothing](../docs/promises.md). We wanted a cure that does nothing unless the majority is slow as well.
+and [a slow follower must cost nothing](../docs/guide/promises.md). We wanted a cure that does nothing unless the majority is slow as well.
 
 Each row is one run of about 22 s, on a machine that was also compiling. A fault follows whenever all nodes are ready, so more faults mean quicker recoveries. One or two mean
 that the cluster stayed behind until the load ended.

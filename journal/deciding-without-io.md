@@ -18,7 +18,7 @@ node's threads, and had to be freed from them (`ffa8db8`) before they could be s
 
 ## What it costs
 
-- The host has [duties](../docs/protocol.md#building-on-the-crate) that the crate cannot enforce, such as reading the clock after the request.
+- The host has [duties](../docs/internals/protocol.md#building-on-the-crate) that the crate cannot enforce, such as reading the clock after the request.
 - A replica cannot read its log back, so a follower that is far behind [needs a snapshot](what-ed-raft-leaves-out.md#reading-the-log-back-from-disk).
 - The simulator is blind to the shell of threads that it leaves out, and [many bugs](bugs-found.md) were there. The worst was that two threads
   [could give a replica times out of order](bugs-found.md#ed-raft-a-late-lane-could-take-back-a-promise-and-leave-two-leaders-serving).

@@ -1,6 +1,6 @@
 # How much is the machine
 
-[The figures of `0a9bd3e`](../docs/performance.md) are far better than those that we had published for `f801fcc`. **That is no gain of ours.** Between the two we mended bugs and tidied, and did nothing
+[The figures of `0a9bd3e`](../docs/operations/performance.md) are far better than those that we had published for `f801fcc`. **That is no gain of ours.** Between the two we mended bugs and tidied, and did nothing
 for speed. The host of the virtual machine was quieter. These are the same commands, three runs each, with put p99 in ms:
 
 | | `f801fcc`, on a busy host | `0a9bd3e`, on a quiet one |

@@ -72,7 +72,7 @@ RESP3, and our own client libraries.
 
 ### Can it fail?
 
-It was run against five servers that take [a shortcut](../shortcuts).
+It was run against five servers that take [a shortcut](../testing/mutants).
 
 | Shortcut | Result |
 |---|---|
@@ -523,7 +523,7 @@ in the dev build, on a machine with a load average of 60 to 130.
 
 **Disks** were real tmpfs mounts of 24 to 512 MiB. In over 50 random runs, five writers made durable puts, hashes and deletes while nodes were killed, singly and all at once, and another program filled disks. Every key was then
 compared with what its writer had been told, and deleted. No synced write was lost, no answer was wrong, and no node died. Three runs took no put afterwards: the other program had left less than the margin free, which is
-[the rule](../docs/storage.md#a-full-disk). Scripted cases passed too: a full follower that misses every delete, one that is wiped, one with an eighth of the others' disk, 25 starts on a disk that is filled before each,
+[the rule](../docs/internals/storage.md#a-full-disk). Scripted cases passed too: a full follower that misses every delete, one that is wiped, one with an eighth of the others' disk, 25 starts on a disk that is filled before each,
 and a start of all nodes on full disks with 1,024 shards. A real ext4 or XFS, and running out of inodes, were not tried.
 
 **Memory** was attacked with `max_memory` of 256 MiB. Tiny keys, tiny hashes, requests of a million arguments, `SETRANGE`, `COPY`, `FLUSHALL` and refill, and backups that nobody reads stayed within it, or 1 MiB over.
@@ -626,7 +626,7 @@ so these stay failures. The nodes of `wrong-clocks` logged many stalls, and thos
 | The replacement of `overload-ends` | It fails if pacing never stops, which the old test did not. But its wider link hid [**pacing that kept itself going**](bugs-found.md#flow-control-pacing-kept-an-overload-going-for-ever). Mended, and `overload-barely-ends` has the old rate |
 
 **`greedy` with five replicas, each on one core, exceeded `max_memory`** in 3 runs of 10, with peaks of 272 to 295 MiB where 256 are allowed. At `e763336` it did so in 2 of 12. In the three failures that were sampled, a follower grew while the
-memory was being filled. That suggests the [second copy of a shard](../docs/sizing.md) during a snapshot, but no snapshot was observed. It is not mended.
+memory was being filled. That suggests the [second copy of a shard](../docs/operations/sizing.md) during a snapshot, but no snapshot was observed. It is not mended.
 
 The reader made both fixes, so they have had no second reader.
 

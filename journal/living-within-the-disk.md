@@ -9,7 +9,7 @@ Two nodes died of `ENOSPC` while they held ten keys, and could not start again. 
 write almost no log, so the old checkpoints stayed, and so did the budget that they justified. Nothing knew how large the disk was, or the live data.
 
 The class is that the log worked to fixed sizes. Now one review (`space.rs`) takes the free space and each shard's size, and derives everything from one figure, the headroom:
-the log's budget, the segments' size, the reserve, when to pause, and when to refuse. [Storage](../docs/storage.md#a-full-disk) has the rules.
+the log's budget, the segments' size, the reserve, when to pause, and when to refuse. [Storage](../docs/internals/storage.md#a-full-disk) has the rules.
 
 ## Decisions
 

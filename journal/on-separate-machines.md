@@ -54,7 +54,7 @@ To repeat it, on each node and then on the load's machine:
     edkv torture check run.record --faults faults.txt
 
 Meanwhile cut the power with the hypervisor or `echo b > /proc/sysrq-trigger`, and move the clocks with `date -s`.
-[torture.md](../docs/torture.md#a-cluster-on-other-machines) says what goes in `faults.txt`.
+[torture.md](../docs/internals/torture.md#a-cluster-on-other-machines) says what goes in `faults.txt`.
 
 ## Speed, from Kestrel's load to ten times that
 

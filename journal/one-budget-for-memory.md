@@ -15,7 +15,7 @@ node peaked at 1,265 MiB under half-sent requests, at 2,518 under `EXPIRE` of la
 
 Connections and replicas are charged for what they hold. Two totals catch the rest. The allocator counts the heap, in each thread, and adds to the shared figure every 128 KiB. If the heap is too
 large then windows shrink, backups are dropped, and a large shard whose snapshot is being read holds its writes. The kernel's count of resident pages says when to give memory back, and what cannot
-be given back comes out of the keys' share. [docs/sizing.md](../docs/sizing.md#memory) has the rules.
+be given back comes out of the keys' share. [docs/sizing.md](../docs/operations/sizing.md#memory) has the rules.
 
 Some choices within that:
 

@@ -1,6 +1,6 @@
 # One flow control
 
-2027-01-05. The rules are in [docs/flow-control.md](../docs/flow-control.md).
+2027-01-05. The rules are in [docs/flow-control.md](../docs/internals/flow-control.md).
 
 ## The problem
 

@@ -53,7 +53,7 @@ A certificate for an id that was never added used to be welcomed, on the ground 
 | Sign placements | Needs a key that every possible leader of the registry holds, and a way to change it |
 
 The listener now asks the members that it knows, and believes the caller only if it and those that answer are no majority. That leaves a window on a node that is cut off, which
-[the security page](../docs/security.md#what-a-stolen-key-can-do) states. That page used to say that a stolen key was "one vote". It is the whole cluster.
+[the security page](../docs/operations/security.md#what-a-stolen-key-can-do) states. That page used to say that a stolen key was "one vote". It is the whole cluster.
 
 ## `/ready`
 

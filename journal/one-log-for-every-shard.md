@@ -3,7 +3,7 @@
 *Written afterwards, from the code and its history. Only this design was built, in `99a7a84`.*
 
 In a cluster of three, each node holds a replica of all 64 shards, and at Kestrel's load all of them have something to flush at every beat. A file
-for each would take a flush for each, and a sync would wait behind the others' at the one disk. In [one log](../docs/storage.md#writing) they
+for each would take a flush for each, and a sync would wait behind the others' at the one disk. In [one log](../docs/internals/storage.md#writing) they
 are one write and one `fdatasync`, however many shards there are, and one position in it tells the [witness](a-new-run-at-every-start.md) how far the whole disk has got.
 
 ## What it costs

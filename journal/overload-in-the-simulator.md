@@ -5,7 +5,7 @@
 ## The problem
 
 The worst overloads had been those of the network: [a stall of 2.2 s](waiting-out-a-full-link.md) among a thousand nodes, shards that were out for 8 to 11 s behind throttled
-links, and [13% of writes refused](independent-checks.md#two-checks-failed) beside two slow disks. Flow control does no I/O, so [`edkv-sim overload`](../docs/simulator.md#overload) can put it to all of them.
+links, and [13% of writes refused](independent-checks.md#two-checks-failed) beside two slow disks. Flow control does no I/O, so [`edkv-sim overload`](../docs/internals/simulator.md#overload) can put it to all of them.
 
 ## Results
 

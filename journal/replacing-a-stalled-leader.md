@@ -18,7 +18,7 @@ Only the last was built. The others fail a case that we could name beforehand.
 | When it cannot renew its lease with padded pulses | One mechanism, but 64 shards' padding would feed an overload, and on links that are all narrow nobody could lead. |
 | **When it is stalled, and a follower has rehearsed a commit without it** | Chosen (`5fc2053`). One probe tests disk, link and thread, and the same probe decides when the old leader is well. |
 
-[The protocol](../docs/protocol.md#a-leader-that-makes-no-progress) has the rule. The leader just steps down: it need not name a successor, since its release makes the epoch whole if the tail has committed.
+[The protocol](../docs/internals/protocol.md#a-leader-that-makes-no-progress) has the rule. The leader just steps down: it need not name a successor, since its release makes the epoch whole if the tail has committed.
 
 ## Measured
 

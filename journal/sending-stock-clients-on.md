@@ -69,7 +69,7 @@ It could, but only by a trick for one library, and we built none. These trials w
 | Answers one of its own commands with a `MOVED` to itself | 0.12 to 0.18 s | Every other library is refused too, and a pipeline can lose its order. |
 | Pushes Redis Enterprise's `SMIGRATED` notice | 0.12 to 0.14 s | It adds a vendor's protocol, and a subscription for each connection. |
 
-Neither reaches a client whose only master has died. One setting, which [the recipe](../clients/stock/recipes/node-redis.js) has, covers both cases. If applications cannot set it, the push is the one to build.
+Neither reaches a client whose only master has died. One setting, which [the recipe](../testing/compat/recipes/node-redis.js) has, covers both cases. If applications cannot set it, the push is the one to build.
 
 **phpredis 5.3** marks a node as failed, for the life of the object, if it finds the connection closed before a write and cannot reconnect. It then sends that node's commands to any other master. Once the leader is
 home again, that one says `MOVED`, and with the default of no timeout the call never ends.

@@ -10,7 +10,7 @@ a target for recoveries, with one shard and no placement, and one for placements
 
 ## What we built
 
-The `cluster` target now begins with empty disks, and runs the real `edkv init` and `edkv recover` among its faults. [The manual](../docs/simulator.md#a-clusters-life) lists them.
+The `cluster` target now begins with empty disks, and runs the real `edkv init` and `edkv recover` among its faults. [The manual](../docs/internals/simulator.md#a-clusters-life) lists them.
 
 **The commands.** `init` is a state machine that returns its next step. `recover` has loops within loops, so we wrote it as an `async fn` over a trait, which the simulator polls once in each
 tick, with no runtime. Dropping the future is a crash at that step. Its requests stay in the network, and may arrive after the next command has begun. We did not build `recover` both ways.

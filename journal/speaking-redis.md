@@ -7,7 +7,7 @@ new, such as receipts and sync, is in commands that begin with `ED.`.
 
 ## What it gave
 
-- A service that needs nothing to be permanent keeps its library and its code. One that does needs [a recipe of about thirty lines](../docs/redis-clients.md).
+- A service that needs nothing to be permanent keeps its library and its code. One that does needs [a recipe of about thirty lines](../docs/guide/redis-clients.md).
 - Other people's tests: Redis's own suite, `redis-benchmark` and four libraries run against real nodes.
 - A fair yardstick. Over plain connections, the benchmark sends Redis Cluster and edkv the same bytes for a put or a get.
 

@@ -25,4 +25,4 @@ flushes and sent 110,000 packets to each other every second, and they used three
 ## Later: one benchmark for both
 
 The lab soon wrote cluster files and asked questions that this commit does not know, so for a while we ran it under its own benchmark and client. That compared three things at
-once. But its `edkv dev` still starts it, and today's `edkv bench --addr` drives it like any other cluster. [`benchmarks/run`](../benchmarks/run) now does that, and meters its nodes from `/proc`.
+once. But its `edkv dev` still starts it, and today's `edkv bench --addr` drives it like any other cluster. [`benchmarks/run`](../testing/bench/scripts/run) now does that, and meters its nodes from `/proc`.

@@ -14,7 +14,7 @@ ends' sockets move between two cores for every request, and here a cache line ta
 took roughly 4 more, and about twice that behind a backlog of cold tasks. The rest of the 26 that a generator has was polling.
 
 So the rewrite could gain little. A request is now data in a queue, which a lasting task for each connection takes
-([`pool.rs`](../crates/edkv-bench/src/driver/pool.rs)). With five generators, our code's share of the samples fell from 28% to 26%. We keep it because a backlog
+([`pool.rs`](../testing/bench/src/driver/pool.rs)). With five generators, our code's share of the samples fell from 28% to 26%. We keep it because a backlog
 no longer holds tasks and timers. It still makes a few small allocations. An event loop of our own was not built: it would save none of the kernel's part.
 
 ## Why pinning collapsed

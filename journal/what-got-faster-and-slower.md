@@ -1,6 +1,6 @@
 # What got faster, and what slower
 
-2027-01-05. The figures are in [docs/performance.md](../docs/performance.md#the-latest-figures). They compare `bae0dd9` with `0699a59`, three runs each, in turn.
+2027-01-05. The figures are in [docs/performance.md](../docs/operations/performance.md#the-latest-figures). They compare `bae0dd9` with `0699a59`, three runs each, in turn.
 
 ## The problem
 

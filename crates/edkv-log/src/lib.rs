@@ -40,7 +40,7 @@
 //!
 //! To follow a record to the disk, read `batch`, `log` and `segment`. To follow it back, read `open` and `survey`.
 //! For a disk that fills up, read `space` and `reserve`.
-//! `docs/storage.md` gives the formats and the reasoning.
+//! `docs/internals/storage.md` gives the formats and the reasoning.
 
 mod ancestors;
 mod batch;

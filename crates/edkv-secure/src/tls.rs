@@ -19,7 +19,7 @@ use crate::{Error, Stream, read};
 const HAS_SAFE_VERSIONS: &str = "ring has cipher suites for TLS 1.2 and 1.3";
 
 /// Named outright, so that it does not matter which others the program is linked with.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/security.md owns up to")]
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/operations/security.md owns up to")]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }

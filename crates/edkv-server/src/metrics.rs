@@ -1,4 +1,4 @@
-//! What a node reports at `/metrics`. `docs/operations.md` says how to read it.
+//! What a node reports at `/metrics`. `docs/operations/operations.md` says how to read it.
 //!
 //! A put counts nothing. Nearly every figure is state that a replica keeps anyway, read from its [`ReplicaStatus`] when
 //! somebody asks. The few that must be counted as they happen are counted once for a whole flush, packet or sync.

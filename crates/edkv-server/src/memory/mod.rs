@@ -1,4 +1,4 @@
-//! The one budget of a node's memory. `docs/sizing.md` tells it to operators.
+//! The one budget of a node's memory. `docs/operations/sizing.md` tells it to operators.
 //!
 //! `max_memory` is divided into [`Shares`]. Memory is charged to its owner, which is a replica ([`Usage`]) or a client's
 //! connection ([`accounts`]), and an owner that finds its share used up is held, refused or dropped. Two figures check

@@ -105,7 +105,7 @@ fn named(name: &[u8]) -> Option<Command> {
 pub(super) fn find(args: Args) -> Result<Command, Stop> {
     let Some(command) = named(args[0]) else {
         return Err(bad_input(format!(
-            "unknown command '{}'; docs/commands.md lists edkv's commands",
+            "unknown command '{}'; docs/guide/commands.md lists edkv's commands",
             quoted(args[0])
         )));
     };

@@ -21,7 +21,7 @@ fn fill_hash(leader: &mut Leader, key: &str, thousands: usize) {
     }
 }
 
-/// The sizes that docs/commands.md promises.
+/// The sizes that docs/guide/commands.md promises.
 #[test]
 fn commands_of_the_documented_sizes_run() {
     let mut leader = Leader::new();

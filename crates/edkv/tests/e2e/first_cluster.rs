@@ -1,4 +1,4 @@
-//! The commands of docs/first-cluster.md, pasted into a shell.
+//! The commands of docs/operations/first-cluster.md, pasted into a shell.
 
 use std::process::{Command, Stdio};
 
@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use crate::dev::Site;
 use crate::support::EDKV;
 
-const PAGE: &str = include_str!("../../../../docs/first-cluster.md");
+const PAGE: &str = include_str!("../../../../docs/operations/first-cluster.md");
 
 /// Fails at the first command that does, leaves no node behind, and has the patience that a busy machine needs.
 const PRELUDE: &str = r#"

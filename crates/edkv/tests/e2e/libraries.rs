@@ -1,4 +1,4 @@
-//! Unmodified Redis libraries, each set up as in its recipe under `clients/stock`.
+//! Unmodified Redis libraries, each set up as in its recipe under `testing/compat`.
 //!
 //! A library is worked by a *puppet*, which reads orders, one on each line, and answers each with a line:
 //!
@@ -12,7 +12,7 @@
 //! | `owner key` | redis-py only: the nodes that `CLUSTER SHARDS` gives for the key |
 //! | anything else | sends it as a command |
 
-#[path = "../../../../clients/stock/recipes/redis_rs.rs"]
+#[path = "../../../../testing/compat/recipes/redis_rs.rs"]
 mod recipe;
 
 use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
@@ -117,7 +117,8 @@ fn recipes_sync_the_shard_of_the_prefixed_key() -> Result<()> {
         let cluster = start(losing())?;
         let shard = |key: &str| shard_of(slot(key.as_bytes()), cluster.file().shards);
         assert_ne!(shard("fares:trip:1"), shard("trip:1"));
-        let mut puppet = Puppet::script(&cluster, "stock/node", &["stock/puppet.js", library, "fares:"])?;
+        let mut puppet =
+            Puppet::script(&cluster, "../testing/compat/node", &["../testing/compat/puppet.js", library, "fares:"])?;
         let mark: Receipt = puppet.ask("ED.MARK trip:1")?.parse()?;
         assert_eq!(mark.shard, shard("fares:trip:1"), "{library}");
         assert_eq!(
@@ -139,7 +140,8 @@ fn ioredis_connects_to_a_cluster_that_has_lost_only_some_shards() -> Result<()> 
         ensure!(info.as_str().is_some_and(|info| !info.contains("cluster_state:ok")), "{info:?}");
         Ok(())
     })?;
-    let mut puppet = Puppet::seeded(&cluster, seed.id(), "stock/node", &["stock/puppet.js", "ioredis", ""])?;
+    let mut puppet =
+        Puppet::seeded(&cluster, seed.id(), "../testing/compat/node", &["../testing/compat/puppet.js", "ioredis", ""])?;
     puppet.expect(&format!("set {} amsterdam", key_for_shard(1, 3)), "OK")
 }
 
@@ -237,15 +239,15 @@ impl Puppet {
     }
 
     fn redis_py(cluster: &Cluster) -> Result<Self> {
-        Self::script(cluster, "python/python", &["stock/puppet.py"])
+        Self::script(cluster, "python/python", &["../testing/compat/puppet.py"])
     }
 
     fn ioredis(cluster: &Cluster) -> Result<Self> {
-        Self::script(cluster, "stock/node", &["stock/puppet.js", "ioredis", ""])
+        Self::script(cluster, "../testing/compat/node", &["../testing/compat/puppet.js", "ioredis", ""])
     }
 
     fn node_redis(cluster: &Cluster) -> Result<Self> {
-        Self::script(cluster, "stock/node", &["stock/puppet.js", "node-redis", ""])
+        Self::script(cluster, "../testing/compat/node", &["../testing/compat/puppet.js", "node-redis", ""])
     }
 
     fn redis_rs(cluster: &Cluster) -> Result<Self> {

@@ -1,7 +1,7 @@
 //! Seven Redis libraries, each given one seed and no other setting, beside torture's load and under its checker.
 //!
 //! Each library has a *writer*, which sets one key of each shard in turn, for ever. After each call it prints the key,
-//! or else `error` and the reason. The writers that are not in Rust are in `clients/stock/defaults`.
+//! or else `error` and the reason. The writers that are not in Rust are in `testing/compat/defaults`.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
@@ -48,7 +48,7 @@ fn leave_and_return(options: Options) -> Result<()> {
     })
 }
 
-/// Prints the figures for `docs/redis-clients.md`: the longest time for which some shard took no write from a library.
+/// Prints the figures for `docs/guide/redis-clients.md`: the longest time for which some shard took no write from a library.
 #[test]
 #[ignore = "a measurement, which takes three minutes"]
 fn measure_gaps() -> Result<()> {
@@ -133,8 +133,8 @@ impl Writer {
             }
         };
         let (interpreter, script) = match library {
-            "redis-py" | "valkey-glide" => (format!("{CLIENTS}/stock/python"), "writer.py"),
-            "ioredis" | "node-redis" => (format!("{CLIENTS}/stock/node"), "writer.js"),
+            "redis-py" | "valkey-glide" => (format!("{CLIENTS}/../testing/compat/python"), "writer.py"),
+            "ioredis" | "node-redis" => (format!("{CLIENTS}/../testing/compat/node"), "writer.js"),
             "phpredis" => ("php".to_owned(), "writer.php"),
             _ => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -149,7 +149,11 @@ impl Writer {
             }
         };
         let mut command = Command::new(interpreter);
-        command.arg(format!("{CLIENTS}/stock/defaults/{script}")).arg(library).args(seed.split(':')).args(keys);
+        command
+            .arg(format!("{CLIENTS}/../testing/compat/defaults/{script}"))
+            .arg(library)
+            .args(seed.split(':'))
+            .args(keys);
         let mut process = Process(command.stdout(Stdio::piped()).spawn().context(library)?);
         let lines = BufReader::new(process.0.stdout.take().context("it was asked for")?).lines();
         thread::spawn(move || lines.map_while(Result::ok).for_each(note));

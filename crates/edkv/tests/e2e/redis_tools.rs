@@ -8,7 +8,7 @@ use edkv_lab::{Cluster, Options};
 
 use crate::support::{CLIENTS, Router, bulk, single, small, start};
 
-const COMMANDS_MD: &str = include_str!("../../../../docs/commands.md");
+const COMMANDS_MD: &str = include_str!("../../../../docs/guide/commands.md");
 const UNITS: [&str; 5] = ["type/string", "type/incr", "type/hash", "expire", "multi"];
 /// These look inside a Redis, or at its own replication.
 const TAGS: &str =
@@ -77,7 +77,7 @@ fn redis_s_own_tests_pass_except_for_those_that_the_manual_explains() -> Result<
     let rows = table.lines().filter_map(|row| row.strip_prefix("| \"")?.split_once("\" | "));
     let explained: BTreeSet<String> = rows.flat_map(|(names, _)| names.split("\", \"")).map(str::to_owned).collect();
     let surprises: Vec<_> = failed.symmetric_difference(&explained).collect();
-    assert!(surprises.is_empty(), "docs/commands.md is wrong about {surprises:#?}");
+    assert!(surprises.is_empty(), "docs/guide/commands.md is wrong about {surprises:#?}");
     assert!(table.contains(&format!("{passed} of {REDIS_PASSES}")), "{passed} passed");
     Ok(())
 }
@@ -85,7 +85,7 @@ fn redis_s_own_tests_pass_except_for_those_that_the_manual_explains() -> Result<
 fn run_unit(unit: &str) -> Result<String> {
     let cluster = start(single())?;
     let address = cluster.node("a0").addresses().client;
-    let mut runner = Command::new(format!("{CLIENTS}/stock/redis-tests"));
+    let mut runner = Command::new(format!("{CLIENTS}/../testing/compat/redis-tests"));
     runner.args(["--host", &address.ip().to_string(), "--port", &address.port().to_string()]);
     runner.args(["--cluster-mode", "--ignore-encoding", "--ignore-digest", "--durable", "--clients", "1"]);
     let output = runner.args(["--tags", TAGS, "--single", &format!("unit/{unit}")]).env("TERM", "dumb").output()?;

@@ -1,0 +1,98 @@
+//! The simulator's share of `cargo test`. Long runs and the mutants have commands of their own: see
+//! `docs/internals/simulator.md`.
+
+use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::Path;
+use std::process::Command;
+
+use edkv_sim::{Count, Tally, Target, Until, run, sweep};
+
+const TARGETS: [(Target, u64); 4] =
+    [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000), (Target::Cluster, 200)];
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+fn pass(target: Target, first: u64, seeds: u64) -> Tally {
+    let sweep = sweep(target, first..first + seeds, None, Until::Failure);
+    if let Some(failure) = sweep.failure {
+        panic!("{failure}");
+    }
+    sweep.tally
+}
+
+fn must_reach(target: Target, count: Count) -> bool {
+    use Count::*;
+    let is_of_cluster =
+        matches!(count, Orders | Removals | FaultsAmidMoves | Inits | Joins | SettingsChanged | Unmounts)
+            || matches!(
+                count,
+                OtherClusterDisks | OtherClusterCalls | KilledCommands | PendingRecoveries | Cancellations
+            );
+    let is_of_cluster = is_of_cluster || matches!(count, Repairs | RepairTrials | RestraintTrials);
+    let is_of_salvage = matches!(count, Backups | Restores | Recoveries | Supersessions);
+    let is_of_node = matches!(
+        count,
+        FullDisks
+            | WritesWithoutRoom
+            | Moves
+            | Deletions
+            | WallClockJumps
+            | LateExpiries
+            | CleanStops
+            | LossyStops
+            | ThrottledWrites
+    );
+    match target {
+        Target::Raft => !is_of_cluster && !is_of_salvage && !is_of_node,
+        Target::Node => !is_of_cluster && !is_of_salvage,
+        Target::Salvage => is_of_salvage || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
+        Target::Cluster => {
+            is_of_cluster
+                || is_of_salvage
+                || matches!(count, Moves | Puts | Syncs | Gets | OldDisks | Disasters | Relocations)
+        }
+    }
+}
+
+#[test]
+fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
+    for (target, seeds) in TARGETS {
+        let tally = pass(target, 0, seeds);
+        for &(count, words) in Count::ALL {
+            assert!(tally.get(count) > 0 || !must_reach(target, count), "{target:?} reached no {words}");
+        }
+    }
+}
+
+/// Every commit tries new seeds, and always the same ones. A tree without a history draws them from its lock file.
+#[test]
+fn seeds_drawn_from_the_commit_pass() {
+    let git = Command::new("git").args(["-C", ROOT, "rev-parse", "HEAD"]).output();
+    let commit = git.ok().filter(|git| git.status.success()).map(|git| git.stdout);
+    let mut hasher = DefaultHasher::new();
+    commit.unwrap_or_else(|| fs::read(Path::new(ROOT).join("Cargo.lock")).unwrap()).hash(&mut hasher);
+    for (target, seeds) in TARGETS {
+        pass(target, hasher.finish() >> 16, seeds);
+    }
+}
+
+#[test]
+fn a_seed_always_does_the_same() {
+    for (target, _) in TARGETS {
+        for seed in 0..50 {
+            assert_eq!(run(target, seed, false), run(target, seed, false));
+        }
+    }
+}
+
+#[test]
+fn every_mutant_still_applies() {
+    let files = fs::read_dir(Path::new(ROOT).join("testing/mutants")).unwrap().map(|entry| entry.unwrap().path());
+    let patches: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "patch")).collect();
+    assert!(patches.len() >= 16);
+    for patch in patches {
+        let tried = Command::new("patch").args(["--dry-run", "--force", "-p1", "-d", ROOT, "-i"]).arg(&patch).output();
+        let tried = tried.expect("`patch` is installed");
+        assert!(tried.status.success(), "{}: {}", patch.display(), String::from_utf8_lossy(&tried.stdout));
+    }
+}
