@@ -24,7 +24,7 @@ impl Candidate {
             local.enter_term(local.hard_to_store().term.next());
             local.hard.vote = Some((local.id, local.standing().incarnation));
             local.interregnum.campaigns += 1;
-            local.wills_used += u64::from(local.is_freed_by_will(now));
+            local.death_notices_used += u64::from(local.is_freed_by_death_notice(now));
             own_vote = local.disk.write_for(&local.hard);
         }
         local.await_campaign(now);

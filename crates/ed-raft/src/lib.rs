@@ -34,7 +34,7 @@
 //! 2. Use a clock that never goes back and runs through a suspend, and read it *after* reading a request.
 //! 3. Apply a proposal to speculative state only, and drop that state whenever [`Replica::leading`] changes.
 //! 4. Call [`Replica::serving`] before showing that state to anyone.
-//! 5. Tell the truth in [`Boot`], and let nobody send a [`Replica::will`] while its process can still run.
+//! 5. Tell the truth in [`Boot`], and let nobody send a [`Replica::death_notice`] while its process can still run.
 //! 6. Pad each [`Body::Probe`], and call [`Replica::note_received`]. Only the choice of leader depends on these.
 //!
 //! ```

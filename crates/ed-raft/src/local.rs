@@ -44,8 +44,8 @@ pub(crate) struct Local {
     pub(crate) abdicated: Option<Term>,
     /// The term, the stamp and the arrival of the leader's message that [delays](Self::note_delay) are measured from.
     quickest_message: (Term, Time, Time),
-    /// See [`Replica::wills_used`](crate::Replica::wills_used).
-    pub(crate) wills_used: u64,
+    /// See [`Replica::death_notices_used`](crate::Replica::death_notices_used).
+    pub(crate) death_notices_used: u64,
     /// It promised the leader of this term not to vote or campaign until this time.
     promise: (Term, Time),
     /// The leader that it last followed.
@@ -100,7 +100,7 @@ impl Local {
             released_end: None,
             abdicated: None,
             quickest_message: Default::default(),
-            wills_used: 0,
+            death_notices_used: 0,
             promise: (Term(0), Time::ZERO),
             followed: None,
             pre_vote_from: Time::ZERO,
@@ -185,7 +185,7 @@ impl Local {
         self.pre_vote_from = self.pre_vote_from.max(now + (lease - lease / 4));
         self.interregnum = Interregnum::default();
         self.deferred.clear();
-        // A leader's last release, or its will, can overtake the last things that it said.
+        // A leader's last release, or its death notice, can overtake the last things that it said.
         if self.abdicated != Some(self.term()) {
             self.campaign_after(self.pre_vote_from.max(self.starting_until));
         }
@@ -280,8 +280,8 @@ impl Local {
         std::mem::take(&mut self.deferred).into_values()
     }
 
-    /// Whether its promise would still bind it, but for the will of the leader that it was made to.
-    pub(crate) fn is_freed_by_will(&self, now: Time) -> bool {
+    /// Whether its promise would still bind it, but for the death notice of the leader that it was made to.
+    pub(crate) fn is_freed_by_death_notice(&self, now: Time) -> bool {
         let (term, until) = self.promise;
         now < until && self.hard.release == Some(Release::posthumous(term))
     }
@@ -322,7 +322,7 @@ impl Local {
 
     /// Whether a vote or a canvass has yet to leave, because it is not on disk.
     pub(crate) fn waits_for_disk(&self) -> bool {
-        self.outbox.iter().any(|(needs, it)| !self.disk.has_completed(*needs) && it.body.is_express())
+        self.outbox.iter().any(|(needs, it)| !self.disk.has_completed(*needs) && it.body.is_control())
     }
 
     pub(crate) fn random(&mut self) -> u64 {

@@ -99,7 +99,7 @@ pub struct StallReport {
 impl Body {
     /// Whether it keeps or finds a leader, and owes nothing to what was sent before it. A host whose queues can grow
     /// long should let these pass the rest, or a group that is merely overloaded will hold elections.
-    pub fn is_express(&self) -> bool {
+    pub fn is_control(&self) -> bool {
         match self {
             Self::Pulse(_) | Self::Canvass(_) | Self::Vote { .. } | Self::Outdated | Self::Draining { .. } => true,
             Self::Stalled | Self::StallReport(_) => true,
@@ -118,7 +118,7 @@ impl Body {
 pub struct Release(pub Position);
 
 impl Release {
-    /// The release in a [will](crate::Replica::will), which is written before anybody knows where `term` will end. It
+    /// The release in a [death notice](crate::Replica::death_notice), which is written before anybody knows where `term` will end. It
     /// names an entry that no log holds, so the epoch ends cut, and it gives way to any release that says more.
     pub(crate) fn posthumous(term: Term) -> Self {
         Self(Position { term, index: Index(0) })

@@ -106,11 +106,11 @@ impl Replica {
         }
     }
 
-    /// The same for the [express](Body::is_express) messages alone, which takes almost no time. A host that can fall
+    /// The same for the [control](Body::is_control) messages alone, which takes almost no time. A host that can fall
     /// behind calls this, and [`pulse`](Self::pulse), from some part of itself that cannot. The other parts may
     /// then call with times that are earlier than this one's.
-    pub fn poll_express(&mut self, out: &mut Vec<Message>) {
-        self.local.drain_outbox(Body::is_express, out);
+    pub fn poll_control(&mut self, out: &mut Vec<Message>) {
+        self.local.drain_outbox(Body::is_control, out);
     }
 
     /// Has a leader send pulses, if its host is late in polling it for heartbeats. This keeps it in place through a lapse
@@ -245,8 +245,8 @@ impl Replica {
     /// holds for the whole term, and does no harm later. The epoch ends cut.
     ///
     /// **Only proof of death will do.** If the process is merely silent, it may go on serving beside its successor.
-    pub fn will(&self) -> Vec<Message> {
-        self.as_leader().map(|leader| leader.will(&self.local)).unwrap_or_default()
+    pub fn death_notice(&self) -> Vec<Message> {
+        self.as_leader().map(|leader| leader.death_notice(&self.local)).unwrap_or_default()
     }
 
     /// Whether it leads, and no majority will be left once those who are [retiring](Self::retire) have gone. The host
@@ -485,9 +485,9 @@ impl Replica {
         self.local.interregnum.data_lost
     }
 
-    /// How many terms it has stood for, since it started, that it would have had to wait for without a [will](Self::will).
-    pub fn wills_used(&self) -> u64 {
-        self.local.wills_used
+    /// How many terms it has stood for, since it started, that it would have had to wait for without a [death notice](Self::death_notice).
+    pub fn death_notices_used(&self) -> u64 {
+        self.local.death_notices_used
     }
 
     /// As a leader, its uncommitted tail.

@@ -34,7 +34,7 @@ impl Drop for Driver {
 
 impl Driver {
     async fn run(self, seeds: Vec<String>, credentials: Credentials) {
-        let bell = self.0.lock().bell();
+        let wakeup = self.0.lock().wakeup();
         let (mut links, mut maps) = (JoinSet::new(), JoinSet::new());
         let mut next_seeds = seeds.iter().cycle().skip(fastrand::usize(..seeds.len()));
         let (mut ticks, mut retries) = (interval(TICK), interval(RETRY));
@@ -54,7 +54,7 @@ impl Driver {
                 }
             }
             tokio::select! {
-                () = bell.notified() => {}
+                () = wakeup.notified() => {}
                 _ = ticks.tick(), if busy => self.0.lock().tick(Instant::now()),
                 _ = retries.tick(), if hopeful => self.0.lock().retry(Instant::now()),
                 Some(asked) = maps.join_next() => if let Ok(Ok(map)) = asked {
@@ -105,7 +105,7 @@ async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
                     inbox.shrink_to(BATCH_BYTES);
                 }
             }
-            () = dial.bell.notified() => {}
+            () = dial.wakeup.notified() => {}
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Microseconds for event loops: a [`Timer`] that wakes one on time, and a [`Linger`] that keeps one from sleeping.
+//! Microseconds for event loops: a [`Timer`] that wakes one on time, and a [`BusyPoll`] that keeps one from sleeping.
 //!
 //! An event loop's own timers round up to a millisecond, which is the whole of a put's budget. A [`Timer`] is the
 //! kernel's `timerfd`. It has no slack, any thread can set it, and the loop can wait for it beside its sockets: mio
@@ -20,7 +20,7 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
-mod linger;
+mod busy_poll;
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -29,7 +29,7 @@ use std::time::Duration;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::net::unix::pipe;
 
-pub use self::linger::Linger;
+pub use self::busy_poll::BusyPoll;
 
 /// Rings once for each time that it is set. A setting replaces the one before.
 pub struct Timer(OwnedFd);

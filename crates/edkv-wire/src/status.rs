@@ -190,8 +190,8 @@ pub struct ReplicaStatus {
     pub suspects_data_loss: bool,
     /// How many of the shard's epochs have ended cut.
     pub cuts: u64,
-    /// How many times since the node started a dead leader's will has let it stand for election within the lease.
-    pub wills_used: u64,
+    /// How many times since the node started a dead leader's death notice has let it stand for election within the lease.
+    pub death_notices_used: u64,
     /// If something is wrong: what it is, and what an operator can do about it.
     pub problem: Option<String>,
 }

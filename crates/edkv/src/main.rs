@@ -83,7 +83,7 @@ enum Command {
     Relay,
     /// Tell the other nodes if the `edkv serve` that started this dies
     #[command(hide = true)]
-    Executor(serve::ExecutorArgs),
+    Watchdog(serve::WatchdogArgs),
 }
 
 fn main() -> ExitCode {
@@ -112,7 +112,7 @@ fn main() -> ExitCode {
         Command::Recover(args) => salvage::recover::run(args),
         Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => completions(shell),
-        Command::Executor(args) => serve::run_executor(&args).map(|()| ExitCode::SUCCESS),
+        Command::Watchdog(args) => serve::run_watchdog(&args).map(|()| ExitCode::SUCCESS),
         Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {

@@ -1,7 +1,7 @@
 //! A process that shares the node's memory, so that the node can die quickly.
 //!
 //! Linux frees a dying process's memory before it closes the sockets or reports the death, and that takes about 150 ms for
-//! each GiB. Until then no client gets an error and the executor has no proof. But memory is freed only by the last process
+//! each GiB. Until then no client gets an error and the watchdog has no proof. But memory is freed only by the last process
 //! to use it. So the *holder* shares it, waits for the node's files to be closed, and then exits and frees it.
 //!
 //! No promise rests on this. If the holder dies first, or with the node, the node's death is reported later.

@@ -70,7 +70,7 @@ impl SecurityFlags {
     }
 }
 
-/// Those of a node's that its executor needs too.
+/// Those of a node's that its watchdog needs too.
 #[derive(clap::Args)]
 pub(crate) struct PeerFlags {
     /// Speak only mutual TLS to other nodes, with this PEM certificate for the name NODE.CLUSTER.edkv

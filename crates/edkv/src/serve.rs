@@ -46,17 +46,17 @@ pub(crate) struct Args {
     threads: Option<NonZeroUsize>,
     /// How long a thread polls before it sleeps: for a lock, or under heavy traffic for the next request. It buys latency
     /// with CPU [default: 200us, or 0s with fewer than four cores]
-    #[arg(long, value_name = "TIME", env = "EDKV_LINGER", value_parser = edkv_cluster::parse_duration)]
-    linger: Option<Duration>,
-    /// Start no executor, the small second process that tells the other nodes at once if this one dies
-    #[arg(long, env = "EDKV_NO_EXECUTOR")]
-    no_executor: bool,
+    #[arg(long, value_name = "TIME", env = "EDKV_BUSY_POLL", value_parser = edkv_cluster::parse_duration)]
+    busy_poll: Option<Duration>,
+    /// Start no watchdog, the small second process that tells the other nodes at once if this one dies
+    #[arg(long, env = "EDKV_NO_WATCHDOG")]
+    no_watchdog: bool,
     #[command(flatten)]
     security: SecurityFlags,
 }
 
 #[derive(clap::Args)]
-pub(crate) struct ExecutorArgs {
+pub(crate) struct WatchdogArgs {
     node: String,
     #[command(flatten)]
     peer: PeerFlags,
@@ -75,8 +75,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }));
 
     let allocator = crate::allocator::tune();
-    let executor = (!args.no_executor).then(|| executor_for(&args));
-    if let Some(Err(error)) = executor.is_some().then(crate::memory_holder::start) {
+    let watchdog = (!args.no_watchdog).then(|| watchdog_for(&args));
+    if let Some(Err(error)) = watchdog.is_some().then(crate::memory_holder::start) {
         tracing::warn!("no memory holder, so a crash here would be reported only once the memory is freed: {error}");
     }
     let origin = match args.cluster {
@@ -94,20 +94,20 @@ pub(crate) fn run(args: Args) -> Result<()> {
         listen_client: args.listen_client,
         listen_peer: args.listen_peer,
         listen_http: args.listen_http,
-        linger: args.linger.unwrap_or(if cores >= 4 { Duration::from_micros(200) } else { Duration::ZERO }),
+        busy_poll: args.busy_poll.unwrap_or(if cores >= 4 { Duration::from_micros(200) } else { Duration::ZERO }),
         threads: args.threads.or(NonZeroUsize::new(cores * 3 / 4)).unwrap_or(NonZeroUsize::MIN),
     };
-    Ok(edkv_server::serve(options, executor)?)
+    Ok(edkv_server::serve(options, watchdog)?)
 }
 
-fn executor_for(args: &Args) -> Command {
+fn watchdog_for(args: &Args) -> Command {
     let mut command = Command::new(std::env::current_exe().unwrap_or_default());
-    command.arg("executor");
+    command.arg("watchdog");
     args.security.peer.pass_to(&mut command);
     command.args(["--", &args.node]);
     command
 }
 
-pub(crate) fn run_executor(args: &ExecutorArgs) -> Result<()> {
-    Ok(edkv_server::peers::execute_will(args.peer.load(&args.node)?)?)
+pub(crate) fn run_watchdog(args: &WatchdogArgs) -> Result<()> {
+    Ok(edkv_server::run_watchdog(args.peer.load(&args.node)?)?)
 }

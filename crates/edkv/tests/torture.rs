@@ -51,7 +51,7 @@ macro_rules! scenarios {
 scenarios![
     sigterm,
     kill,
-    will,
+    death_notice,
     divergent_tail,
     pause,
     kill_all,

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use edkv_cluster::{ClusterFile, Placement};
-use edkv_timer::Linger;
+use edkv_timer::BusyPoll;
 use edkv_wire::resp::{Args, RequestParser, Writer};
 use edkv_wire::{NodeInfo, Receipt, ShardInfo, shard_of, slot, slots_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -52,8 +52,8 @@ pub struct Floor {
     #[arg(long)]
     pub threads: NonZeroUsize,
     /// How long a thread polls for the next request before it sleeps
-    #[arg(long, value_name = "TIME", env = "EDKV_LINGER", default_value = "200us", value_parser = edkv_cluster::parse_duration)]
-    pub linger: Duration,
+    #[arg(long, value_name = "TIME", env = "EDKV_BUSY_POLL", default_value = "200us", value_parser = edkv_cluster::parse_duration)]
+    pub busy_poll: Duration,
 }
 
 impl Floor {
@@ -66,7 +66,8 @@ impl Floor {
         // With the default backlog, hundreds of clients that connect at once are left to TCP's retries for seconds.
         rustix::net::listen(&listener, BACKLOG)?;
         let placement = Arc::new(Placement::founding(&file));
-        let threads: Vec<_> = (0..self.threads.get()).map(|_| start_thread(placement.clone(), self.linger)).collect();
+        let threads: Vec<_> =
+            (0..self.threads.get()).map(|_| start_thread(placement.clone(), self.busy_poll)).collect();
         for (stream, thread) in listener.incoming().zip(threads.iter().cycle()) {
             thread.blocking_send(stream?)?;
         }
@@ -74,26 +75,26 @@ impl Floor {
     }
 }
 
-fn start_thread(placement: Arc<Placement>, linger: Duration) -> mpsc::Sender<std::net::TcpStream> {
+fn start_thread(placement: Arc<Placement>, busy_poll: Duration) -> mpsc::Sender<std::net::TcpStream> {
     let (sender, streams) = mpsc::channel(NEW_CONNECTIONS);
-    thread::spawn(move || crate::block_on(attend(streams, placement, linger)));
+    thread::spawn(move || crate::block_on(attend(streams, placement, busy_poll)));
     sender
 }
 
 async fn attend(
     mut streams: mpsc::Receiver<std::net::TcpStream>,
     placement: Arc<Placement>,
-    linger: Duration,
+    busy_poll: Duration,
 ) -> anyhow::Result<()> {
-    let linger = Linger::start(linger);
+    let busy_poll = BusyPoll::start(busy_poll);
     while let Some(stream) = streams.recv().await {
-        spawn_local(converse(stream, placement.clone(), linger.clone()));
+        spawn_local(converse(stream, placement.clone(), busy_poll.clone()));
     }
     Ok(())
 }
 
 /// One read and one write for each batch of requests: the least that any server must do.
-async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>, linger: Rc<Linger>) -> io::Result<()> {
+async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>, busy_poll: Rc<BusyPoll>) -> io::Result<()> {
     stream.set_nonblocking(true)?;
     stream.set_nodelay(true)?;
     let mut stream = TcpStream::from_std(stream)?;
@@ -111,7 +112,7 @@ async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>, linger
         input.drain(..parsed);
         stream.write_all(output.as_bytes()).await?;
         output.clear();
-        linger.after(Instant::now());
+        busy_poll.after(Instant::now());
     }
 }
 

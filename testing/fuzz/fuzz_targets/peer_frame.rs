@@ -59,9 +59,9 @@ impl Host for Listener {
         None
     }
 
-    fn adopt(&self, _: Shard) {}
+    fn add_replica(&self, _: Shard) {}
 
-    fn disown(&self, _: u32) {}
+    fn remove_replica(&self, _: u32) {}
 }
 
 fn encoded(frame: &Frame) -> Vec<u8> {

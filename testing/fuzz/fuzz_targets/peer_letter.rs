@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_core::flow::Limits;
-use edkv_core::replica::{FirstReplica, Letter, Now, Output, Question, Shard, Start, Target, Wait, create_replicas};
+use edkv_core::replica::{FirstReplica, Letter, Now, Output, DurabilityQuery, Shard, Start, Target, Wait, create_replicas};
 use edkv_log::{Batch, Log, MemDisk, Options, Owner, Witness, open};
 use edkv_wire::resp::Writer;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
@@ -126,7 +126,7 @@ impl Machine {
     fn serve(&mut self, now: Now, key: u8) {
         let (set, args) = (edkv_store::lookup(b"set").unwrap(), [&b"set"[..], &[key], b"value"]);
         let put = self.shard.execute(now, &mut Writer::default(), |it, out| it.run(set, &args, out));
-        let mut wait = Wait::new(Question::Sync(put.ok()));
+        let mut wait = Wait::new(DurabilityQuery::Sync(put.ok()));
         let _ = self.shard.ask(now, &mut wait);
         self.shard.status(now, |_| None);
     }

@@ -13,13 +13,13 @@ use std::{fs, thread};
 use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::{ClusterFile, Duty, Placement};
 use edkv_secure::Credentials;
-use edkv_server::MAX_LANES;
+use edkv_server::MAX_WORKERS;
 use rustix::process::Signal;
 
 use crate::rig::Rig;
 use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
-/// Besides its peers' lanes, about this many nodes call a node with news of leaders.
+/// Besides its peers' workers, about this many nodes call a node with news of leaders.
 const GOSSIP_CONNECTIONS: usize = 4;
 /// About how many connections the clients of one zone keep to one node.
 const CLIENT_CONNECTIONS: usize = 16;
@@ -130,9 +130,9 @@ impl Cluster {
         self.rig.relay.listen(node.addresses().peer, route, self.callers(peers)).map(drop)
     }
 
-    /// A peer calls once from each lane, of which it has no more than threads, and once from its express thread.
+    /// A peer calls once from each worker, of which it has no more than threads, and once from its control thread.
     fn callers(&self, peers: usize) -> usize {
-        peers * (self.options().threads_per_node().unwrap_or(MAX_LANES) + 1) + GOSSIP_CONNECTIONS
+        peers * (self.options().threads_per_node().unwrap_or(MAX_WORKERS) + 1) + GOSSIP_CONNECTIONS
     }
 
     /// The options that it was started with.
@@ -270,7 +270,7 @@ impl Cluster {
 
     /// Kills every node at the same moment, as nearly as signals allow.
     pub fn kill_all(&self) {
-        self.nodes.iter().for_each(Node::kill_executor);
+        self.nodes.iter().for_each(Node::kill_watchdog);
         self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
         self.nodes.iter().for_each(Node::kill);
     }

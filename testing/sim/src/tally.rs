@@ -63,7 +63,7 @@ counts! {
     Pauses "pauses",
     StaleTimes "inputs that came with an earlier time than the one before",
     Crashes "crashes",
-    Wills "wills sent for dead leaders",
+    DeathNotices "death notices sent for dead leaders",
     Reboots "reboots",
     PowerCuts "power cuts of every machine",
     Relocations "disks moved to another host",

@@ -130,7 +130,7 @@ impl Leader {
         (self.followers.get(&successor)?.sent >= last.index).then(|| local.message(successor, body))
     }
 
-    pub(crate) fn will(&self, local: &Local) -> Vec<Message> {
+    pub(crate) fn death_notice(&self, local: &Local) -> Vec<Message> {
         let body = Body::Release { release: Release::posthumous(local.term()), successor: None };
         self.followers.keys().map(|&id| local.message(id, body.clone())).collect()
     }

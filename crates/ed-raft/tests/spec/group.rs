@@ -22,7 +22,7 @@ pub(crate) struct Group {
     pub(crate) network: Network,
     /// Hosts that do nothing, each with the packets that wait for it.
     pub(crate) paused: BTreeMap<NodeId, Vec<Packet>>,
-    /// Hosts that take in packets, but do only their express work.
+    /// Hosts that take in packets, but do only their control work.
     pub(crate) behind: BTreeSet<NodeId>,
     pub(crate) stopped_clocks: BTreeSet<NodeId>,
     /// Copies of whole machines.
@@ -110,7 +110,7 @@ impl Group {
     pub(crate) fn come_to_rest(&mut self) {
         for _ in 0..MAX_PACKETS {
             for (id, host) in self.hosts.iter_mut().filter(|(id, _)| !self.paused.contains_key(id)) {
-                let packets = if self.behind.contains(id) { host.collect_express() } else { host.collect() };
+                let packets = if self.behind.contains(id) { host.collect_control() } else { host.collect() };
                 packets.into_iter().for_each(|packet| self.network.send(packet));
             }
             self.narrate_leaders();

@@ -179,9 +179,9 @@ impl Host {
         packets
     }
 
-    pub(crate) fn collect_express(&mut self) -> Vec<Packet> {
+    pub(crate) fn collect_control(&mut self) -> Vec<Packet> {
         let mut messages = Vec::new();
-        self.call(|replica, _| replica.poll_express(&mut messages));
+        self.call(|replica, _| replica.poll_control(&mut messages));
         messages.into_iter().map(Packet::Message).collect()
     }
 }

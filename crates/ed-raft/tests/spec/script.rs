@@ -148,11 +148,11 @@ impl Group {
         let obey: fn(&mut Self, NodeId) = match *verb {
             "start" => |group, id| group.host(id).start(),
             "crash" => |group, id| group.host(id).crash(),
-            // It crashes, and its will is sent.
+            // It crashes, and its death notice is sent.
             "kill" => |group, id| {
-                let will = group.replica(id).will();
+                let notice = group.replica(id).death_notice();
                 group.host(id).crash();
-                will.into_iter().for_each(|message| group.network.send(Packet::Message(message)));
+                notice.into_iter().for_each(|message| group.network.send(Packet::Message(message)));
             },
             "power_off" => |group, id| group.host(id).power_off(),
             "wipe" => |group, id| group.host(id).wipe(),

@@ -48,7 +48,7 @@ pub(crate) struct Dial {
     /// How long to wait for the reply to the greeting.
     pub(crate) patience: Duration,
     /// Rung when there is something to take, and when the link is no longer wanted.
-    pub(crate) bell: Arc<Notify>,
+    pub(crate) wakeup: Arc<Notify>,
 }
 
 /// What a reply will be the answer to.
@@ -84,7 +84,7 @@ pub(super) struct Link {
     questions: Vec<Awaited>,
     /// When the node was last heard, or began to owe a reply if that is later.
     quiet_since: Instant,
-    bell: Arc<Notify>,
+    wakeup: Arc<Notify>,
 }
 
 impl Link {
@@ -129,7 +129,7 @@ impl Link {
         if !self.is_surveying() {
             self.questions.extend(shards.is_none().then_some(Awaited::Nodes));
             self.questions.push(Awaited::Shards(shards.unwrap_or_default()));
-            self.bell.notify_one();
+            self.wakeup.notify_one();
         }
     }
 
@@ -199,7 +199,7 @@ impl Links {
     }
 
     pub(super) fn remove(&mut self, id: LinkId) -> Option<Link> {
-        self.links.remove(&id).inspect(|link| link.bell.notify_one())
+        self.links.remove(&id).inspect(|link| link.wakeup.notify_one())
     }
 
     pub(super) fn take_dials(&mut self) -> Vec<Dial> {
@@ -209,7 +209,7 @@ impl Links {
     pub(super) fn add_due(&mut self, id: LinkId, line: LineId, now: Instant) {
         let link = self.links.get_mut(&id).expect("a line leaves a link that closes");
         if link.due.is_empty() || link.has_gathered(now) {
-            link.bell.notify_one();
+            link.wakeup.notify_one();
         }
         link.due.push_back(line);
     }
@@ -219,7 +219,7 @@ impl Links {
         if let Some(link) = self.links.get_mut(&id)
             && link.has_gathered(now)
         {
-            link.bell.notify_one();
+            link.wakeup.notify_one();
         }
     }
 
@@ -252,7 +252,7 @@ impl Links {
     }
 
     fn open(&mut self, node: NodeId, address: &str, kind: CallKind, now: Instant) -> LinkId {
-        let (id, bell) = (LinkId { node, serial: self.next_serial }, Arc::new(Notify::new()));
+        let (id, wakeup) = (LinkId { node, serial: self.next_serial }, Arc::new(Notify::new()));
         self.next_serial += 1;
         self.dials.push(Dial {
             link: id,
@@ -260,7 +260,7 @@ impl Links {
             route: (self.options.dial)(address),
             credentials: self.options.credentials.clone(),
             patience: self.options.reply_timeout,
-            bell: bell.clone(),
+            wakeup: wakeup.clone(),
         });
         self.driver.notify_one();
         let (due, awaited, questions) = Default::default();
@@ -276,7 +276,7 @@ impl Links {
                 awaited,
                 questions,
                 quiet_since: now,
-                bell,
+                wakeup,
             },
         );
         id

@@ -38,7 +38,7 @@ pub(crate) struct Router {
     lines: Vec<Line>,
     links: Links,
     /// Rings the driver.
-    bell: Arc<Notify>,
+    wakeup: Arc<Notify>,
     /// Whether the driver is to tick. Set by any call, and cleared by a tick that finds none.
     busy: bool,
     /// Whether the driver is to retry the lines that are hopeful.
@@ -65,14 +65,14 @@ enum Life {
 
 impl Router {
     pub(crate) fn new(map: Map, options: Options) -> Self {
-        let bell = Arc::new(Notify::new());
+        let wakeup = Arc::new(Notify::new());
         Self {
             lines: LineId::all(map.shard_count()).map(|_| Line::new()).collect(),
             survey_backoffs: vec![Backoff::default(); map.shard_count()],
-            links: Links::new(options.clone(), bell.clone()),
+            links: Links::new(options.clone(), wakeup.clone()),
             options,
             map,
-            bell,
+            wakeup,
             busy: false,
             hopeful: false,
             life: Life::InUse,
@@ -87,8 +87,8 @@ impl Router {
         &self.map
     }
 
-    pub(crate) fn bell(&self) -> Arc<Notify> {
-        self.bell.clone()
+    pub(crate) fn wakeup(&self) -> Arc<Notify> {
+        self.wakeup.clone()
     }
 
     pub(crate) fn take_dials(&mut self) -> Vec<Dial> {
@@ -114,7 +114,7 @@ impl Router {
     pub(crate) fn retire(&mut self) {
         if self.life == Life::InUse {
             self.life = Life::Retired;
-            self.bell.notify_one();
+            self.wakeup.notify_one();
         }
     }
 
@@ -138,7 +138,7 @@ impl Router {
         self.lines[id].join(call, self.options.backlog_bytes);
         self.dispatch(id, now);
         if !std::mem::replace(&mut self.busy, true) {
-            self.bell.notify_one();
+            self.wakeup.notify_one();
         }
     }
 
@@ -223,7 +223,7 @@ impl Router {
                 self.conclude(call, id.node, reply);
                 self.dispatch(line, now);
                 if self.lines[line].is_hopeful() && !std::mem::replace(&mut self.hopeful, true) {
-                    self.bell.notify_one();
+                    self.wakeup.notify_one();
                 }
             }
             (Awaited::Nodes, Ok(it)) => self.map.learn_nodes(rows(&it.reply, NodeInfo::parse).unwrap_or_default()),

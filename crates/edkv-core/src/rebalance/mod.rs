@@ -27,7 +27,7 @@ pub use self::leaders::{Leaders, Reign};
 pub use self::news::{Briefing, News, neighbours};
 pub use self::registry::{Outcome, Planning, take_order, unconfirmed_version};
 pub use self::repair_status::repair_status;
-pub use self::replicas::{concerns, groups_to_start, start_replica, tend_replicas};
+pub use self::replicas::{concerns, groups_to_start, reconcile_replicas, start_replica};
 use crate::replica::{Now, Shard};
 
 /// A node, as this module needs it. Other threads may use it between any two calls.
@@ -51,7 +51,7 @@ pub trait Host {
     /// Runs `visit` on its replica of `group`, if it has one.
     fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T>;
     /// Takes on a replica.
-    fn adopt(&self, shard: Shard);
+    fn add_replica(&self, shard: Shard);
     /// Drops a replica that [is gone](Shard::is_gone).
-    fn disown(&self, group: u32);
+    fn remove_replica(&self, group: u32);
 }

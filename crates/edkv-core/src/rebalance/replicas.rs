@@ -39,29 +39,29 @@ pub fn start_replica(
     };
     let mut shard = Shard::recover(start, log, || host.now())?;
     direct(&mut shard, placement, placement.home_node(group));
-    host.adopt(shard);
+    host.add_replica(shard);
     Ok(())
 }
 
 /// Starts, aims and drops replicas as `placement` asks.
-pub fn tend_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
+pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
     let mut homes = placement.homes();
     for (group, placed) in placement.groups() {
         if host.with_shard(group, |shard| shard.is_gone()) == Some(true) {
-            host.disown(group);
+            host.remove_replica(group);
             tracing::info!(shard = group, "deleted a replica that has moved away");
         }
         let heard = host.leaders().of(group);
-        let tend = |shard: &mut Shard| {
+        let reconcile = |shard: &mut Shard| {
             direct(shard, placement, homes.node_of(group));
             heard.into_iter().for_each(|reign| shard.outdate(host.now(), reign.epoch, reign.leader));
             shard.serving(host.now()).is_ok().then(|| shard.usage().keys)
         };
-        let tended = host.with_shard(group, tend);
-        if let Some(Some(bytes)) = tended {
+        let reconciled = host.with_shard(group, reconcile);
+        if let Some(Some(bytes)) = reconciled {
             host.detector().note_leading(placement, host.now().time, group, bytes);
         }
-        let is_there = tended.is_some();
+        let is_there = reconciled.is_some();
         if !is_there && placed.is_held_by(host.id().0) {
             start_replica(host, group, placement, boot, None).expect("there is nothing to misread");
             tracing::info!(shard = group, "started a new replica");

@@ -12,13 +12,13 @@ use super::Shard;
 /// for any message of plain puts.
 const WORK_PER_BATCH_BYTE: usize = 256;
 /// The thread that renews leases does so many times less.
-const EXPRESS_DIVISOR: usize = 64;
+const CONTROL_DIVISOR: usize = 64;
 
 impl Shard {
     /// How much may be done after one message, or in one collection.
-    pub(super) fn slice(&self, is_express: bool) -> Work {
+    pub(super) fn slice(&self, is_control: bool) -> Work {
         let work = self.replica.config().batch_bytes as usize * WORK_PER_BATCH_BYTE;
-        Work::new(if is_express { work / EXPRESS_DIVISOR } else { work })
+        Work::new(if is_control { work / CONTROL_DIVISOR } else { work })
     }
 
     /// Brings the keys level with the protocol, as far as `work` goes. It must follow every step, before any client is

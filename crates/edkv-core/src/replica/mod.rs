@@ -53,7 +53,7 @@ pub use self::steering::StopStatus;
 use self::transfer::{Incoming, Outgoing, PartCounts};
 pub use self::transfer::{Part, TransferId};
 use self::waiting::Sleeper;
-pub use self::waiting::{Awaited, Question, Verdict, Wait};
+pub use self::waiting::{Awaited, DurabilityQuery, DurabilityResult, Wait};
 pub use self::wall_clock::WallTime;
 use crate::flow::Limits;
 
@@ -106,9 +106,9 @@ pub enum Letter {
 }
 
 impl Letter {
-    /// Whether it should pass any entries and snapshots that are on their way. See [`Body::is_express`].
-    pub fn is_express(&self) -> bool {
-        matches!(self, Self::Raft(message, _) | Self::ShortHanded(message) if message.body.is_express())
+    /// Whether it should pass any entries and snapshots that are on their way. See [`Body::is_control`].
+    pub fn is_control(&self) -> bool {
+        matches!(self, Self::Raft(message, _) | Self::ShortHanded(message) if message.body.is_control())
     }
 
     /// Whether the host must pad it. See [`Body::Probe`].
@@ -220,7 +220,7 @@ impl Shard {
         self.reports.note_time(now);
         let is_routine =
             matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. }, _)) && self.is_serving(now);
-        let slice = self.slice(letter.is_express());
+        let slice = self.slice(letter.is_control());
         match letter {
             _ if self.is_halted() => return,
             Letter::Raft(message, report) => self.step(now, from, message, report, false),
@@ -245,11 +245,11 @@ impl Shard {
         }
     }
 
-    /// The [express](Letter::is_express) letters, for a host that will send them before the next collection would.
-    pub fn take_express(&mut self) -> Vec<(NodeId, Letter)> {
+    /// The [control](Letter::is_control) letters, for a host that will send them before the next collection would.
+    pub fn take_control(&mut self) -> Vec<(NodeId, Letter)> {
         let mut messages = Vec::new();
         if !self.is_halted() {
-            self.replica.poll_express(&mut messages);
+            self.replica.poll_control(&mut messages);
         }
         messages.into_iter().map(|message| self.enclose(message)).collect()
     }
@@ -264,7 +264,7 @@ impl Shard {
         if !self.is_halted() {
             self.replica.pulse(now.time);
         }
-        self.take_express()
+        self.take_control()
     }
 
     /// Learns that everything up to `token` is on disk. Tokens may come back in any order.
@@ -278,7 +278,7 @@ impl Shard {
         }
     }
 
-    /// See [`Replica::note_received`]. Call it before receiving an express letter.
+    /// See [`Replica::note_received`]. Call it before receiving a control letter.
     pub fn note_received(&mut self, bytes: u64) {
         self.replica.note_received(bytes);
     }

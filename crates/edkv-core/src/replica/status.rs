@@ -46,7 +46,7 @@ impl Shard {
             is_home: replica.config().favoured,
             suspects_data_loss: replica.suspects_data_loss(),
             cuts: ledger.epochs().iter().filter(|epoch| epoch.ending == Some(Ending::Cut)).count() as u64,
-            wills_used: replica.wills_used(),
+            death_notices_used: replica.death_notices_used(),
             problem: self.problem(now).map(str::to_owned),
         }
     }

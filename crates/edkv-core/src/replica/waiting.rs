@@ -13,7 +13,7 @@ use super::{Now, Shard, Urgency};
 
 /// What a client wants to know. Any receipt in it must be of this shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Question {
+pub enum DurabilityQuery {
     /// Is everything durable that was acknowledged from this receipt's epoch on, or without one, ever?
     Sync(Option<Receipt>),
     /// Is this receipt durable?
@@ -22,9 +22,9 @@ pub enum Question {
     Durable(Receipt),
 }
 
-/// The answer to a [`Question`].
+/// The answer to a [`DurabilityQuery`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum DurabilityResult {
     /// Yes. After a sync, this is the receipt to sync from next time.
     Durable(Receipt),
     /// No: a cut is in the way.
@@ -33,10 +33,10 @@ pub enum Verdict {
     NeverIssued,
 }
 
-/// A question, and how far it has got.
+/// A query, and how far it has got.
 #[derive(Clone, Copy, Debug)]
 pub struct Wait {
-    question: Question,
+    query: DurabilityQuery,
     barrier: Option<Barrier>,
 }
 
@@ -44,7 +44,7 @@ pub struct Wait {
 #[derive(Clone, Copy, Debug)]
 pub enum Awaited {
     /// Asking again would get further.
-    Verdict(Wait),
+    Durability(Wait),
     /// The shard no longer refuses for this reason.
     EndOf(Refusal),
     /// The shard is no longer at the limit that made a write [wait](super::Throttled).
@@ -60,24 +60,24 @@ pub(super) struct Sleeper {
 }
 
 impl Wait {
-    /// A question that has not been asked yet.
-    pub fn new(question: Question) -> Self {
-        Self { question, barrier: None }
+    /// A query that has not been asked yet.
+    pub fn new(query: DurabilityQuery) -> Self {
+        Self { query, barrier: None }
     }
 }
 
 impl Shard {
     /// The verdict, or `None` if the client should wait and ask again. After a refusal it may ask here or elsewhere.
-    pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<Verdict>, Refusal> {
+    pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<DurabilityResult>, Refusal> {
         let passage = wait.barrier.map_or(Passage::Void, |barrier| self.replica.passage(barrier));
-        match (wait.question, self.known(now, wait.question), passage) {
+        match (wait.query, self.known(now, wait.query), passage) {
             (_, Some(verdict), _) => return Ok(Some(verdict)),
-            (Question::Sync(from), _, Passage::Passed) => return Ok(Some(self.synced(from))),
+            (DurabilityQuery::Sync(from), _, Passage::Passed) => return Ok(Some(self.synced(from))),
             // All that was ever issued before the barrier has a fate by now.
-            (Question::Fate(receipt), _, Passage::Passed) => {
-                return Ok(Some(self.recorded(receipt).unwrap_or(Verdict::NeverIssued)));
+            (DurabilityQuery::Fate(receipt), _, Passage::Passed) => {
+                return Ok(Some(self.recorded(receipt).unwrap_or(DurabilityResult::NeverIssued)));
             }
-            (Question::Durable(_), _, _) => {}
+            (DurabilityQuery::Durable(_), _, _) => {}
             (_, _, Passage::Waiting) => return Ok(None),
             // So few members could pass a barrier while another history serves.
             (_, _, Passage::Void) if self.is_short_handed() => return self.serving(now).and(Err(Refusal::Settling)),
@@ -109,9 +109,9 @@ impl Shard {
 
     fn has_come(&self, now: Now, awaited: Awaited) -> bool {
         match awaited {
-            Awaited::Verdict(Wait { question, barrier }) => {
+            Awaited::Durability(Wait { query, barrier }) => {
                 barrier.is_some_and(|barrier| self.replica.passage(barrier) != Passage::Waiting)
-                    || self.known(now, question).is_some()
+                    || self.known(now, query).is_some()
             }
             Awaited::Admission => !self.is_throttling(now),
             Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.has_new_room(now),
@@ -120,33 +120,33 @@ impl Shard {
     }
 
     /// The verdict, if it needs no barrier.
-    fn known(&self, now: Now, question: Question) -> Option<Verdict> {
-        match question {
+    fn known(&self, now: Now, query: DurabilityQuery) -> Option<DurabilityResult> {
+        match query {
             // Without a lease, this may be a replica of a history that has been superseded, verdicts and all.
-            Question::Fate(receipt) if self.is_serving(now) => self.recorded(receipt),
-            Question::Durable(receipt) => self.recorded(receipt),
-            Question::Fate(_) | Question::Sync(_) => None,
+            DurabilityQuery::Fate(receipt) if self.is_serving(now) => self.recorded(receipt),
+            DurabilityQuery::Durable(receipt) => self.recorded(receipt),
+            DurabilityQuery::Fate(_) | DurabilityQuery::Sync(_) => None,
         }
     }
 
     /// The verdict on one receipt, if the table of epochs has it already.
-    fn recorded(&self, receipt: Receipt) -> Option<Verdict> {
+    fn recorded(&self, receipt: Receipt) -> Option<DurabilityResult> {
         match self.replica.ledger().fate(for_protocol(receipt)) {
-            Fate::Durable => Some(Verdict::Durable(receipt)),
+            Fate::Durable => Some(DurabilityResult::Durable(receipt)),
             Fate::Lost(cut) => Some(self.lost(cut)),
             Fate::Open => None,
         }
     }
 
-    fn synced(&self, from: Option<Receipt>) -> Verdict {
+    fn synced(&self, from: Option<Receipt>) -> DurabilityResult {
         match self.replica.ledger().sync(from.map(for_protocol)) {
-            Ok(receipt) => Verdict::Durable(self.for_client(receipt)),
+            Ok(receipt) => DurabilityResult::Durable(self.for_client(receipt)),
             Err(SyncError::Lost(cut)) => self.lost(cut),
-            Err(SyncError::NeverIssued) => Verdict::NeverIssued,
+            Err(SyncError::NeverIssued) => DurabilityResult::NeverIssued,
         }
     }
 
-    fn lost(&self, cut: Cut) -> Verdict {
-        Verdict::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.for_client(cut.resume) })
+    fn lost(&self, cut: Cut) -> DurabilityResult {
+        DurabilityResult::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.for_client(cut.resume) })
     }
 }

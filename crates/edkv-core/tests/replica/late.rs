@@ -1,4 +1,4 @@
-//! A lane reads the clock, and may then wait long for a core. Meanwhile the express thread tells its shards later times.
+//! A worker reads the clock, and may then wait long for a core. Meanwhile the control thread tells its shards later times.
 
 use std::time::Duration;
 
@@ -10,19 +10,19 @@ use edkv_log::Batch;
 use crate::group::Group;
 
 impl Group {
-    /// Lets two leases pass, in which only the express threads of nodes 0 and 1 run.
+    /// Lets two leases pass, in which only the control threads of nodes 0 and 1 run.
     fn pulse(&mut self) {
         for _ in 0..400 {
             self.now.time = self.now.time + Duration::from_millis(1);
             let pulses = self.shards[0].pulse(self.now);
             self.carry(self.now, 0, 1, pulses);
-            let answers = self.shards[1].take_express();
+            let answers = self.shards[1].take_control();
             self.carry(self.now, 1, 0, answers);
         }
         assert!(self.serves(0));
     }
 
-    /// What the lane of `node` would send, if it took the time to be `now`.
+    /// What the worker of `node` would send, if it took the time to be `now`.
     fn collect(&mut self, node: u32, now: Now) -> Vec<(NodeId, Letter)> {
         let (mut output, mut letters) = (Output::default(), Vec::new());
         self.shards[node as usize].collect(now, true, &mut Limits::default(), &mut output);
@@ -49,7 +49,7 @@ impl Group {
 }
 
 #[test]
-fn a_followers_late_lane_does_not_take_back_the_promise_that_a_pulse_has_had() {
+fn a_followers_late_worker_does_not_take_back_the_promise_that_a_pulse_has_had() {
     let mut group = Group::new();
     let long_ago = group.await_heartbeat();
     let heartbeats = group.collect(0, long_ago);
@@ -64,7 +64,7 @@ fn a_followers_late_lane_does_not_take_back_the_promise_that_a_pulse_has_had() {
 }
 
 #[test]
-fn a_leaders_late_lane_does_not_give_up_the_lease_that_its_pulses_have_won() {
+fn a_leaders_late_worker_does_not_give_up_the_lease_that_its_pulses_have_won() {
     let mut group = Group::new();
     let long_ago = group.await_heartbeat();
     group.pulse();

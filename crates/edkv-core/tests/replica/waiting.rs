@@ -6,7 +6,7 @@ use std::task::Wake;
 
 use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_core::flow::Limits;
-use edkv_core::replica::{Awaited, Now, Output, Question, Shard, Start, Wait};
+use edkv_core::replica::{Awaited, DurabilityQuery, Now, Output, Shard, Start, Wait};
 use edkv_log::Batch;
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
     assert!(shard.replica().leading().is_some());
     shard.close();
 
-    let refusal = shard.ask(now, &mut Wait::new(Question::Sync(None))).unwrap_err();
+    let refusal = shard.ask(now, &mut Wait::new(DurabilityQuery::Sync(None))).unwrap_err();
     let alarm = Arc::new(Alarm::default());
     shard.wake_for(0, Awaited::EndOf(refusal), Time::NEVER, alarm.clone().into());
     collect(&mut shard, now);

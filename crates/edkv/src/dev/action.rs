@@ -80,7 +80,7 @@ impl Action {
             Self::Add { zone } => cluster
                 .add_node(zone)
                 .map(|node| format!("{} has joined; `edkv node progress` shows replicas moving to it", node.id())),
-            Self::Kill(places) => places.each(cluster, infallible(Node::kill_sparing_executor)),
+            Self::Kill(places) => places.each(cluster, infallible(Node::kill_sparing_watchdog)),
             Self::Stop(places) => places.each(cluster, Node::stop),
             Self::Start(places) => places.each(cluster, Node::start),
             Self::Restart(places) => places.each(cluster, Node::restart),

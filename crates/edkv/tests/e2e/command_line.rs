@@ -51,7 +51,7 @@ fn a_key_is_put_synced_read_and_deleted() -> Result<()> {
 #[test]
 fn the_longest_time_that_can_be_written_means_for_ever() -> Result<()> {
     let for_ever = format!("{}s", u64::MAX);
-    let cluster = start(Options { env: vec![("EDKV_LINGER".into(), for_ever.clone())], ..small() })?;
+    let cluster = start(Options { env: vec![("EDKV_BUSY_POLL".into(), for_ever.clone())], ..small() })?;
     for line in [format!("config set window.age {for_ever}"), "put k v --durable".into(), "status".into()] {
         edkv(&cluster, &format!("{line} --timeout {for_ever}"), 0)?;
     }

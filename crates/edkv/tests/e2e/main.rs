@@ -1,5 +1,6 @@
 //! End-to-end tests: real `edkv` processes, real sockets and real files. There is a module for each topic.
 
+mod authentication;
 mod bad_input;
 mod bad_start;
 mod bench;
@@ -11,7 +12,6 @@ mod command_line;
 mod dev;
 mod disk;
 mod disk_space;
-mod executor;
 mod first_cluster;
 mod handovers;
 mod heavy_commands;
@@ -36,8 +36,8 @@ mod salvage;
 mod settings;
 mod sick_leaders;
 mod stalls;
-mod strangers;
 mod support;
 mod transactions;
+mod watchdog;
 mod window;
 mod witness;

@@ -1,4 +1,4 @@
-//! A node whose lanes get no processor keeps its leaders for a while, by its express thread, but not for ever. And one
+//! A node whose workers get no processor keeps its leaders for a while, by its control thread, but not for ever. And one
 //! whose disk has stopped is not ready.
 //!
 //! A signal would stop the whole process, so those threads alone are held as a debugger holds threads. Only on x86-64 does the
@@ -32,7 +32,7 @@ impl Held {
         Ok(held)
     }
 
-    /// Fails unless it was waiting for events. Anywhere else it might hold a lock that the express thread needs.
+    /// Fails unless it was waiting for events. Anywhere else it might hold a lock that the control thread needs.
     fn while_idle(thread: Pid) -> Result<Self> {
         let held = Self::anywhere(thread)?;
         ensure!(held.is_in(SYS_epoll_wait)? || held.is_in(SYS_epoll_pwait)?, "it is at work");
@@ -71,13 +71,13 @@ fn threads_named(prefix: &str, node: &Node) -> Result<Vec<Pid>> {
     Ok(threads)
 }
 
-fn stall_lanes(node: &Node) -> Result<Vec<Held>> {
-    let stall = |lane| wait_for("a lane to be idle", || Held::while_idle(lane));
-    threads_named("lane-", node)?.into_iter().map(stall).collect()
+fn stall_workers(node: &Node) -> Result<Vec<Held>> {
+    let stall = |worker| wait_for("a worker to be idle", || Held::while_idle(worker));
+    threads_named("replication-", node)?.into_iter().map(stall).collect()
 }
 
-/// A cluster in which `a0` leads every shard, with two lanes, and in which [`KEY`] is durably "old".
-fn with_two_lanes() -> Result<Cluster> {
+/// A cluster in which `a0` leads every shard, with two workers, and in which [`KEY`] is durably "old".
+fn with_two_workers() -> Result<Cluster> {
     let cluster = start(Options { threads: Threads::Each(4), ..led_by_a0() })?;
     receipt(&Router::new(&cluster).call(&["ED.SET", KEY, "old", "DURABLE"])?)?;
     Ok(cluster)
@@ -92,14 +92,14 @@ fn leases(count: u32) -> Duration {
 }
 
 fn rides_out_a_stall_of(nodes: &[&str]) -> Result<()> {
-    let cluster = with_two_lanes()?;
+    let cluster = with_two_workers()?;
     let mut router = Router::new(&cluster);
     let epochs = |marks: Vec<(String, String)>| -> Result<Vec<_>> {
         marks.iter().map(|(_, mark)| Ok(mark.parse::<Receipt>()?.epoch)).collect()
     };
     let before = epochs(router.mark_all()?)?;
 
-    let held = nodes.iter().map(|node| stall_lanes(cluster.node(node))).collect::<Result<Vec<_>>>()?;
+    let held = nodes.iter().map(|node| stall_workers(cluster.node(node))).collect::<Result<Vec<_>>>()?;
     let put = put_new(&cluster)?;
     thread::sleep(leases(5));
     let leader = cluster.node("a0").status()?;
@@ -114,20 +114,20 @@ fn rides_out_a_stall_of(nodes: &[&str]) -> Result<()> {
 }
 
 #[test]
-fn a_leader_whose_lanes_stall_for_five_leases_loses_nothing() -> Result<()> {
+fn a_leader_whose_workers_stall_for_five_leases_loses_nothing() -> Result<()> {
     rides_out_a_stall_of(&["a0"])
 }
 
 #[test]
-fn followers_whose_lanes_stall_for_five_leases_keep_their_leader() -> Result<()> {
+fn followers_whose_workers_stall_for_five_leases_keep_their_leader() -> Result<()> {
     rides_out_a_stall_of(&["b0", "c0"])
 }
 
 #[test]
-fn a_leader_whose_lanes_stay_stalled_is_replaced_after_ten_leases() -> Result<()> {
-    let cluster = with_two_lanes()?;
+fn a_leader_whose_workers_stay_stalled_is_replaced_after_ten_leases() -> Result<()> {
+    let cluster = with_two_workers()?;
     let began = Instant::now();
-    let held = stall_lanes(cluster.node("a0"))?;
+    let held = stall_workers(cluster.node("a0"))?;
     let put = put_new(&cluster)?;
     let taken_over =
         || Ok::<_, anyhow::Error>(cluster.node("b0").serving()?.len() + cluster.node("c0").serving()?.len());
@@ -148,7 +148,7 @@ fn a_leader_whose_lanes_stay_stalled_is_replaced_after_ten_leases() -> Result<()
 /// It holds every entry in memory, but the shard would stop if another node were restarted.
 #[test]
 fn a_follower_whose_flush_hangs_is_not_ready_and_says_why() -> Result<()> {
-    let cluster = with_two_lanes()?;
+    let cluster = with_two_workers()?;
     let follower = cluster.node("b0");
     let log_thread = Held::anywhere(threads_named("log", follower)?[0])?;
     put_new(&cluster)?;

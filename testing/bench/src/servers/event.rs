@@ -54,7 +54,7 @@ impl Event {
     /// Does the part that belongs to the warm-up, and is not measured.
     pub(crate) fn prepare(self, cluster: &Cluster) {
         if self == Event::Return {
-            cluster.home_node(0).kill_sparing_executor();
+            cluster.home_node(0).kill_sparing_watchdog();
         }
     }
 
@@ -63,7 +63,7 @@ impl Event {
         let leader = cluster.home_node(0);
         match self {
             Event::Kill => {
-                leader.kill_sparing_executor();
+                leader.kill_sparing_watchdog();
                 Ok(None)
             }
             Event::Freeze => {
@@ -79,13 +79,13 @@ impl Event {
                 timed(|| start(leader))
             }
             Event::Restart => {
-                leader.kill_sparing_executor();
+                leader.kill_sparing_watchdog();
                 timed(|| start(leader))
             }
             Event::Return => timed(|| start(leader)),
             Event::Wipe => {
                 let follower = follower(cluster)?;
-                follower.kill_sparing_executor();
+                follower.kill_sparing_watchdog();
                 follower.wipe_disk()?;
                 timed(|| start(follower))
             }

@@ -182,15 +182,15 @@ impl Node {
         command
     }
 
-    /// `kill -9` to the node and its executor, as when their machine dies: nobody is told, and its followers wait out
+    /// `kill -9` to the node and its watchdog, as when their machine dies: nobody is told, and its followers wait out
     /// their promises. Returns once the node's process is gone.
     pub fn kill(&self) {
-        self.kill_executor();
-        self.kill_sparing_executor();
+        self.kill_watchdog();
+        self.kill_sparing_watchdog();
     }
 
-    /// `kill -9` to the node alone, so that its will is sent. Returns once its process is gone.
-    pub fn kill_sparing_executor(&self) {
+    /// `kill -9` to the node alone, so that its death notice is sent. Returns once its process is gone.
+    pub fn kill_sparing_watchdog(&self) {
         if let Some(process) = self.process.lock().as_mut() {
             process.signal(Signal::KILL);
             process.child.wait().expect("nobody else reaps our children");
@@ -249,8 +249,8 @@ impl Node {
         Ok(())
     }
 
-    /// The node's children are its executor and its memory holder.
-    pub(crate) fn kill_executor(&self) {
+    /// The node's children are its watchdog and its memory holder.
+    pub(crate) fn kill_watchdog(&self) {
         let Some(pid) = self.pid() else { return };
         let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
         for child in children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)) {

@@ -1,7 +1,7 @@
 //! The clients. They put a new key, sync it, and read back what the [audit](super::audit) says must be there.
 
 use edkv_core::rebalance::Host;
-use edkv_core::replica::{Question, Verdict, Wait};
+use edkv_core::replica::{DurabilityQuery, DurabilityResult, Wait};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
@@ -21,7 +21,7 @@ impl Cluster {
             && let Some(audit) = &mut self.audit
         {
             self.tally.count(Count::Puts);
-            audit.syncing.push((id, key, receipt, Wait::new(Question::Sync(Some(receipt)))));
+            audit.syncing.push((id, key, receipt, Wait::new(DurabilityQuery::Sync(Some(receipt)))));
         }
         self.await_syncs();
         let shard = self.rng.u32(..shards as u32);
@@ -39,7 +39,7 @@ impl Cluster {
             let answer = self.awake().find(|&(member, _)| member == id).and_then(ask);
             match (answer, &mut self.audit) {
                 (Some(Ok(None)), Some(audit)) => audit.syncing.push((id, key, receipt, wait)),
-                (Some(Ok(Some(Verdict::Durable(_)))), Some(audit)) => {
+                (Some(Ok(Some(DurabilityResult::Durable(_)))), Some(audit)) => {
                     self.tally.count(Count::Syncs);
                     audit.note_sync(receipt, key);
                 }

@@ -228,7 +228,8 @@ impl Cluster {
             process.flush();
         }
         if self.rng.percent(20) {
-            (0..process.tend(&disks.data, self.rng.percent(10))).for_each(|_| self.tally.count(Count::Supersessions));
+            (0..process.reconcile(&disks.data, self.rng.percent(10)))
+                .for_each(|_| self.tally.count(Count::Supersessions));
         }
         if self.rng.percent(20) {
             process.plan();

@@ -89,7 +89,7 @@ impl Process {
         }
     }
 
-    /// A lane's round. Returns what it has to send.
+    /// A worker's round. Returns what it has to send.
     pub(super) fn round(&mut self) -> Vec<(NodeId, Frame)> {
         let (mut frames, mut output) = (Vec::new(), Output::default());
         for (&shard, replica) in self.node.shards.borrow_mut().iter_mut() {
@@ -114,8 +114,8 @@ impl Process {
         }
     }
 
-    /// The steward's round. Returns how many replicas gave way to another history.
-    pub(super) fn tend(&mut self, disk: &MemDisk, is_quiet: bool) -> usize {
+    /// The reconciler's round. Returns how many replicas gave way to another history.
+    pub(super) fn reconcile(&mut self, disk: &MemDisk, is_quiet: bool) -> usize {
         let (placement, mut superseded) = (self.node.placement(), 0);
         if placement.version > self.saved && (is_quiet || rebalance::concerns(&self.node, &placement, self.saved)) {
             save_placement(disk, &placement).expect("it works");
@@ -126,7 +126,7 @@ impl Process {
             shard.give_way(self.node.now());
             superseded += 1;
         }
-        rebalance::tend_replicas(&self.node, &placement, self.boot);
+        rebalance::reconcile_replicas(&self.node, &placement, self.boot);
         superseded
     }
 
@@ -182,11 +182,11 @@ impl Host for Node {
         self.shards.borrow_mut().get_mut(&group).map(visit)
     }
 
-    fn adopt(&self, shard: Shard) {
+    fn add_replica(&self, shard: Shard) {
         self.shards.borrow_mut().insert(shard.number(), shard);
     }
 
-    fn disown(&self, group: u32) {
+    fn remove_replica(&self, group: u32) {
         self.shards.borrow_mut().remove(&group);
     }
 }

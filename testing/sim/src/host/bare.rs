@@ -123,9 +123,9 @@ impl Host for Bare {
         self.replica.change(io.now, change).is_ok()
     }
 
-    fn work_express(&mut self, io: &mut Io<Packet>) {
+    fn work_control(&mut self, io: &mut Io<Packet>) {
         self.replica.pulse(io.now);
-        self.replica.poll_express(&mut self.messages);
+        self.replica.poll_control(&mut self.messages);
         io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));
     }
 
@@ -254,7 +254,7 @@ impl Bare {
 
 impl super::Packet for Packet {
     fn is_control(&self) -> bool {
-        matches!(self, Self::Message(message) if message.body.is_express())
+        matches!(self, Self::Message(message) if message.body.is_control())
     }
 
     fn is_probe(&self) -> bool {

@@ -66,8 +66,8 @@ pub(crate) trait Host: Sized {
 
     /// Acts on the time, and collects all that its inputs have led to.
     fn work(&mut self, io: &mut Io<Self::Packet>);
-    /// Does only what keeps leaders in place, as a node does while its lanes are behind.
-    fn work_express(&mut self, io: &mut Io<Self::Packet>);
+    /// Does only what keeps leaders in place, as a node does while its workers are behind.
+    fn work_control(&mut self, io: &mut Io<Self::Packet>);
     /// When, by its own clock, it must next work.
     fn deadline(&self) -> Time;
 

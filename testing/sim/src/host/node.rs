@@ -11,8 +11,8 @@ use std::time::Duration;
 use ed_raft::{Boot, Change, Config, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_core::flow::{Limits, Load, WriteRate};
 use edkv_core::replica::{
-    Awaited, Checkpoint, DiskLimits, FlushToken, Letter, Now, Output, Part, Question, Shard, Shortage, Start, Target,
-    Throttled, Verdict, Wait,
+    Awaited, Checkpoint, DiskLimits, DurabilityQuery, DurabilityResult, FlushToken, Letter, Now, Output, Part, Shard,
+    Shortage, Start, Target, Throttled, Wait,
 };
 use edkv_core::stopping::Stopping;
 use edkv_log::{Batch, Chores, Log, Options, Space};
@@ -157,7 +157,7 @@ impl Host for Node {
     fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Packet>) {
         let (shard, connection) = &mut self.shards[ticket.shard];
         let to_wire = |receipt| to_wire(ticket.shard, receipt);
-        let question = match request {
+        let query = match request {
             Request::Run(steps) => {
                 let mut run = |shard: &mut Shard| connection.run(shard, io.clocks(), steps);
                 let admitted = match steps.iter().any(Step::writes) {
@@ -171,13 +171,15 @@ impl Host for Node {
                     Err(_) => {}
                 };
             }
-            Request::Sync(from) => Question::Sync(from.map(to_wire)),
-            Request::Fate(receipt) if self.has_one_history && io.rng.bool() => Question::Durable(to_wire(*receipt)),
-            Request::Fate(receipt) => Question::Fate(to_wire(*receipt)),
+            Request::Sync(from) => DurabilityQuery::Sync(from.map(to_wire)),
+            Request::Fate(receipt) if self.has_one_history && io.rng.bool() => {
+                DurabilityQuery::Durable(to_wire(*receipt))
+            }
+            Request::Fate(receipt) => DurabilityQuery::Fate(to_wire(*receipt)),
         };
         let until = io.now + shard.replica().config().lease * PATIENCE;
-        let is_sync = matches!(question, Question::Sync(_));
-        let wait = Wait::new(question);
+        let is_sync = matches!(query, DurabilityQuery::Sync(_));
+        let wait = Wait::new(query);
         self.ask(Waiter { ticket, is_sync, wait, since: io.now, until, alarm: Arc::default() }, io);
     }
 
@@ -235,7 +237,7 @@ impl Host for Node {
         self.shards[shard].0.is_gone()
     }
 
-    fn work_express(&mut self, io: &mut Io<Packet>) {
+    fn work_control(&mut self, io: &mut Io<Packet>) {
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
             io.packets.extend(shard.pulse(io.clocks()).into_iter().map(|(to, letter)| (to, Packet(number, letter))));
         }
@@ -331,7 +333,7 @@ impl Node {
         let now = Now { time: io.now.max(waiter.since), ..io.clocks() };
         let awaited = match shard.ask(now, &mut waiter.wait) {
             Ok(Some(verdict)) => return io.replies.push((waiter.ticket, reply(verdict, waiter.is_sync))),
-            Ok(None) => Awaited::Verdict(waiter.wait),
+            Ok(None) => Awaited::Durability(waiter.wait),
             Err(refusal) => Awaited::EndOf(refusal),
         };
         if now.time < waiter.until {
@@ -399,14 +401,14 @@ impl Wake for Alarm {
     }
 }
 
-fn reply(verdict: Verdict, is_sync: bool) -> Reply {
+fn reply(verdict: DurabilityResult, is_sync: bool) -> Reply {
     match verdict {
-        Verdict::Durable(receipt) if is_sync => Reply::Synced(from_wire(receipt)),
-        Verdict::Durable(_) => Reply::Durable,
-        Verdict::Lost(loss) => {
+        DurabilityResult::Durable(receipt) if is_sync => Reply::Synced(from_wire(receipt)),
+        DurabilityResult::Durable(_) => Reply::Durable,
+        DurabilityResult::Lost(loss) => {
             Reply::Lost(Cut { epoch: Term(loss.epoch), last: Index(loss.last_index), resume: from_wire(loss.resume) })
         }
-        Verdict::NeverIssued => Reply::NeverIssued,
+        DurabilityResult::NeverIssued => Reply::NeverIssued,
     }
 }
 
@@ -420,7 +422,7 @@ fn from_wire(edkv_wire::Receipt { history, epoch, index, .. }: edkv_wire::Receip
 
 impl super::Packet for Packet {
     fn is_control(&self) -> bool {
-        self.1.is_express()
+        self.1.is_control()
     }
 
     fn is_probe(&self) -> bool {

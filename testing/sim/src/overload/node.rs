@@ -10,7 +10,8 @@ use ed_raft::{Boot, Config, History, NodeId, Refusal, Time};
 use edkv_core::flow::tuning::{LONGEST_THROTTLE, MAX_TRANSFERS};
 use edkv_core::flow::{Limits, Load, Rounds, WriteRate};
 use edkv_core::replica::{
-    Awaited, FirstReplica, FlushToken, Letter, Now, Output, Question, Shard, Start, Throttled, Wait, create_replicas,
+    Awaited, DurabilityQuery, FirstReplica, FlushToken, Letter, Now, Output, Shard, Start, Throttled, Wait,
+    create_replicas,
 };
 use edkv_log::{Batch, MemDisk, Options, Owner, Witness};
 use edkv_wire::resp::Writer;
@@ -136,11 +137,11 @@ impl Node {
         for frame in frames {
             match frame {
                 Frame::Letter(number, letter) => {
-                    let is_express = letter.is_express();
+                    let is_control = letter.is_control();
                     let answers = self.visit(number, now, |shard| {
                         shard.note_received(received);
                         shard.receive(clocks(now), NodeId(from as u32), *letter);
-                        if is_express { shard.take_express() } else { Vec::new() }
+                        if is_control { shard.take_control() } else { Vec::new() }
                     });
                     answers.into_iter().for_each(|(to, letter)| send(self.number, to, number, letter, io));
                 }
@@ -162,7 +163,7 @@ impl Node {
             let call = session.batch[0];
             match call.kind {
                 Kind::Put => self.put(client, call, &mut session, io),
-                Kind::Sync => self.sync(client, call, Wait::new(Question::Sync(None)), io),
+                Kind::Sync => self.sync(client, call, Wait::new(DurabilityQuery::Sync(None)), io),
                 Kind::Survey => self.reply(client, call, true, io),
             }
             session.batch.pop_front_if(|_| !session.is_held);
@@ -194,7 +195,7 @@ impl Node {
         let (now, until) = (io.agenda.now, call.made_at + SYNC_TIMEOUT);
         match self.visit(call.shard, now, |shard| shard.ask(clocks(now), &mut wait)) {
             Ok(None) if now < until => {
-                self.wait(client, call.shard, Awaited::Verdict(wait), until, Some((call, wait)), now)
+                self.wait(client, call.shard, Awaited::Durability(wait), until, Some((call, wait)), now)
             }
             outcome => self.reply(client, call, matches!(outcome, Ok(Some(_))), io),
         }
@@ -275,7 +276,7 @@ impl Node {
 }
 
 fn send(from: usize, to: NodeId, shard: u32, letter: Letter, io: &mut Io) {
-    let (route, config) = (Route { from, to: to.0 as usize, is_control: letter.is_express() }, Config::default());
+    let (route, config) = (Route { from, to: to.0 as usize, is_control: letter.is_control() }, Config::default());
     let mut bytes = FRAME_BYTES + postcard::experimental::serialized_size(&letter).expect("it can be encoded") as u64;
     // The probes of one lease share their padding.
     if letter.is_probe() && io.padded_until.get(&route).is_none_or(|&until| io.agenda.now >= until) {

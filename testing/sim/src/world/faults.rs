@@ -27,7 +27,7 @@ pub(crate) enum Fault {
     /// Holds up some of what the victim sends or is sent, and then delivers it.
     Stall,
     Pause,
-    /// The victim takes input, but does only its express work.
+    /// The victim takes input, but does only its control work.
     Backlog,
     SlowDisk,
     /// Changes the rate of the victim's clock. A wild clock may jump too.
@@ -41,7 +41,7 @@ pub(crate) enum Fault {
     /// Another program takes all or most of the free space on the victim's disk, or on every disk.
     FullDisk,
     Crash,
-    /// A crash that the process's executor outlives.
+    /// A crash that the process's watchdog outlives.
     Kill,
     Reboot,
     PowerCut,
@@ -104,7 +104,7 @@ impl<H: Host> World<H> {
             Fault::FullDisk => self.scenario.machines().for_each(|id| self.fill_disk(id, until)),
             Fault::Crash => self.crash(id),
             Fault::Kill => {
-                self.execute_wills(id);
+                self.send_death_notices(id);
                 self.crash(id);
             }
             Fault::Reboot => self.reboot(id),

@@ -151,7 +151,7 @@ impl<H: Host> World<H> {
             return;
         };
         if self.agenda.now < *behind_until {
-            process.host.work_express(&mut self.io);
+            process.host.work_control(&mut self.io);
             return self.wake_by(id, self.agenda.now + self.scenario.config.lease / 4);
         }
         process.host.work(&mut self.io);

@@ -29,7 +29,7 @@ pub(super) struct Machine<H: Host> {
     pub(super) last_heard: Option<NodeId>,
     /// Until then, its flushes are slow.
     pub(super) slow_until: Time,
-    /// Until then, it does only its express work.
+    /// Until then, it does only its control work.
     pub(super) behind_until: Time,
     /// How it has lost data, if it has not been proved since.
     pub(super) loss: Option<DataLoss>,
@@ -48,8 +48,8 @@ pub(super) struct Process<H> {
     pub(super) has_had_wild_clock: bool,
     /// Each replica as it was after the last input.
     pub(super) seen: Vec<Seen>,
-    /// Each replica's will, as it was when that last settled a term. An executor's copy may be as stale as this.
-    pub(super) wills: Vec<Vec<Message>>,
+    /// Each replica's death notice, as it was when that last settled a term. A watchdog's copy may be as stale as this.
+    pub(super) death_notices: Vec<Vec<Message>>,
 }
 
 impl<H: Host> Machine<H> {
@@ -91,7 +91,7 @@ impl<H: Host> World<H> {
             last_told: Time::ZERO,
             has_had_wild_clock: machine.clock.is_wild(),
             seen: vec![Default::default(); self.scenario.shards],
-            wills: vec![Vec::new(); self.scenario.shards],
+            death_notices: vec![Vec::new(); self.scenario.shards],
         });
         if self.scenario.moves {
             (0..self.scenario.shards).for_each(|shard| self.aim(id, shard, 0));
@@ -108,15 +108,15 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Sends a process's wills, as its executor would: soon, or after being held up itself.
-    pub(super) fn execute_wills(&mut self, id: NodeId) {
+    /// Sends a process's death notices, as its watchdog would: soon, or after being held up itself.
+    pub(super) fn send_death_notices(&mut self, id: NodeId) {
         let Some(process) = &self.machines[id].process else { return };
-        let wills = process.wills.clone();
+        let notices = process.death_notices.clone();
         let longest = if self.io.rng.percent(80) { self.scenario.latency } else { self.scenario.config.lease * 8 };
         let sent = self.agenda.now + self.io.rng.scaled(longest, 4);
-        for (shard, will) in wills.into_iter().enumerate().filter(|(_, will)| !will.is_empty()) {
-            self.io.tally.count(Count::Wills);
-            will.into_iter().for_each(|message| self.send_apart(id, message.to, H::packet(shard, message), sent));
+        for (shard, notice) in notices.into_iter().enumerate().filter(|(_, notice)| !notice.is_empty()) {
+            self.io.tally.count(Count::DeathNotices);
+            notice.into_iter().for_each(|message| self.send_apart(id, message.to, H::packet(shard, message), sent));
         }
     }
 

@@ -116,7 +116,7 @@ impl<H: Host> World<H> {
             self.io.tally.count(Count::Elections);
         }
         if seen.commit.term > before.commit.term && replica.leading().is_some() {
-            process.wills[shard] = replica.will();
+            process.death_notices[shard] = replica.death_notice();
         }
         if moment == Some(Moment::Released) {
             self.io.tally.count(Count::Handovers);

@@ -41,7 +41,7 @@ pub struct Scenario {
 pub static ALL: [Scenario; 28] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
-    Scenario::new("will", "Nodes are killed, and their executors tell the others", processes::will),
+    Scenario::new("death-notice", "Nodes are killed, and their watchdogs tell the others", processes::death_notice),
     Scenario::new("divergent-tail", "Leaders are cut off, killed, and return with a tail", processes::divergent_tail),
     Scenario::new("pause", "Leaders are paused past their lease", processes::pause),
     Scenario::new("kill-all", "Every node is killed at once", processes::kill_all),

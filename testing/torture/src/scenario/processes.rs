@@ -43,43 +43,44 @@ pub(super) fn kill(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-/// The executor outlives each kill, so a successor serves within the dead leader's lease. The node's next run meets the
+/// The watchdog outlives each kill, so a successor serves within the dead leader's lease. The node's next run meets the
 /// will of its last one, and one that was paused dies with requests waiting and an election perhaps under way.
-pub(super) fn will(stage: &mut Stage) -> Result<()> {
+pub(super) fn death_notice(stage: &mut Stage) -> Result<()> {
     let mut used = 0;
     for _ in 0..MAX_REPEATS {
         for node in stage.nodes() {
             used += kill_thrice(stage, node)?;
         }
-        // On a busy machine, a will may come only after the lease has run out.
+        // On a busy machine, a death notice may come only after the lease has run out.
         if used > 0 {
             break;
         }
     }
     let figure = format!("{used} elections began within a dead leader's lease");
-    stage.expect(move |_| Line::new("A will is sent, and spares its heirs the lease", used > 0, figure));
+    stage.expect(move |_| Line::new("A death notice is sent, and spares its heirs the lease", used > 0, figure));
     Ok(())
 }
 
-/// Returns how many elections the others began early, because of this node's wills.
+/// Returns how many elections the others began early, because of this node's death notices.
 fn kill_thrice(stage: &mut Stage, node: &Node) -> Result<u64> {
     let others = stage.all_but(&[node]);
-    let used_at = |other: &&Node| Ok(other.status()?.replicas.iter().map(|replica| replica.wills_used).sum::<u64>());
-    let wills_used = || others.iter().map(used_at).sum::<Result<u64>>();
-    let before = wills_used()?;
+    let used_at =
+        |other: &&Node| Ok(other.status()?.replicas.iter().map(|replica| replica.death_notices_used).sum::<u64>());
+    let death_notices_used = || others.iter().map(used_at).sum::<Result<u64>>();
+    let before = death_notices_used()?;
 
-    stage.kill_by(node, Node::kill_sparing_executor)?;
-    stage.fail_over_and_revive(node, "is killed, and its will is sent")?;
+    stage.kill_by(node, Node::kill_sparing_watchdog)?;
+    stage.fail_over_and_revive(node, "is killed, and its death notice is sent")?;
 
-    stage.kill_by(node, Node::kill_sparing_executor)?;
-    stage.hold(format!("{} is killed, and races its will", node.id()), Stranded::Nobody, Duration::ZERO)?;
+    stage.kill_by(node, Node::kill_sparing_watchdog)?;
+    stage.hold(format!("{} is killed, and races its death notice", node.id()), Stranded::Nobody, Duration::ZERO)?;
     stage.revive()?;
 
     node.pause();
     stage.hold(format!("{} is paused for its lease", node.id()), Stranded::Nobody, stage.lease)?;
-    stage.kill_by(node, Node::kill_sparing_executor)?;
-    stage.fail_over_and_revive(node, "is killed, and its will comes late")?;
-    Ok(wills_used()? - before)
+    stage.kill_by(node, Node::kill_sparing_watchdog)?;
+    stage.fail_over_and_revive(node, "is killed, and its death notice comes late")?;
+    Ok(death_notices_used()? - before)
 }
 
 /// A leader that is cut off flushes puts that will be lost. When it returns they are in its log, and must stay lost

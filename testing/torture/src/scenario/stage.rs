@@ -121,7 +121,7 @@ impl<'a> Stage<'a> {
         self.note(what, stranded, hold).map(drop)
     }
 
-    /// `kill -9`, to the node and its executor.
+    /// `kill -9`, to the node and its watchdog.
     pub(super) fn kill(&self, node: &Node) -> Result<()> {
         self.kill_by(node, Node::kill)
     }

@@ -1,0 +1,61 @@
+//! What a client must do before it gets a session: the TLS handshake, and then a password.
+
+use std::io;
+
+use edkv_secure::Stream;
+use edkv_wire::resp::{Limits, RequestParser, Writer};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::commands::Login;
+use crate::net::buffer::ReadBuffer;
+use crate::net::security::Security;
+use crate::observe::audit::Who;
+
+/// Enough for `HELLO` with all its options.
+const LIMITS: Limits = Limits { request_bytes: 4 << 10, args: 16, inline_bytes: 4 << 10 };
+/// A stranger is hung up on at its first wrong password, or after this many requests without one. Some clients send
+/// several before they read the first refusal.
+const MAX_REQUESTS: usize = 16;
+
+/// Returns once `input` starts with a request that has a right password. That request is left for the session to run.
+pub(crate) async fn authenticate(security: &Security, tcp: TcpStream, input: &mut ReadBuffer) -> io::Result<Stream> {
+    let mut login = Login::new(security, Who::at(tcp.peer_addr()?));
+    let mut stream = match &security.client_tls {
+        Some(tls) => tls.accept(tcp).await?,
+        None => tcp.into(),
+    };
+    if login.rights.data {
+        return Ok(stream);
+    }
+
+    let (mut parser, mut requests) = (RequestParser::new(LIMITS), 0);
+    while requests < MAX_REQUESTS && !login.has_failed {
+        let mut refusal = Writer::default();
+        match parser.parse(input.unread()) {
+            Ok(Some(request)) => {
+                match login.attempt(security, &request.args.iter().collect::<Vec<_>>()) {
+                    Ok(()) => return Ok(stream),
+                    Err(error) if !request.args.is_empty() => refusal.error(error),
+                    Err(_) => {}
+                }
+                input.consume(request.wire.len());
+                requests += 1;
+            }
+            Ok(None) => match input.fill(&mut stream).await? {
+                0 => break,
+                _ => continue,
+            },
+            Err(error) => {
+                refusal.error(format_args!("NOAUTH Authentication required; until then, {error}"));
+                requests = MAX_REQUESTS;
+            }
+        }
+        stream.write_all(refusal.as_bytes()).await?;
+        stream.flush().await?;
+    }
+    // To close with requests unread would reset the connection, and the client might never see the refusal.
+    stream.shutdown().await?;
+    tokio::io::copy(&mut (&mut stream).take(LIMITS.request_bytes as u64), &mut tokio::io::sink()).await?;
+    Err(io::ErrorKind::PermissionDenied.into())
+}

@@ -1,0 +1,130 @@
+//! Which client thread should pass connections to which. Among those in use the load is kept level, since the tail of the
+//! latency is that of the busiest.
+
+use ed_raft::Time;
+use edkv_core::flow::Scaler;
+use edkv_core::flow::tuning::TARGET_UTILIZATION;
+
+/// What one thread does with its connections, for one period.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Plan {
+    Keep,
+    /// Pass on connections that make up about `surplus` of its load.
+    Shed {
+        to: usize,
+        surplus: f32,
+    },
+    /// Deal them all out to the first `threads`.
+    Leave {
+        threads: usize,
+        assigned: usize,
+    },
+}
+
+impl Plan {
+    /// Thread `me`'s plan for the next period.
+    pub(super) fn new(scaler: &Scaler, me: usize, now: Time) -> Self {
+        let (threads, loads) = (scaler.in_use(), scaler.utilizations(now).collect::<Vec<_>>());
+        let idlest = (0..threads).min_by(|&a, &b| loads[a].total_cmp(&loads[b])).unwrap_or(0);
+        // The fuller a thread is, the less difference it tolerates: a full thread hides its backlog.
+        let tolerated = (1.0 - loads[me]).min(1.0 - TARGET_UTILIZATION) / 2.0;
+        if me >= threads {
+            Self::Leave { threads, assigned: 0 }
+        } else if loads[me] - loads[idlest] > tolerated {
+            Self::Shed { to: idlest, surplus: loads[me] - loads.iter().sum::<f32>() / threads as f32 }
+        } else {
+            Self::Keep
+        }
+    }
+
+    /// Where a connection should go, if anywhere, given the `share` of a thread that it takes.
+    pub(super) fn place(&mut self, share: f32) -> Option<usize> {
+        match self {
+            // A heavier one would leave the two threads about as uneven as they are, and come straight back.
+            Self::Shed { to, surplus } if share < *surplus * 1.5 => {
+                *surplus -= share;
+                Some(*to)
+            }
+            Self::Leave { threads, assigned } => {
+                *assigned += 1;
+                Some(*assigned % *threads)
+            }
+            Self::Shed { .. } | Self::Keep => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use edkv_core::flow::tuning::SCALE_DOWN_AFTER as LULL;
+
+    use super::*;
+
+    const PERIOD: Duration = Scaler::REPORT_EVERY;
+
+    /// Eight threads, and connections that each take a known share of whichever thread they are on.
+    struct Model {
+        scaler: Scaler,
+        now: Time,
+        threads: [Vec<f32>; 8],
+        moves: usize,
+    }
+
+    impl Model {
+        fn new(connections: &[f32]) -> Self {
+            let (now, mut threads) = (Time::ZERO, <[Vec<f32>; 8]>::default());
+            threads[0] = connections.to_vec();
+            Self { scaler: Scaler::new(threads.len()), now, threads, moves: 0 }
+        }
+
+        /// Runs for `span` with each connection `times` as busy as usual. Returns the loads of the threads in use.
+        fn run(&mut self, span: Duration, times: f32) -> Vec<f32> {
+            let demand = |connections: &Vec<f32>| connections.iter().sum::<f32>() * times;
+            for _ in 0..span.div_duration_f32(PERIOD) as u32 {
+                self.now = self.now + PERIOD;
+                for me in 0..self.threads.len() {
+                    let asked = demand(&self.threads[me]);
+                    self.scaler.report(me, asked.min(0.88), self.now);
+                    let mut plan = Plan::new(&self.scaler, me, self.now);
+                    for connection in std::mem::take(&mut self.threads[me]) {
+                        let to = plan.place(connection * times * (0.88 / asked).min(1.0));
+                        self.moves += usize::from(to.is_some());
+                        self.threads[to.unwrap_or(me)].push(connection);
+                    }
+                }
+            }
+            self.threads.iter().map(demand).filter(|&load| load > 0.0).collect()
+        }
+    }
+
+    #[test]
+    fn a_load_that_one_thread_can_carry_stays_on_it() {
+        assert_eq!(Model::new(&[0.006; 100]).run(LULL, 1.0).len(), 1);
+    }
+
+    #[test]
+    fn a_heavy_load_is_soon_spread_evenly_and_then_left_alone() {
+        let mut model = Model::new(&[0.006; 300]);
+        let loads = model.run(30 * PERIOD, 1.0);
+        assert!(loads.len() == 3 && loads.iter().all(|&load| load < 0.75), "{loads:?}");
+        let moves = model.moves;
+        model.run(LULL * 2, 1.0);
+        assert_eq!(model.moves, moves);
+    }
+
+    #[test]
+    fn light_connections_leave_a_heavy_one_and_it_stays_put() {
+        let mut model = Model::new(&[0.85, 0.02, 0.02, 0.02]);
+        model.run(LULL, 1.0);
+        assert_eq!((model.threads[0].as_slice(), model.moves), ([0.85].as_slice(), 3));
+    }
+
+    #[test]
+    fn a_thread_that_goes_out_of_use_passes_on_all_its_connections() {
+        let mut model = Model::new(&[0.005; 100]);
+        assert_eq!(model.run(LULL, 2.0).len(), 2);
+        assert_eq!(model.run(LULL * 2, 1.0).len(), 1);
+    }
+}

@@ -1,0 +1,184 @@
+//! A client's connection: moves bytes between its socket and its [`Session`].
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::thread::ThreadId;
+use std::time::{Duration, Instant};
+
+use edkv_secure::Stream;
+use edkv_wire::resp::Allowance;
+use rustix::net::sockopt;
+use socket2::SockRef;
+use tokio::io::AsyncWrite;
+
+use super::load::count_running;
+use crate::client::pacing::{Pacer, Permit};
+use crate::clock;
+use crate::commands::Session;
+use crate::memory::Account;
+use crate::net::buffer::ReadBuffer;
+use crate::observe::audit::Who;
+use crate::state::node::Node;
+
+/// The most requests' worth that one connection runs before it lets the others on its thread run.
+pub(crate) const READ_BYTES: usize = 32 << 10;
+/// A client that takes none of its replies for this long, or whose machine is silent for this long, is hung up on.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The kernel would otherwise take megabytes of replies for each client that does not read, and charge no connection.
+const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+
+/// Serves one client until it goes away. `input` holds what it sent at the door.
+pub(crate) async fn serve_one(
+    node: Arc<Node>,
+    stream: Stream,
+    input: ReadBuffer,
+    account: Arc<Account>,
+) -> io::Result<()> {
+    sockopt::set_tcp_user_timeout(stream.socket(), SILENCE_TIMEOUT.as_millis() as u32)?;
+    SockRef::from(stream.socket()).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
+    sockopt::set_socket_keepalive(stream.socket(), true)?;
+    sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
+
+    let who = Who::at(stream.socket().peer_addr()?);
+    let session = Session::new(&node, who, account.clone());
+    let pacer = &node.pacer;
+    let mut connection =
+        Connection { stream, input, session, account, pacer, queued: None, thread: None, at_end: false };
+    while poll_fn(|cx| connection.poll_within_budget(cx)).await? == Next::Yield {
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+struct Connection<'a> {
+    stream: Stream,
+    input: ReadBuffer,
+    session: Session<'a>,
+    account: Arc<Account>,
+    pacer: &'a Pacer,
+    /// Its place in the queue for a turn.
+    queued: Option<Pin<Box<dyn Future<Output = Permit<'a>> + Send + 'a>>>,
+    /// The thread that gave it its last stint.
+    thread: Option<ThreadId>,
+    /// Whether the client has sent all that it will. It may still be waiting for replies.
+    at_end: bool,
+}
+
+/// What to do after a stint that ends with nothing to wait for.
+#[derive(PartialEq)]
+enum Next {
+    Yield,
+    Close,
+}
+
+impl<'a> Connection<'a> {
+    /// Polls the connection, and then charges it for all that it holds. It is closed if it may not keep that.
+    fn poll_within_budget(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
+        let next = self.poll_io(cx);
+        let holds_snapshot = self.session.holds_snapshot();
+        if matches!(next, Poll::Ready(Ok(Next::Close) | Err(_))) {
+            return next;
+        } else if self.account.is_displaced() && !self.session.has_waits() {
+            return self.drop_for_memory(cx);
+        } else if self.account.report(self.memory(), holds_snapshot) {
+            return next;
+        }
+        self.input.shrink();
+        self.session.shrink();
+        if self.account.appeal(self.memory(), holds_snapshot) { next } else { self.drop_for_memory(cx) }
+    }
+
+    fn memory(&self) -> usize {
+        self.input.memory() + self.session.memory()
+    }
+
+    fn drop_for_memory(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
+        self.account.count_as_dropped();
+        let _ = Pin::new(&mut self.stream).poll_write(cx, self.session.eviction_reply());
+        Poll::Ready(Ok(Next::Close))
+    }
+
+    /// Runs, writes and reads until each of the three has to wait.
+    fn poll_io(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
+        let thread = Some(std::thread::current().id());
+        if std::mem::replace(&mut self.thread, thread) != thread {
+            // With no descriptor to spare, the old thread goes on watching the socket. That is only slower.
+            let _ = self.stream.move_here();
+            self.session.wake_through(cx.waker().clone());
+            self.account.wake_through(cx.waker().clone());
+        }
+
+        let mut has_had_enough = false;
+        loop {
+            let is_queued = self.run(cx);
+            if self.session.has_overflowed() {
+                return self.drop_for_memory(cx);
+            }
+
+            let was_backed_up = self.session.is_backed_up();
+            let is_written = self.poll_write(cx)?.is_ready();
+            if is_queued {
+                return Poll::Pending;
+            }
+            if is_written && !was_backed_up && !self.session.needs_permit() && self.session.is_finished(self.at_end) {
+                return Poll::Ready(Ok(Next::Close));
+            }
+            if has_had_enough
+                || self.session.is_yielding()
+                || self.session.needs_permit()
+                || (was_backed_up && !self.session.is_backed_up())
+            {
+                return Poll::Ready(Ok(Next::Yield));
+            }
+            if self.at_end || !self.session.wants_input() {
+                return Poll::Pending;
+            }
+
+            let continues = !self.input.unread().is_empty();
+            if self.input.needed_growth() > READ_BYTES && !self.account.grant(self.input.needed_growth()) {
+                return self.drop_for_memory(cx);
+            }
+            self.at_end = ready!(self.input.poll_fill(cx, &mut self.stream))? == 0;
+            self.session.begin_batch(continues);
+            has_had_enough = self.input.is_full();
+        }
+    }
+
+    /// Runs the session. Returns true if that now waits for a [turn](crate::client::pacing), for which `cx` will be woken.
+    fn run(&mut self, cx: &mut Context) -> bool {
+        let permit = self.poll_permit(cx);
+        let is_waiting = permit.is_none() && self.queued.is_some();
+        let began = Instant::now();
+        let consumed = self.session.run(self.input.unread(), permit.is_some());
+        self.input.consume(consumed);
+        count_running(began.elapsed());
+        is_waiting
+    }
+
+    fn poll_permit(&mut self, cx: &mut Context) -> Option<Permit<'a>> {
+        if !self.session.needs_permit() {
+            self.queued = None;
+            return None;
+        }
+        let queued = self.queued.get_or_insert_with(|| Box::pin(self.pacer.permit(self.session.last_shard())));
+        let Poll::Ready(permit) = queued.as_mut().poll(cx) else { return None };
+        self.queued = None;
+        Some(permit)
+    }
+
+    fn poll_write(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        while !self.session.unsent().is_empty() {
+            match ready!(Pin::new(&mut self.stream).poll_write(cx, self.session.unsent()))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                count => self.session.sent(count),
+            }
+            if !self.session.unsent().is_empty() {
+                self.session.note_progress(clock::now().time);
+            }
+        }
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+}

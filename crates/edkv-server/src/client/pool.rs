@@ -1,0 +1,121 @@
+//! The threads that serve clients: as few as the load needs, and those kept awake.
+//!
+//! Waking a thread costs more than a put does, and now and then takes a millisecond. A load that is spread thinly over
+//! many threads has them all sleeping between requests. So every connection starts on the first thread, and others
+//! come into use only as a [`Scaler`] calls for them. A thread whose requests are coming thick and fast polls briefly
+//! for the next before it sleeps.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use edkv_core::flow::tuning::POLL_ABOVE;
+use edkv_core::flow::{Scaler, Utilization};
+use edkv_timer::BusyPoll;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::balancer::Plan;
+use super::load::{Meter, PollTime};
+use crate::clock;
+use crate::threads::{self, EventLoop};
+
+/// How many connections may wait for the thread that will serve them.
+const MAX_WAITING: usize = 256;
+
+/// All that there is to do for one client. It may be polled on one thread and then on another.
+pub(crate) type Connection = Pin<Box<dyn Future<Output = io::Result<()>> + Send>>;
+
+pub(crate) struct ClientPool {
+    threads: Vec<mpsc::Sender<Connection>>,
+    scaler: Mutex<Scaler>,
+}
+
+impl ClientPool {
+    /// Serves clients on `loops`, each of which polls for up to `busy_poll` before it sleeps.
+    pub(crate) fn start(loops: &[EventLoop], busy_poll: Duration) -> Arc<Self> {
+        let (threads, receivers): (Vec<_>, Vec<_>) = loops.iter().map(|_| mpsc::channel(MAX_WAITING)).unzip();
+        let pool = Arc::new(Self { threads, scaler: Mutex::new(Scaler::new(loops.len())) });
+        for (number, connections) in receivers.into_iter().enumerate() {
+            let pool = pool.clone();
+            loops[number].serve(connections, move || {
+                let thread = Rc::new(Thread::new(pool, number, BusyPoll::start(busy_poll)));
+                move |connection| thread.clone().serve_one(connection)
+            });
+        }
+        pool
+    }
+
+    pub(crate) async fn add(&self, connection: Connection) {
+        self.pass(connection, 0).await;
+    }
+
+    async fn pass(&self, connection: Connection, to: usize) {
+        // A thread outlives its senders, so this cannot fail.
+        let _ = self.threads[to].send(connection).await;
+    }
+}
+
+struct Thread {
+    pool: Arc<ClientPool>,
+    number: usize,
+    meter: RefCell<Meter>,
+    /// The share of its time that goes on stints, needed or not.
+    busy: Cell<Utilization>,
+    /// Whether it polls before it sleeps.
+    is_busy_polling: Cell<bool>,
+    plan: RefCell<Plan>,
+    busy_poll: Rc<BusyPoll>,
+}
+
+impl Thread {
+    fn new(pool: Arc<ClientPool>, number: usize, busy_poll: Rc<BusyPoll>) -> Self {
+        Self {
+            pool,
+            number,
+            meter: RefCell::new(Meter::new(Instant::now())),
+            busy: Cell::default(),
+            is_busy_polling: Cell::new(false),
+            plan: RefCell::new(Plan::Keep),
+            busy_poll,
+        }
+    }
+
+    /// Gives a connection its stints, until it ends or goes to another thread.
+    async fn serve_one(self: Rc<Self>, mut connection: Connection) -> io::Result<()> {
+        let mut previous = Instant::now();
+        let mut meter = Meter::new(previous);
+        let moved_to = poll_fn(|cx| {
+            let began = Instant::now();
+            if let Poll::Ready(ended) = connection.as_mut().poll(cx) {
+                return Poll::Ready(ended.map(|()| None));
+            }
+            let poll = PollTime::new(previous, began);
+            previous = poll.ended;
+            threads::count_client_time(poll.ended - began);
+            self.count(poll);
+            let to = meter.count(poll).and_then(|reading| self.plan.borrow_mut().place(reading.need));
+            to.map_or(Poll::Pending, |to| Poll::Ready(Ok(Some(to))))
+        });
+        if let Some(to) = moved_to.await? {
+            self.pool.pass(connection, to).await;
+        }
+        Ok(())
+    }
+
+    fn count(&self, poll @ PollTime { ended, .. }: PollTime) {
+        if let Some(reading) = self.meter.borrow_mut().count(poll) {
+            let (now, mut scaler) = (clock::now().time, self.pool.scaler.lock());
+            self.busy.update(|busy| busy.followed_by(reading.share, now));
+            self.is_busy_polling.set(self.busy.get().as_of(now).max(reading.share) > POLL_ABOVE);
+            scaler.report(self.number, reading.need, now);
+            self.plan.replace(Plan::new(&scaler, self.number, now));
+        }
+        if self.is_busy_polling.get() { self.busy_poll.after(ended) } else { self.busy_poll.stop() }
+    }
+}

@@ -1,0 +1,177 @@
+//! `AUTH` and `HELLO`, the check that a client may run a command, and the auditing of administrative ones.
+
+use std::fmt::Display;
+
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::Protocol;
+
+use super::server::REDIS_VERSION;
+use super::table::{Action, Command, Run};
+use super::{Args, Session, Stop};
+use crate::net::security::{Rights, Security};
+use crate::observe::audit::{self, Topic, Who};
+
+const DEFAULT_USER: &[u8] = b"default";
+
+/// What `AUTH` or `HELLO` asks for.
+#[derive(Default)]
+struct HelloArgs<'a> {
+    protocol: Option<Protocol>,
+    /// A user and a password.
+    login: Option<(&'a [u8], &'a [u8])>,
+    name: Option<&'a [u8]>,
+}
+
+impl<'a> HelloArgs<'a> {
+    /// `AUTH [user] password`, or `HELLO [version [AUTH user password] [SETNAME name]]`. Any other asks for nothing.
+    fn parse(args: Args<'a>) -> Result<Self, ErrorReply> {
+        let is = |word: &[u8], keyword: &str| word.eq_ignore_ascii_case(keyword.as_bytes());
+        let mut greeting = Self::default();
+        match *args {
+            [command, password] if is(command, "auth") => greeting.login = Some((DEFAULT_USER, password)),
+            [command, user, password] if is(command, "auth") => greeting.login = Some((user, password)),
+            [command, ..] if is(command, "auth") => return Err(ErrorReply::Err("syntax error".into())),
+            [command, version, ..] if is(command, "hello") => {
+                greeting.protocol = Some(match version {
+                    b"2" => Protocol::Resp2,
+                    b"3" => Protocol::Resp3,
+                    _ => return Err(refusal("NOPROTO unsupported protocol version")),
+                });
+                let mut options = &args[2..];
+                while !options.is_empty() {
+                    let taken;
+                    match *options {
+                        [word, user, password, ..] if is(word, "auth") => {
+                            (greeting.login, taken) = (Some((user, password)), 3)
+                        }
+                        [word, name, ..] if is(word, "setname") => (greeting.name, taken) = (Some(name), 2),
+                        _ => return Err(ErrorReply::Err("syntax error in HELLO's options".into())),
+                    }
+                    options = &options[taken..];
+                }
+            }
+            _ => {}
+        }
+        Ok(greeting)
+    }
+}
+
+fn refusal(text: &'static str) -> ErrorReply {
+    ErrorReply::Other(text.into())
+}
+
+/// Who a connection's client is, and what it may do.
+pub(crate) struct Login {
+    pub(crate) who: Who,
+    pub(crate) rights: Rights,
+    /// It has given a wrong password, and must be hung up on.
+    pub(crate) has_failed: bool,
+}
+
+impl Login {
+    /// For a client that has given no password yet.
+    pub(crate) fn new(security: &Security, who: Who) -> Self {
+        Self { who, rights: security.unauthenticated_rights(), has_failed: false }
+    }
+
+    /// Judges the password in a request. If it has none, or a wrong one, the error is the reply to give.
+    ///
+    /// Every guess comes here, and none is judged after a wrong one, however the client has batched them.
+    pub(crate) fn attempt(&mut self, security: &Security, args: Args) -> Result<(), ErrorReply> {
+        let login = HelloArgs::parse(args)?.login.filter(|_| !self.has_failed);
+        let (user, password) = login.ok_or(refusal("NOAUTH Authentication required."))?;
+        let Some(rights) = security.log_in(user, password) else {
+            self.has_failed = true;
+            let user = ["default", "admin"].into_iter().find(|known| known.as_bytes() == user).unwrap_or("unknown");
+            audit::record(Topic::FailedLogin, Who { user, ..self.who }, "wrong password");
+            return Err(refusal("WRONGPASS invalid username-password pair or user is disabled."));
+        };
+        (self.rights, self.who.user) = (rights, if rights.admin { "admin" } else { "default" });
+        Ok(())
+    }
+}
+
+impl Session<'_> {
+    #[inline]
+    pub(super) fn permit(&self, command: Command) -> Result<Command, Stop> {
+        match command.action {
+            Action::Local(_) | Action::Steer(_) => Ok(command),
+            Action::Admin(_) if self.login.rights.admin => Ok(command),
+            Action::Admin(_) => {
+                audit::record(Topic::Forbidden(command.name), self.login.who, "");
+                Err(refusal("NOPERM this command needs the password for administration").into())
+            }
+            _ if self.login.rights.data => Ok(command),
+            _ => Err(no_access_to_keys()),
+        }
+    }
+
+    /// Runs an administrative command, and enters it in the audit log. Its arguments may hold keys and values, so the
+    /// line has only its name, and whatever it has chosen to tell [`Self::audit`].
+    pub(super) fn administer(&mut self, name: &'static str, run: Run, args: Args) -> Result<(), Stop> {
+        let outcome = run(self, args);
+        let (who, detail) = (self.login.who, std::mem::take(&mut self.audit_detail));
+        match &outcome {
+            Ok(()) => audit::record(Topic::Done(name), who, detail),
+            // The rest of an error may repeat the request.
+            Err(Stop::Error(error)) => {
+                let code = error.to_string().split(' ').next().unwrap_or_default().to_owned();
+                audit::record(Topic::Failed(name), who, format!("{code} {detail}").trim_end());
+            }
+            Err(Stop::Blocked) => {}
+        }
+        outcome
+    }
+
+    /// Says what the administrative command that is running does.
+    pub(super) fn audit(&mut self, detail: impl Display) {
+        self.audit_detail = detail.to_string();
+    }
+
+    /// `AUTH [user] password`
+    pub(super) fn auth(&mut self, args: Args) -> Result<(), Stop> {
+        self.log_in(args)?;
+        self.accept(args)
+    }
+
+    /// `HELLO [version [AUTH user password] [SETNAME name]]`
+    pub(super) fn hello(&mut self, args: Args) -> Result<(), Stop> {
+        let HelloArgs { protocol, login, name } = HelloArgs::parse(args)?;
+        if login.is_some() {
+            self.log_in(args)?;
+        }
+        if let Some(name) = name {
+            self.name = name.to_vec();
+        }
+
+        let out = self.out();
+        let protocol = protocol.unwrap_or(out.protocol());
+        out.set_protocol(protocol);
+        out.map(7);
+        for (field, value) in [("server", "edkv"), ("version", REDIS_VERSION), ("mode", "cluster"), ("role", "master")]
+        {
+            out.bulk(field);
+            out.bulk(value);
+        }
+        for (field, value) in [("proto", if protocol == Protocol::Resp3 { 3 } else { 2 }), ("id", 0)] {
+            out.bulk(field);
+            out.int(value);
+        }
+        out.bulk("modules");
+        out.array(0);
+        Ok(())
+    }
+
+    /// A node that has no password takes any, so that clients can be given theirs before the nodes ask for it.
+    fn log_in(&mut self, args: Args) -> Result<(), ErrorReply> {
+        HelloArgs::parse(args)?;
+        if !self.node.security.unauthenticated_rights().admin {
+            self.login.attempt(&self.node.security, args).inspect_err(|_| self.is_closing = true)?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn no_access_to_keys() -> Stop {
+    refusal("NOPERM the password for administration gives no access to keys").into()
+}

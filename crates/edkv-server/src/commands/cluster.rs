@@ -1,0 +1,230 @@
+//! Where the shards are: in edkv's words (`ED.SHARDS`, `ED.NODES`), and in Redis Cluster's (`CLUSTER`).
+//!
+//! A node here leads some shards and follows others, but Redis gives a node one role, and its libraries count on that:
+//! they send a `SCAN` or a `FLUSHALL` to no node that they have seen called a replica. So every `CLUSTER` reply tells
+//! the same story. A node that leads any shard is a *master*, and only one that leads none is anybody's replica.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::ops::RangeInclusive;
+
+use ed_raft::Refusal;
+use edkv_cluster::{Node, Placement};
+use edkv_wire::resp::Writer;
+use edkv_wire::{NodeInfo, SLOTS, ShardInfo, slot, slots_of};
+
+use super::table::unknown_subcommand;
+use super::{Args, Session, Stop, bad_input};
+
+/// What Redis calls a shard: a master, all of its slots, and the replicas that stand behind it.
+struct RedisShard<'p> {
+    master: &'p Node,
+    slots: Vec<RangeInclusive<u16>>,
+    replicas: Vec<&'p Node>,
+}
+
+impl Session<'_> {
+    /// `ED.SHARDS [shard ...]`
+    pub(super) fn list_shards(&mut self, args: Args) -> Result<(), Stop> {
+        let (placement, shards) = (self.node.placement(), self.node.shards);
+        let number = |word: &&[u8]| str::from_utf8(word).ok()?.parse().ok().filter(|&shard| shard < shards);
+        let asked: Option<BTreeSet<u32>> = match &args[1..] {
+            [] => Some((0..shards).collect()),
+            words => words.iter().map(number).collect(),
+        };
+        let asked = asked.ok_or_else(|| bad_input(format!("the shards are numbered from 0 to {}", shards - 1)))?;
+        self.out().array(asked.len());
+        for shard in asked {
+            let (epoch, leader) = self.node.reign(shard);
+            let row = ShardInfo {
+                shard,
+                slots: slots_of(shard, shards),
+                epoch: epoch.0,
+                leader: leader.and_then(|leader| placement.node(leader.0)).map(|leader| leader.id.clone()),
+                home_zone: placement.shards[shard as usize].home_zone.clone(),
+                replicas: placement.holders(shard).map(|replica| replica.id.clone()).collect(),
+            };
+            row.encode(self.out());
+        }
+        Ok(())
+    }
+
+    /// `ED.NODES`
+    pub(super) fn list_nodes(&mut self, _: Args) -> Result<(), Stop> {
+        let placement = self.node.placement();
+        self.out().array(placement.nodes.len());
+        for node in &placement.nodes {
+            NodeInfo { id: node.id.clone(), zone: node.zone.clone(), address: node.client.clone() }.encode(self.out());
+        }
+        Ok(())
+    }
+
+    /// `CLUSTER SLOTS | SHARDS | NODES | INFO | KEYSLOT key | MYID`
+    pub(super) fn cluster(&mut self, args: Args) -> Result<(), Stop> {
+        let placement = self.node.placement();
+        match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
+            (b"slots", []) => self.cluster_slots(&placement),
+            (b"shards", []) => self.cluster_shards(&placement),
+            (b"nodes", []) => self.cluster_nodes(&placement),
+            (b"info", []) => self.cluster_info(&placement),
+            (b"keyslot", [key]) => self.out().int(slot(key).into()),
+            (b"myid", []) => self.replies.tail().bulk(redis_id(&self.node.me)),
+            _ => return Err(unknown_subcommand(args)),
+        }
+        Ok(())
+    }
+
+    /// For each shard, whom a stock client should ask. It needs a node for every slot, even during an election. Some
+    /// libraries follow this and not the address in a `MOVED`, so a node that is partitioned must not name itself.
+    fn masters<'p>(&self, placement: &'p Placement) -> Vec<&'p Node> {
+        let mut homes = placement.homes();
+        let master = |shard| {
+            let leader = match self.node.redirection(shard, self.now) {
+                Refusal::NotLeader(Some(leader)) => Some(leader),
+                _ => self.node.leaders.of(shard).map(|last| last.leader),
+            };
+            let here = placement.holders(shard).find(|replica| replica.number == self.node.me.number);
+            leader.and_then(|leader| placement.node(leader.0)).or(here).unwrap_or_else(|| homes.node_of(shard))
+        };
+        (0..self.node.shards).map(master).collect()
+    }
+
+    /// The shards for which that is this node, and those of its replicas that know of no leader. A client may have been
+    /// sent here for any of them, and an answer that left one out would look complete.
+    pub(super) fn shards_mastered(&self) -> Vec<u32> {
+        let (placement, me) = (self.node.placement(), self.node.me.number);
+        let is_leaderless = |shard| placement.group(shard).is_held_by(me) && self.node.reign(shard).1.is_none();
+        let is_me = |(shard, master): (u32, &Node)| (master.number == me || is_leaderless(shard)).then_some(shard);
+        (0..).zip(self.masters(&placement)).filter_map(is_me).collect()
+    }
+
+    /// Puts every node in one household. One that leads nothing joins the master of the first shard that it follows.
+    fn redis_shards<'p>(&self, placement: &'p Placement) -> Vec<RedisShard<'p>> {
+        let masters = self.masters(placement);
+        let mut redis_shards = BTreeMap::new();
+        for (shard, &master) in (0..).zip(&masters) {
+            let empty = RedisShard { master, slots: Vec::new(), replicas: Vec::new() };
+            redis_shards.entry(master.number).or_insert(empty).slots.push(slots_of(shard, self.node.shards));
+        }
+        for node in &placement.nodes {
+            if !redis_shards.contains_key(&node.number) {
+                let followed = placement.shards_on(node.number).next().unwrap_or(0);
+                redis_shards.entry(masters[followed as usize].number).and_modify(|it| it.replicas.push(node));
+            }
+        }
+        redis_shards.into_values().collect()
+    }
+
+    /// Followers serve nothing, but a client whose master has died needs someone to ask. So those that it would not
+    /// know as masters are listed as replicas.
+    fn cluster_slots(&mut self, placement: &Placement) {
+        let (masters, shards) = (self.masters(placement), self.node.shards);
+        let leading: BTreeSet<_> = masters.iter().map(|master| master.number).collect();
+        let out = self.out();
+        out.array(masters.len());
+        for (shard, master) in (0..).zip(masters) {
+            let replicas = placement.holders(shard).filter(|follower| !leading.contains(&follower.number));
+            let nodes: Vec<&Node> = std::iter::once(master).chain(replicas).collect();
+            out.array(2 + nodes.len());
+            write_range(&slots_of(shard, shards), out);
+            for node in nodes {
+                let (host, port) = host_and_port(node);
+                out.array(3);
+                out.bulk(host);
+                out.int(port);
+                out.bulk(redis_id(node));
+            }
+        }
+    }
+
+    fn cluster_shards(&mut self, placement: &Placement) {
+        let redis_shards = self.redis_shards(placement);
+        let out = self.out();
+        out.array(redis_shards.len());
+        for RedisShard { master, slots, replicas } in redis_shards {
+            out.map(2);
+            out.bulk("slots");
+            out.array(2 * slots.len());
+            slots.iter().for_each(|range| write_range(range, out));
+            out.bulk("nodes");
+            out.array(1 + replicas.len());
+            write_member(master, "master", out);
+            replicas.iter().for_each(|replica| write_member(replica, "replica", out));
+        }
+    }
+
+    fn cluster_nodes(&mut self, placement: &Placement) {
+        let describe = |node: &Node, role: &str, master: &str| {
+            let myself = if node.number == self.node.me.number { "myself," } else { "" };
+            format!("{} {}@0 {myself}{role} {master} 0 0 1 connected", redis_id(node), node.client)
+        };
+        let mut text = String::new();
+        for RedisShard { master, slots, replicas } in self.redis_shards(placement) {
+            text += &describe(master, "master", "-");
+            for range in slots {
+                let _ = write!(text, " {}-{}", range.start(), range.end());
+            }
+            text.push('\n');
+            text.extend(replicas.iter().map(|replica| describe(replica, "slave", &redis_id(master)) + "\n"));
+        }
+        self.out().verbatim(&text);
+    }
+
+    /// Shards fail one by one, and ioredis connects to no cluster whose state is `fail`. So that state is kept for a
+    /// cluster in which no shard serves, and one that has lost only some is `degraded`. A shard that has no leader but
+    /// served a moment ago, as in an ordinary failover, counts as `pfail` and leaves the state alone, as in Redis.
+    fn cluster_info(&mut self, placement: &Placement) {
+        let (nodes, shards) = (placement.nodes.len(), placement.shards.len() as u32);
+        let heartbeat = placement.settings.timing.heartbeat_interval();
+        let [mut ok, mut pfail, mut fail] = [0; 3];
+        for shard in 0..shards {
+            let count = match self.node.reign(shard) {
+                _ if self.node.availability.has_failed(shard, self.now.time, nodes, heartbeat) => &mut fail,
+                (_, None) => &mut pfail,
+                (_, Some(_)) => &mut ok,
+            };
+            *count += slots_of(shard, shards).len();
+        }
+        let state = match (fail, ok) {
+            (0, _) => "ok",
+            (_, 0) => "fail",
+            _ => "degraded",
+        };
+        self.out().verbatim(&format!(
+            "cluster_state:{state}\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{ok}\r\n\
+             cluster_slots_pfail:{pfail}\r\ncluster_slots_fail:{fail}\r\n\
+             cluster_known_nodes:{nodes}\r\ncluster_size:{shards}\r\n"
+        ));
+    }
+}
+
+fn write_range(slots: &RangeInclusive<u16>, out: &mut Writer) {
+    out.int((*slots.start()).into());
+    out.int((*slots.end()).into());
+}
+
+/// A node, in `CLUSTER SHARDS`. It has a log for each shard, and so no one offset. Whether it is up, we do not know.
+fn write_member(node: &Node, role: &str, out: &mut Writer) {
+    let (id, (host, port)) = (redis_id(node), host_and_port(node));
+    let words = [("id", id.as_str()), ("ip", host), ("endpoint", host), ("role", role), ("health", "online")];
+    let numbers = [("port", port), ("replication-offset", 0)];
+    out.map(words.len() + numbers.len());
+    for (name, word) in words {
+        out.bulk(name);
+        out.bulk(word);
+    }
+    for (name, number) in numbers {
+        out.bulk(name);
+        out.int(number);
+    }
+}
+
+fn host_and_port(node: &Node) -> (&str, i64) {
+    let (host, port) = node.client.rsplit_once(':').unwrap_or_default();
+    (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
+}
+
+/// Redis's clients expect a node's name to be forty hexadecimal digits.
+fn redis_id(node: &Node) -> String {
+    format!("{:08x}{:032x}", crc32fast::hash(node.id.as_bytes()), node.number)
+}

@@ -1,0 +1,213 @@
+//! The commands about many keys: `SCAN`, `KEYS`, `DBSIZE`, `FLUSHALL`, and `ED.SCAN`.
+//!
+//! As in Redis Cluster, those without a key cover one node: the shards that it tells clients to ask it about. That
+//! includes any that has no leader, or is settling. If one of them cannot serve, the answer is an error and never a
+//! smaller number. Each visit to a shard checks its lease, and looks at a bounded number of keys.
+
+use ed_raft::Refusal;
+use edkv_core::replica::{Now, Shard};
+use edkv_store::{CURSOR_BITS, Scan, TooMuchWork};
+use edkv_wire::resp::Writer;
+use edkv_wire::{ErrorReply, slot, slots_of};
+
+use super::{Args, Session, Stop, bad_input, number};
+
+/// How many keys `KEYS` looks at before it lets go of the shard, and lets its thread serve other clients.
+const KEYS_AT_ONCE: usize = 100;
+
+/// The keys that a scan has found, as the elements of a reply.
+struct Found {
+    count: usize,
+    keys: Writer,
+}
+
+/// A `KEYS` that is under way.
+pub(super) struct KeysProgress {
+    /// The shards that are not finished. The last is the one being read.
+    shards: Vec<u32>,
+    cursor: u64,
+    /// The epoch in which the reading of that shard began. Keys from two epochs might be of no one history.
+    epoch: Option<u64>,
+    found: Found,
+}
+
+impl KeysProgress {
+    pub(super) fn memory(&self) -> usize {
+        self.found.keys.memory()
+    }
+}
+
+impl Found {
+    /// Charged to the same connection as `out`.
+    fn for_reply_to(out: &Writer) -> Self {
+        Self { count: 0, keys: out.sibling() }
+    }
+
+    fn add(&mut self, key: &[u8]) {
+        self.count += 1;
+        self.keys.bulk(key);
+    }
+
+    /// Writes the reply of `KEYS`, or with a `cursor` that of `SCAN`.
+    fn write(&self, cursor: Option<u64>, out: &mut Writer) {
+        let start = out.len();
+        if let Some(cursor) = cursor {
+            out.array(2);
+            out.bulk(cursor.to_string());
+        }
+        out.array(self.count);
+        out.append(&self.keys);
+        if let Some(overflow) = out.overflow() {
+            out.truncate(start);
+            out.error(format_args!("{overflow}; use SCAN, with a smaller COUNT"));
+        }
+    }
+}
+
+impl Session<'_> {
+    /// `ED.SCAN key cursor [SCAN's options]`: one step through the shard of `key`, wherever that is led.
+    pub(super) fn scan_shard(&mut self, args: Args) -> Result<(), Stop> {
+        let (cursor, scan) = cursor_and_options(&args[2..])?;
+        let (mut found, mut work) = (Found::for_reply_to(self.out()), self.work());
+        let step =
+            |shard: &mut Shard, now, _: &mut Writer| shard.scan(now, cursor, &scan, &mut work, |key| found.add(key));
+        let (next, _) = self.on_shard(slot(args[1]), false, step)?;
+        let next = next.map_err(|_| self.out_of_work())?;
+        found.write(Some(next), self.out());
+        Ok(())
+    }
+
+    /// `SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]`
+    ///
+    /// Above the shard's own cursor, this one holds the shard's place among those led here, and a digest of that list.
+    /// If the list changes then some shard may be scanned on neither node, so the scan fails.
+    pub(super) fn scan(&mut self, args: Args) -> Result<(), Stop> {
+        let ((cursor, scan), shards) = (cursor_and_options(&args[1..])?, self.shards_mastered());
+        let places = u64::from(self.node.shards);
+        let bytes: Vec<u8> = shards.iter().flat_map(|shard| shard.to_le_bytes()).collect();
+        let digest = u64::from(crc32fast::hash(&bytes)) % ((1 << (u64::BITS - CURSOR_BITS)) / places);
+        let (upper, mut within) = (cursor >> CURSOR_BITS, cursor % (1 << CURSOR_BITS));
+        if cursor != 0 && upper / places != digest {
+            return Err(bad_input("a shard has changed leaders during this scan; start it again on every node"));
+        }
+
+        let (mut place, mut found) = (upper % places, Found::for_reply_to(self.out()));
+        // Small shards go several to a step, so that a scan of a few keys takes one call.
+        let (mut looked_at, mut work) = (0, self.work());
+        while let Some(&shard) = shards.get(place as usize) {
+            let (next, size) = self.on_mastered(shard, false, |shard, now| {
+                Ok((shard.scan(now, within, &scan, &mut work, |key| found.add(key))?.0, shard.count(now)?))
+            })?;
+            within = next.map_err(|_| self.out_of_work())?;
+            looked_at += size;
+            place += u64::from(within == 0);
+            if within != 0 || looked_at >= scan.step_size() || work.should_pause() {
+                break;
+            }
+        }
+        let is_over = place as usize >= shards.len();
+        found.write(Some(if is_over { 0 } else { (digest * places + place) << CURSOR_BITS | within }), self.out());
+        Ok(())
+    }
+
+    /// `KEYS pattern`. It takes one step, and holds itself until it has taken the last.
+    pub(super) fn keys(&mut self, args: Args) -> Result<(), Stop> {
+        let found = Found::for_reply_to(self.out());
+        let begin = |shards| Box::new(KeysProgress { shards, cursor: 0, epoch: None, found });
+        let mut keys_progress = self.keys_progress.take().unwrap_or_else(|| begin(self.shards_mastered()));
+        let Some(&shard) = keys_progress.shards.last().filter(|_| keys_progress.found.keys.overflow().is_none()) else {
+            keys_progress.found.write(None, self.out());
+            return Ok(());
+        };
+        match self.list_more(shard, args[1], &mut keys_progress) {
+            Ok(()) => self.is_yielding = true,
+            Err(Stop::Blocked) => {}
+            Err(error) => return Err(error),
+        }
+        self.keys_progress = Some(keys_progress);
+        Err(Stop::Blocked)
+    }
+
+    fn list_more(&mut self, shard: u32, pattern: &[u8], keys_progress: &mut KeysProgress) -> Result<(), Stop> {
+        let scan = Scan { count: KEYS_AT_ONCE, ..options(&[b"match", pattern])? };
+        let (mut work, count, len) = (self.work(), keys_progress.found.count, keys_progress.found.keys.len());
+        let step = |shard: &mut Shard, now| {
+            shard.scan(now, keys_progress.cursor, &scan, &mut work, |key| keys_progress.found.add(key))
+        };
+        let (cursor, receipt) = self.on_mastered(shard, false, step)?;
+        let Ok(cursor) = cursor else {
+            keys_progress.found.count = count;
+            keys_progress.found.keys.truncate(len);
+            return Err(self.out_of_work());
+        };
+        if *keys_progress.epoch.get_or_insert(receipt.epoch) != receipt.epoch {
+            return Err(moved_away(shard));
+        }
+        keys_progress.cursor = cursor;
+        if cursor == 0 {
+            keys_progress.epoch = None;
+            keys_progress.shards.pop();
+        }
+        Ok(())
+    }
+
+    /// `DBSIZE`
+    pub(super) fn count_keys(&mut self, _: Args) -> Result<(), Stop> {
+        let shards = self.shards_mastered();
+        let count = |shard| self.on_mastered(shard, false, |shard, now| shard.count(now));
+        let total: usize = shards.into_iter().map(count).sum::<Result<_, _>>()?;
+        self.out().int(total as i64);
+        Ok(())
+    }
+
+    /// `FLUSHALL [ASYNC | SYNC]`, or `FLUSHDB`: a speculative write to each shard.
+    pub(super) fn flush_all(&mut self, args: Args) -> Result<(), Stop> {
+        let is_mode = |word: &[u8]| word.eq_ignore_ascii_case(b"async") || word.eq_ignore_ascii_case(b"sync");
+        if args.len() > 2 || !args[1..].iter().all(|word| is_mode(word)) {
+            return Err(bad_input("syntax error"));
+        }
+        // Once one shard has been emptied, it is too late to be held and run again, or to say that nothing was applied.
+        let shards = self.shards_mastered();
+        shards.iter().try_for_each(|&shard| self.on_mastered(shard, true, |shard, now| shard.writable(now)))?;
+        for number in shards {
+            if self.node.with_shard(number, |shard| shard.clear(self.now)) != Some(Ok(())) {
+                let words = format!("shard {number} stopped taking writes; only those before it have been emptied");
+                return Err(ErrorReply::Unknown(words.into()).into());
+            }
+        }
+        self.accept(args)
+    }
+
+    /// Like [`Self::on_shard`], but with no redirection: a client would send the whole command to the other node.
+    fn on_mastered<T>(
+        &mut self,
+        shard: u32,
+        writes: bool,
+        visit: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
+    ) -> Result<T, Stop> {
+        let slot = *slots_of(shard, self.node.shards).start();
+        self.on_shard(slot, writes, |shard, now, _| visit(shard, now)).map_err(|stop| match stop {
+            Stop::Error(ErrorReply::Moved { .. }) => moved_away(shard),
+            other => other,
+        })
+    }
+}
+
+impl From<TooMuchWork> for Stop {
+    fn from(error: TooMuchWork) -> Self {
+        ErrorReply::parse(error.to_string().as_bytes()).into()
+    }
+}
+
+fn moved_away(shard: u32) -> Stop {
+    ErrorReply::TryAgain(format!("shard {shard} changed leaders during this command").into()).into()
+}
+
+fn cursor_and_options<'a>(args: Args<'a>) -> Result<(u64, Scan<'a>), Stop> {
+    let cursor = number(args[0]).map_err(|_| bad_input("invalid cursor"))?;
+    Ok((cursor, options(&args[1..])?))
+}
+
+fn options<'a>(words: &[&'a [u8]]) -> Result<Scan<'a>, ErrorReply> {
+    Scan::parse(words).map_err(|reply| ErrorReply::parse(reply.as_bytes()))
+}

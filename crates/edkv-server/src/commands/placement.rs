@@ -1,0 +1,54 @@
+//! The commands behind `edkv node`: reading the placement, and giving orders about it. Both speak JSON. And
+//! `ED.INIT`, which does its work only on a node that is [not sealed yet](crate::lifecycle::startup).
+
+use edkv_cluster::Order;
+use edkv_core::bootstrap::{Request, Stage};
+use edkv_core::rebalance::{self, Outcome};
+use edkv_wire::ErrorReply;
+
+use super::{Args, Session, Stop, bad_input};
+
+/// The request in `ED.INIT node request`, if it is meant for this `node`.
+pub(crate) fn init_request(node: &str, args: Args) -> Result<Request, ErrorReply> {
+    let refuse = |why: String| ErrorReply::Err(why.into());
+    match args {
+        [_, to, request] if *to == node.as_bytes() => {
+            postcard::from_bytes(request).map_err(|error| refuse(format!("bad request: {error}")))
+        }
+        _ => Err(refuse(format!("the request is for another node, and this is {node}"))),
+    }
+}
+
+pub(crate) fn init_reply(stage: Stage) -> Vec<u8> {
+    postcard::to_stdvec(&stage).expect("plain data can be written to memory")
+}
+
+impl Session<'_> {
+    /// `ED.INIT node request`: no request changes a node that is sealed.
+    pub(super) fn init(&mut self, args: Args) -> Result<(), Stop> {
+        init_request(&self.node.me.id, args)?;
+        let stage = Stage::Sealed(self.node.placement().cluster_id);
+        self.out().bulk(init_reply(stage));
+        Ok(())
+    }
+
+    /// `ED.PLACEMENT`: the latest that this node has heard of.
+    pub(super) fn show_placement(&mut self, _: Args) -> Result<(), Stop> {
+        let placement = serde_json::to_string(&*self.node.placement()).expect("a placement is plain data");
+        self.out().bulk(placement);
+        Ok(())
+    }
+
+    /// `ED.PLACE order`: a version in which the order is in force, or `PENDING` if it should be given again.
+    pub(super) fn place(&mut self, args: Args) -> Result<(), Stop> {
+        let order: Order = serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad order: {error}")))?;
+        self.audit(serde_json::to_string(&order).expect("an order is plain data"));
+        match rebalance::take_order(self.node, &order) {
+            Ok(Outcome::InForce(version)) => self.out().int(version as i64),
+            Ok(Outcome::Pending) => self.out().simple("PENDING"),
+            Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),
+            Err(refusal) => return Err(self.explain_for(self.node.registry_number(), 0, refusal).into()),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,56 @@
+//! The node's side of `edkv backup` and `edkv recover`. Each command is about this node's own replica of a shard,
+//! whatever its role: the tool chooses the node.
+
+use std::sync::atomic::Ordering;
+
+use edkv_core::recovery::Request;
+use edkv_core::replica::Shard;
+use edkv_wire::ErrorReply;
+
+use super::table::unknown_subcommand;
+use super::{Args, Session, Stop, bad_input, number};
+
+impl Session<'_> {
+    /// `ED.BACKUP BEGIN shard` replies with a receipt for the durable state. Each `ED.BACKUP NEXT` then replies with a
+    /// chunk of the keys in that state, and at last with nil.
+    pub(super) fn backup(&mut self, args: Args) -> Result<(), Stop> {
+        match (args[1].to_ascii_lowercase().as_slice(), &args[2..], self.backup.as_deref_mut()) {
+            (b"begin", [shard], _) => {
+                let export = self.on_own_replica(group(shard)?, |shard| shard.export())?;
+                let export = export.ok_or_else(|| ErrorReply::TryAgain("this replica holds nothing yet".into()))?;
+                self.audit(format_args!("begins to copy shard {}", export.as_of.shard));
+                self.out().receipt(export.as_of);
+                self.backup = Some(Box::new(export.keys));
+            }
+            (b"next", [], Some(keys)) => {
+                let mut chunk = Vec::new();
+                if keys.next_chunk(&mut chunk) { self.out().bulk(chunk) } else { self.out().nil() }
+            }
+            _ => return Err(unknown_subcommand(args)),
+        }
+        Ok(())
+    }
+
+    /// `ED.RECOVER node request` takes one of `edkv recover`'s requests, and replies. Both are in `postcard`.
+    pub(super) fn recover(&mut self, args: Args) -> Result<(), Stop> {
+        let request = postcard::from_bytes::<Request>(args[2]).ok().filter(|_| args[1] == self.node.me.id.as_bytes());
+        let request = request.ok_or_else(|| bad_input("that is no request for this node; use `edkv recover`"))?;
+        let reply = request.handle(self.node, self.node.saved_version.load(Ordering::Relaxed));
+        for (shard, action) in request.actions().filter(|_| reply.is_success()) {
+            self.audit(format_args!("{action}, in group {shard}"));
+            tracing::warn!(shard, "an operator has {action}");
+        }
+        self.out().bulk(postcard::to_stdvec(&reply).expect("plain data can be written to memory"));
+        Ok(())
+    }
+
+    fn on_own_replica<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Result<T, Stop> {
+        self.node
+            .with_shard(shard, visit)
+            .ok_or_else(|| bad_input(format!("this node has no replica of shard {shard}")))
+    }
+}
+
+fn group(word: &[u8]) -> Result<u32, Stop> {
+    number(word)?.try_into().map_err(|_| bad_input("there is no such shard"))
+}

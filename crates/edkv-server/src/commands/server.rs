@@ -1,0 +1,126 @@
+//! The commands about this node and this session, most of which stock clients send when they connect.
+
+use std::time::Duration;
+
+use edkv_wire::status::MemoryStatus;
+
+use super::table::unknown_subcommand;
+use super::{Args, Session, Stop, bad_input, number};
+
+/// The version of Redis whose replies edkv follows. Clients choose their features by it.
+pub(super) const REDIS_VERSION: &str = "7.0.15";
+/// The longest that a client may ask for its commands to be held.
+const MAX_BLOCK_LIMIT: Duration = Duration::from_secs(60);
+
+impl Session<'_> {
+    /// `ED.HOLD ms`
+    pub(super) fn set_block_limit(&mut self, args: Args) -> Result<(), Stop> {
+        self.block_limit = Duration::from_millis(number(args[1])?).min(MAX_BLOCK_LIMIT);
+        self.accept(args)
+    }
+
+    /// `ED.STATUS`
+    pub(super) fn status(&mut self, _: Args) -> Result<(), Stop> {
+        let status = serde_json::to_string(&self.node.status()).expect("a status is plain data");
+        self.out().bulk(status);
+        Ok(())
+    }
+
+    /// For commands that change nothing here.
+    pub(super) fn accept(&mut self, _: Args) -> Result<(), Stop> {
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn quit(&mut self, args: Args) -> Result<(), Stop> {
+        self.is_closing = true;
+        self.accept(args)
+    }
+
+    pub(super) fn ping(&mut self, args: Args) -> Result<(), Stop> {
+        match args {
+            [_] => self.out().simple("PONG"),
+            [_, message] => self.out().bulk(message),
+            _ => return Err(bad_input("wrong number of arguments for 'ping' command")),
+        }
+        Ok(())
+    }
+
+    pub(super) fn select(&mut self, args: Args) -> Result<(), Stop> {
+        if number(args[1])? == 0 { self.accept(args) } else { Err(bad_input("SELECT is not allowed in cluster mode")) }
+    }
+
+    /// `WAIT` covers one connection's writes, so after a silent reconnect it would confirm a put that was lost.
+    pub(super) fn refuse_wait(&mut self, _: Args) -> Result<(), Stop> {
+        Err(bad_input("edkv has no WAIT or WAITAOF, because they could confirm a lost put; use ED.SYNC key receipt"))
+    }
+
+    /// `CLIENT SETINFO | SETNAME | GETNAME`
+    pub(super) fn client(&mut self, args: Args) -> Result<(), Stop> {
+        match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
+            (b"setinfo", [_, _]) => self.out().ok(),
+            (b"setname", [name]) => {
+                self.name = name.to_vec();
+                self.out().ok();
+            }
+            (b"getname", []) if self.name.is_empty() => self.out().nil(),
+            (b"getname", []) => self.replies.tail().bulk(&self.name),
+            _ => return Err(unknown_subcommand(args)),
+        }
+        Ok(())
+    }
+
+    /// `TIME`. Clients compute deadlines from it, so it is the time by which keys expire, whatever this node's clock says.
+    pub(super) fn time(&mut self, _: Args) -> Result<(), Stop> {
+        let (unix_ms, out) = (self.node.shard_time(self.now), self.out());
+        out.array(2);
+        out.bulk((unix_ms / 1000).to_string());
+        out.bulk((unix_ms % 1000 * 1000).to_string());
+        Ok(())
+    }
+
+    /// `FUNCTION FLUSH`, which has no functions to remove.
+    pub(super) fn function(&mut self, args: Args) -> Result<(), Stop> {
+        if args[1].eq_ignore_ascii_case(b"flush") { self.accept(args) } else { Err(unknown_subcommand(args)) }
+    }
+
+    /// `CONFIG GET name ...`, for the few settings that Redis's tools ask about.
+    pub(super) fn config(&mut self, args: Args) -> Result<(), Stop> {
+        match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
+            (b"get", _) => {}
+            // These only choose how Redis lays a hash out in memory, so no reply depends on them.
+            (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.accept(args),
+            _ => return Err(bad_input("only CONFIG GET is supported; `edkv config set` changes a setting")),
+        }
+        let limit = self.node.memory.limit().to_string();
+        let settings = [("appendonly", "yes"), ("maxmemory", &limit), ("maxmemory-policy", "noeviction"), ("save", "")];
+        let is_asked =
+            |name: &str| args[2..].iter().any(|asked| *asked == b"*" || asked.eq_ignore_ascii_case(name.as_bytes()));
+        let asked = settings.iter().filter(|(name, _)| is_asked(name));
+        let out = self.out();
+        out.map(asked.clone().count());
+        for (name, value) in asked {
+            out.bulk(name);
+            out.bulk(value);
+        }
+        Ok(())
+    }
+
+    /// `INFO`, whatever sections are asked for.
+    pub(super) fn info(&mut self, _: Args) -> Result<(), Stop> {
+        let (version, node) = (env!("CARGO_PKG_VERSION"), &self.node.me.id);
+        let (used, limit, memory) = (self.node.memory.key_bytes(), self.node.memory.limit(), self.node.memory.status());
+        let MemoryStatus { resident_bytes, heap_bytes, max_key_bytes, client_bytes, clients_dropped, .. } = memory;
+        let log_bytes = memory.window_bytes + memory.retained_bytes;
+        let text = format!(
+            "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nedkv_version:{version}\r\n\
+             edkv_node:{node}\r\n\r\n# Memory\r\nused_memory:{heap_bytes}\r\nused_memory_rss:{resident_bytes}\r\n\
+             used_memory_dataset:{used}\r\nmaxmemory:{limit}\r\nmaxmemory_dataset:{max_key_bytes}\r\n\
+             mem_clients_normal:{client_bytes}\r\nmem_replication_backlog:{log_bytes}\r\n\r\n\
+             # Stats\r\nevicted_clients:{clients_dropped}\r\n\r\n\
+             # Persistence\r\nloading:0\r\n\r\n# Replication\r\nrole:master\r\n\r\n# Cluster\r\ncluster_enabled:1\r\n"
+        );
+        self.out().verbatim(&text);
+        Ok(())
+    }
+}

@@ -1,0 +1,280 @@
+//! `MULTI`, `EXEC`, `DISCARD`, `WATCH` and `UNWATCH`. A transaction stays within one slot and is one log entry, so no
+//! cut can split it.
+
+use ed_raft::Refusal;
+use edkv_core::replica::{Now, Shard};
+use edkv_store::{Watch, Work};
+use edkv_wire::resp::Writer;
+use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt, slot};
+
+use super::access::no_access_to_keys;
+use super::keyed::{common_slot, cross_slot, is_error, open_pair, without_durable};
+use super::table::{Action, Command};
+use super::{Args, Session, Stop, bad_input};
+
+/// The most that a session may have queued, or be watching, counting a little for each argument.
+const MAX_BYTES: usize = 2 * MAX_REQUEST_BYTES;
+/// A short command such as `ED.NODES` can take long to answer.
+const MAX_KEYLESS: usize = 256;
+/// With more than this, it is a [heavy](crate::client::pacing) command.
+const MOST_LIGHT_KEYLESS: usize = 4;
+/// What an argument takes beyond that count: its allocation's rounding, and its part of a command or of a watch.
+const BYTES_PER_ARG: usize = 48;
+
+#[derive(Default)]
+pub(super) struct Transaction {
+    /// The commands since `MULTI`.
+    queued: Option<Vec<Queued>>,
+    /// Whether one of them was refused, so that `EXEC` must fail.
+    has_failed: bool,
+    watches: Vec<Watch>,
+    /// What is left for watches. `EXEC` checks them all while it holds the shard.
+    watch_work: Work,
+    /// The slot of every key that is queued or watched.
+    slot: Option<u16>,
+    bytes: usize,
+    args: usize,
+    keyless: usize,
+}
+
+struct Queued {
+    command: Command,
+    args: Vec<Vec<u8>>,
+}
+
+/// A part of the reply that can be written only once the shard is let go.
+enum Late<'a> {
+    Receipt,
+    Mark,
+    Local(&'a Queued),
+}
+
+impl Transaction {
+    pub(super) fn is_open(&self) -> bool {
+        self.queued.is_some()
+    }
+
+    pub(super) fn memory(&self) -> usize {
+        self.bytes + self.args * BYTES_PER_ARG
+    }
+
+    pub(super) fn mark_failed(&mut self) {
+        self.has_failed = self.is_open();
+    }
+
+    /// Makes room for a command about `slot`.
+    fn admit(&mut self, slot: Option<u16>, args: Args) -> Result<(), Stop> {
+        if slot.is_some_and(|slot| *self.slot.get_or_insert(slot) != slot) {
+            return Err(cross_slot());
+        }
+        let bytes = self.bytes + args.iter().map(|arg| arg.len() + size_of::<Vec<u8>>()).sum::<usize>();
+        if bytes > MAX_BYTES {
+            return Err(bad_input(format!("a transaction may hold {MAX_BYTES} bytes at most")));
+        }
+        (self.bytes, self.args) = (bytes, self.args + args.len());
+        Ok(())
+    }
+}
+
+impl Queued {
+    fn args(&self) -> Vec<&[u8]> {
+        self.args.iter().map(Vec::as_slice).collect()
+    }
+}
+
+impl Session<'_> {
+    pub(super) fn multi(&mut self, _: Args) -> Result<(), Stop> {
+        if self.transaction.is_open() {
+            return Err(bad_input("MULTI calls can not be nested"));
+        }
+        self.transaction.queued = Some(Vec::new());
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn discard(&mut self, _: Args) -> Result<(), Stop> {
+        if !self.transaction.is_open() {
+            return Err(bad_input("DISCARD without MULTI"));
+        }
+        self.end_transaction();
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn watch(&mut self, args: Args) -> Result<(), Stop> {
+        if self.transaction.is_open() {
+            return Err(bad_input("WATCH inside MULTI is not allowed"));
+        }
+        if !self.login.rights.data {
+            return Err(no_access_to_keys());
+        }
+        let (slot, keys) = (common_slot(args[1..].iter().copied())?, &args[1..]);
+        // Whoever is redirected starts again elsewhere, and must not find this session tied to the slot.
+        self.on_shard(slot, false, |shard, now, _| shard.serving(now))?;
+        let mut work = self.transaction.watch_work;
+        keys.iter().try_for_each(|key| work.pay_for_watch(key))?;
+        self.transaction.admit(Some(slot), keys)?;
+        let watch = |shard: &mut Shard, now, _: &mut Writer| keys.iter().map(|key| shard.watch_key(now, key)).collect();
+        let watches: Vec<Watch> = self.on_shard(slot, false, watch)?;
+        self.transaction.watches.extend(watches);
+        self.transaction.watch_work = work;
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn unwatch(&mut self, _: Args) -> Result<(), Stop> {
+        self.end_transaction();
+        self.out().ok();
+        Ok(())
+    }
+
+    pub(super) fn enqueue(&mut self, command: Command, args: Args) -> Result<(), Stop> {
+        if let Err(stop) = self.check_for_queue(command, args) {
+            self.transaction.mark_failed();
+            return Err(stop);
+        }
+        let args = args.iter().map(|arg| arg.to_vec()).collect();
+        self.transaction.queued.get_or_insert_default().push(Queued { command, args });
+        self.out().simple("QUEUED");
+        Ok(())
+    }
+
+    fn check_for_queue(&mut self, command: Command, args: Args) -> Result<(), Stop> {
+        let slot = match command.action {
+            Action::Data(spec) => Some(common_slot(spec.keys(args))?),
+            Action::Receipted(spec) if !without_durable(spec, args)?.1 => Some(slot(args[1])),
+            Action::Mark => Some(slot(args[1])),
+            Action::Local(_) | Action::Steer(_) if self.transaction.keyless < MAX_KEYLESS => {
+                self.transaction.keyless += 1;
+                None
+            }
+            Action::Local(_) | Action::Steer(_) => {
+                return Err(bad_input(format!("a transaction may hold {MAX_KEYLESS} commands without a key at most")));
+            }
+            Action::Survey(_) | Action::Admin(_) => {
+                return Err(bad_input("a MULTI stays within one slot, and this command does not"));
+            }
+            Action::Receipted(_) | Action::Routed(_) => {
+                return Err(bad_input(
+                    "nothing can wait or scan inside MULTI; queue ED.MARK, and sync from it after EXEC",
+                ));
+            }
+        };
+        // As in Redis, a client hears at once that it has the wrong node. Other refusals may be over by `EXEC`.
+        if let Some(slot) = slot {
+            self.last_shard = self.shard_of(slot);
+            let serving = self.node.with_shard(self.last_shard, |shard| shard.serving(self.now));
+            match serving {
+                None => return Err(self.explain(slot, Refusal::NotLeader(None)).into()),
+                Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => return Err(self.explain(slot, refusal).into()),
+                Some(_) => {}
+            }
+        }
+        self.transaction.admit(slot, args)
+    }
+
+    pub(super) fn exec(&mut self, _: Args) -> Result<(), Stop> {
+        let queued = self.transaction.queued.take().ok_or_else(|| bad_input("EXEC without MULTI"))?;
+        let outcome = if self.transaction.has_failed {
+            Err(ErrorReply::Other("EXECABORT Transaction discarded because of previous errors.".into()).into())
+        } else {
+            self.run_queued(&queued)
+        };
+        match outcome {
+            Err(Stop::Blocked) => self.transaction.queued = Some(queued),
+            _ => self.end_transaction(),
+        }
+        outcome
+    }
+
+    fn run_queued(&mut self, queued: &[Queued]) -> Result<(), Stop> {
+        self.require_permit(
+            self.transaction.keyless > MOST_LIGHT_KEYLESS || self.transaction.watch_work.should_pause(),
+        )?;
+        let (start, work, mut is_out_of_work) = (self.out().len(), self.work(), false);
+        let Some(slot) = self.transaction.slot else {
+            self.out().array(queued.len());
+            queued.iter().for_each(|local| self.run_late(&Late::Local(local), None));
+            return Ok(());
+        };
+
+        let (watches, mut late) = (std::mem::take(&mut self.transaction.watches), Vec::new());
+        let receipts = self.on_shard(slot, true, |shard, now: Now, out| {
+            shard.serving(now)?;
+            if !watches.iter().all(|watch| shard.store().is_unchanged(watch, shard.wall_time(now).earliest_ms)) {
+                out.nil_array();
+                return Ok(None);
+            }
+            let receipt = shard.execute(now, out, |keys, out| {
+                keys.limit_work(work);
+                late = run_all(queued, keys, out);
+                is_out_of_work = keys.is_out_of_work();
+            })?;
+            Ok(Some((receipt, shard.mark(now)?)))
+        });
+        self.transaction.watches = watches;
+        self.check_work(is_out_of_work, start)?;
+
+        if let Some(receipts) = receipts?.filter(|_| !late.is_empty() && !is_error(self.out(), start)) {
+            let reply = self.out().split_off(start);
+            if reply.overflow().is_some() {
+                self.out().append(&reply);
+                return Ok(());
+            }
+            let (reply, mut copied) = (reply.as_bytes(), 0);
+            for (place, part) in late {
+                self.out().raw(&reply[copied..place - start]);
+                copied = place - start;
+                self.run_late(&part, Some(receipts));
+            }
+            self.out().raw(&reply[copied..]);
+        }
+        Ok(())
+    }
+
+    fn run_late(&mut self, part: &Late, receipts: Option<(Receipt, Receipt)>) {
+        match (part, receipts) {
+            (Late::Receipt, Some((receipt, _))) | (Late::Mark, Some((_, receipt))) => self.out().receipt(receipt),
+            (Late::Local(local), _) => {
+                let outcome = self.perform(local.command, &local.args());
+                self.conclude(outcome);
+            }
+            (_, None) => unreachable!("a command with a key gives its transaction a slot"),
+        }
+    }
+
+    fn end_transaction(&mut self) {
+        self.forget_watches();
+        self.transaction = Transaction::default();
+    }
+
+    pub(super) fn forget_watches(&mut self) {
+        let watches = std::mem::take(&mut self.transaction.watches);
+        if let Some(slot) = self.transaction.slot.filter(|_| !watches.is_empty()) {
+            self.node.with_shard(self.shard_of(slot), |shard| watches.into_iter().for_each(|w| shard.unwatch_key(w)));
+        }
+    }
+}
+
+/// Runs the commands that need the keys, and returns the places in `out` where the rest of the reply belongs.
+fn run_all<'a>(queued: &'a [Queued], keys: &mut edkv_store::Transaction, out: &mut Writer) -> Vec<(usize, Late<'a>)> {
+    out.array(queued.len());
+    let run = |queued: &'a Queued| {
+        let late = match queued.command.action {
+            Action::Data(spec) => {
+                keys.run(spec, &queued.args(), out);
+                None
+            }
+            Action::Receipted(spec) => {
+                open_pair(out, |out| keys.run(spec, &queued.args(), out)).then_some(Late::Receipt)
+            }
+            Action::Mark => {
+                keys.count_command();
+                Some(Late::Mark)
+            }
+            _ => Some(Late::Local(queued)),
+        };
+        (!keys.is_aborted()).then(|| late.map(|late| (out.len(), late)))
+    };
+    queued.iter().map_while(run).flatten().collect()
+}

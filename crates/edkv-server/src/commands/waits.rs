@@ -1,0 +1,198 @@
+//! The commands that wait for a verdict: `ED.SYNC`, `ED.FATE`, and any with `DURABLE`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ed_raft::{Refusal, Time};
+use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Now, Shard, Wait};
+use edkv_wire::{ErrorReply, Receipt, slot};
+
+use super::routing::is_worth_blocking;
+use super::wakeups::Ticket;
+use super::{Args, Session, Stop, bad_input, number};
+use crate::clock;
+
+/// How long a verdict is waited for, unless the command says otherwise.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A command whose reply depends on a verdict.
+pub(super) struct Waiter {
+    slot: u16,
+    kind: Kind,
+    wait: Wait,
+    began: Time,
+    deadline: Time,
+    /// Set when the shard first refuses the query. It is then held, like any command, but it holds up no other.
+    blocked_until: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Sync,
+    Fate,
+    DurableRead,
+    DurableWrite,
+}
+
+/// How a wait ends.
+enum End {
+    Resolved(DurabilityResult),
+    Refused(Refusal),
+    TimedOut,
+}
+
+impl Session<'_> {
+    /// `ED.SYNC key [receipt] [TIMEOUT ms]`
+    pub(super) fn sync(&mut self, args: Args) -> Result<(), Stop> {
+        let (rest, timeout) = without_timeout(&args[2..])?;
+        let from = match rest {
+            [] => None,
+            [receipt] => Some(self.receipt_for(args[1], receipt)?),
+            _ => return Err(bad_input("syntax error: use ED.SYNC key [receipt] [TIMEOUT ms]")),
+        };
+        let reply_start = self.out().len();
+        self.begin_wait(slot(args[1]), Kind::Sync, DurabilityQuery::Sync(from), timeout, reply_start);
+        Ok(())
+    }
+
+    /// `ED.FATE key receipt [TIMEOUT ms]`
+    pub(super) fn fate(&mut self, args: Args) -> Result<(), Stop> {
+        let ([receipt], timeout) = without_timeout(&args[2..])? else {
+            return Err(bad_input("syntax error: use ED.FATE key receipt [TIMEOUT ms]"));
+        };
+        let (receipt, reply_start) = (self.receipt_for(args[1], receipt)?, self.out().len());
+        self.begin_wait(slot(args[1]), Kind::Fate, DurabilityQuery::Fate(receipt), timeout, reply_start);
+        Ok(())
+    }
+
+    /// Keeps back the reply that begins at `reply_start` until `receipt` is durable.
+    pub(super) fn await_durable(&mut self, slot: u16, receipt: Receipt, writes: bool, reply_start: usize) {
+        let kind = if writes { Kind::DurableWrite } else { Kind::DurableRead };
+        self.begin_wait(slot, kind, DurabilityQuery::Durable(receipt), DEFAULT_TIMEOUT, reply_start);
+    }
+
+    /// Goes on with each command that a shard has rung for.
+    pub(super) fn handle_wakeups(&mut self) {
+        let tickets = self.wakeups.take();
+        if !tickets.is_empty() {
+            self.now = clock::now();
+        }
+        for ticket in tickets {
+            match ticket {
+                Ticket::Blocked => self.is_blocked = false,
+                Ticket::Wait(number) => self.poll_wait(number),
+            }
+        }
+    }
+
+    /// Takes this session's wakers out of the shards. Once it has ended, no connection would be charged for them.
+    pub(super) fn cancel_waits(&self) {
+        let waiting = self.replies.waiters().map(|waiter| self.shard_of(waiter.slot));
+        for shard in waiting.chain(self.blocked_on.filter(|_| self.is_blocked)).collect::<BTreeSet<_>>() {
+            self.node.with_shard(shard, |shard| shard.cancel_waits(self.account.id()));
+        }
+    }
+
+    fn receipt_for(&self, key: &[u8], text: &[u8]) -> Result<Receipt, Stop> {
+        let receipt = Receipt::parse(text).map_err(|error| bad_input(error.to_string()))?;
+        let (theirs, ours) = (receipt.shard, self.shard_of(slot(key)));
+        if theirs != ours {
+            return Err(bad_input(format!("the receipt is of shard {theirs}, but the key is in shard {ours}")));
+        }
+        Ok(receipt)
+    }
+
+    fn begin_wait(&mut self, slot: u16, kind: Kind, query: DurabilityQuery, timeout: Duration, reply_start: usize) {
+        let waiter = Waiter {
+            slot,
+            kind,
+            wait: Wait::new(query),
+            began: self.now.time,
+            deadline: self.now.time + timeout,
+            blocked_until: None,
+        };
+        let number = self.replies.leave_gap(waiter, reply_start);
+        self.poll_wait(number);
+    }
+
+    /// Asks the shard, and either writes the reply or arranges to be rung.
+    fn poll_wait(&mut self, number: u64) {
+        let Some(mut waiter) = self.replies.take_waiter(number) else { return };
+        let shard = self.shard_of(waiter.slot);
+        let ask = |shard: &mut Shard| {
+            let (awaited, until) = match waiter.ask(shard, self.now, self.block_limit) {
+                Ok(end) => return Some(end),
+                Err(not_yet) => not_yet,
+            };
+            shard.wake_for(self.account.id(), awaited, until, self.wakeups.for_wait(number));
+            None
+        };
+        let gone = Some(End::Refused(Refusal::NotLeader(None)));
+        match self.node.with_shard(shard, ask).unwrap_or(gone) {
+            Some(end) => self.end_wait(number, &waiter, end),
+            None => self.replies.put_back(number, waiter),
+        }
+        self.replies.close_gaps();
+    }
+
+    fn end_wait(&mut self, number: u64, waiter: &Waiter, end: End) {
+        if let (End::Resolved(_) | End::TimedOut, Kind::Sync) = (&end, waiter.kind) {
+            self.node.metrics.syncs.observe(self.now.time - waiter.began);
+        }
+        let error = match (end, waiter.kind) {
+            (End::Resolved(DurabilityResult::Durable(next)), Kind::Sync) => {
+                return self.replies.reply_in(number).receipt(next);
+            }
+            (End::Resolved(DurabilityResult::Durable(_)), Kind::Fate) => {
+                return self.replies.reply_in(number).simple("DURABLE");
+            }
+            (End::Resolved(DurabilityResult::Durable(_)), _) => return,
+            (End::Resolved(DurabilityResult::Lost(loss)), _) => {
+                self.node.metrics.losses_reported.inc();
+                ErrorReply::Lost(loss)
+            }
+            (End::Resolved(DurabilityResult::NeverIssued), _) => {
+                let words = "this shard's history never issued that receipt; is it from another cluster, or from before \
+                             a recovery or a restore?";
+                ErrorReply::Err(words.into())
+            }
+            // It was applied, so it must get no error that invites sending it again.
+            (_, Kind::DurableWrite) => {
+                ErrorReply::Unknown("no majority confirmed the write in time; it may or may not survive".into())
+            }
+            (End::Refused(refusal), _) => self.explain(waiter.slot, refusal),
+            (End::TimedOut, _) => ErrorReply::Timeout("no verdict yet; ask again, from the same receipt".into()),
+        };
+        let reply = self.replies.reply_in(number);
+        reply.clear();
+        reply.error(error);
+    }
+}
+
+impl Waiter {
+    /// How the wait ends, or else what to be woken for, and when at the latest.
+    fn ask(&mut self, shard: &mut Shard, now: Now, block_limit: Duration) -> Result<End, (Awaited, Time)> {
+        match shard.ask(now, &mut self.wait) {
+            Ok(Some(verdict)) => Ok(End::Resolved(verdict)),
+            Ok(None) if now.time >= self.deadline => Ok(End::TimedOut),
+            Ok(None) => Err((Awaited::Durability(self.wait), self.deadline)),
+            Err(refusal) => {
+                let until = self.deadline.min(*self.blocked_until.get_or_insert(now.time + block_limit));
+                if is_worth_blocking(shard, now, refusal) && now.time < until {
+                    Err((Awaited::EndOf(refusal), until))
+                } else {
+                    Ok(End::Refused(refusal))
+                }
+            }
+        }
+    }
+}
+
+fn without_timeout(args: Args) -> Result<(Args, Duration), Stop> {
+    match args {
+        [rest @ .., word, ms] if word.eq_ignore_ascii_case(b"timeout") => {
+            Ok((rest, Duration::from_millis(number(ms)?)))
+        }
+        _ => Ok((args, DEFAULT_TIMEOUT)),
+    }
+}

@@ -1,0 +1,60 @@
+//! How a shard, on another thread, tells a session which of its commands may now get further.
+
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+
+use parking_lot::Mutex;
+
+/// One of a session's commands that is not finished.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Ticket {
+    Blocked,
+    Wait(u64),
+}
+
+pub(super) struct Wakeups(Arc<Mutex<Shared>>);
+
+struct Shared {
+    /// Bounded, because a command has one waker out at a time.
+    woken: Vec<Ticket>,
+    task: Waker,
+}
+
+struct TicketWaker(Arc<Mutex<Shared>>, Ticket);
+
+impl Wakeups {
+    pub(super) fn new() -> Self {
+        Self(Arc::new(Mutex::new(Shared { woken: Vec::new(), task: Waker::noop().clone() })))
+    }
+
+    pub(super) fn wake_through(&self, task: Waker) {
+        self.0.lock().task = task;
+    }
+
+    pub(super) fn for_blocked(&self) -> Waker {
+        Arc::new(TicketWaker(self.0.clone(), Ticket::Blocked)).into()
+    }
+
+    pub(super) fn for_wait(&self, number: u64) -> Waker {
+        Arc::new(TicketWaker(self.0.clone(), Ticket::Wait(number))).into()
+    }
+
+    pub(super) fn take(&self) -> Vec<Ticket> {
+        std::mem::take(&mut self.0.lock().woken)
+    }
+}
+
+impl Wake for TicketWaker {
+    fn wake(self: Arc<Self>) {}
+}
+
+/// Letting go of a waker rings too, so a replica that leaves the node leaves nobody waiting.
+impl Drop for TicketWaker {
+    fn drop(&mut self) {
+        let mut shared = self.0.lock();
+        shared.woken.push(self.1);
+        let task = (shared.woken.len() == 1).then(|| shared.task.clone());
+        drop(shared);
+        task.into_iter().for_each(Waker::wake);
+    }
+}

@@ -1,0 +1,46 @@
+//! Stopping in good order. [`Stopping`] decides when the node may exit.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use edkv_core::replica::{Shard, StopStatus};
+use edkv_core::stopping::Stopping;
+use tokio::time::sleep;
+
+use crate::clock;
+use crate::lifecycle::Error;
+use crate::state::node::Node;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost. Fails if writes
+/// that the node acknowledged are not known to have survived.
+pub(crate) async fn stop(node: &Node) -> Result<(), Error> {
+    tracing::info!("stopping");
+    node.stopping.store(true, Ordering::Relaxed);
+    let mut stopping = Stopping::new(clock::now().time, node.settings().timing.lease);
+    loop {
+        // A move may give the node a new replica meanwhile.
+        let retire = |shard: &mut Shard| {
+            shard.retire();
+            shard.stop_status()
+        };
+        let groups: Vec<StopStatus> = node.each_group(retire).collect();
+        if stopping.may_exit(clock::now().time, &groups, node.log.backlog()) {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    match node.each_shard(report_unconfirmed).sum() {
+        0 => Ok(()),
+        writes => Err(Error::Unconfirmed(writes)),
+    }
+}
+
+fn report_unconfirmed(shard: &mut Shard) -> u64 {
+    let (writes, shard) = (shard.stop_status().unconfirmed, shard.number());
+    if writes > 0 {
+        tracing::warn!(shard, writes, "stopping with writes that no majority confirmed: they may be lost");
+    }
+    writes
+}

@@ -1,0 +1,110 @@
+//! The few commands that a node answers before it is sealed. Passwords and TLS are as they will be afterwards.
+
+use std::io;
+use std::sync::Arc;
+
+use edkv_core::bootstrap::{Request, Stage};
+use edkv_secure::Stream;
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::{RequestParser, Writer};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, watch};
+
+use super::Waiting;
+use crate::client::acceptor::{HandshakeLimiter, accept_each, authenticate, max_clients};
+use crate::commands::{Login, init_reply, init_request};
+use crate::net::buffer::ReadBuffer;
+use crate::observe::audit::{self, Topic, Who};
+
+const READ_BYTES: usize = 16 << 10;
+
+/// Every connection ends when this is dropped, so that its client finds the sealed node when it calls again.
+pub(super) async fn serve(waiting: Arc<Waiting>, listener: Arc<TcpListener>) {
+    let (limiter, permits) = (Arc::new(HandshakeLimiter::default()), Arc::new(Semaphore::new(max_clients())));
+    let serving = watch::Sender::new(());
+    let visit = |tcp: TcpStream| {
+        let (waiting, limiter, permits, mut serving) =
+            (waiting.clone(), limiter.clone(), permits.clone(), serving.subscribe());
+        async move {
+            let serving_one = async {
+                let mut input = ReadBuffer::new(READ_BYTES);
+                tcp.set_nodelay(true)?;
+                let login = Login::new(&waiting.options.security, Who::at(tcp.peer_addr()?));
+                let stream = limiter.run(authenticate(&waiting.options.security, tcp, &mut input)).await?;
+                let _permit = permits.try_acquire().map_err(io::Error::other)?;
+                serve_one(&waiting, login, stream, input).await
+            };
+            tokio::select! { _ = serving_one => {}, _ = serving.changed() => {} }
+        }
+    };
+    accept_each(listener, visit).await;
+}
+
+async fn serve_one(
+    waiting: &Arc<Waiting>,
+    mut login: Login,
+    mut stream: Stream,
+    mut input: ReadBuffer,
+) -> io::Result<()> {
+    let mut parser = RequestParser::default();
+    while !login.has_failed {
+        let Some(request) = parser.parse(input.unread()).map_err(io::Error::other)? else {
+            if input.fill(&mut stream).await? == 0 {
+                break;
+            }
+            continue;
+        };
+        let (args, mut out) = (request.args.iter().collect::<Vec<_>>(), Writer::default());
+        let outcome = run(waiting, &args, &mut login, &mut out).await;
+        let is_sealed = outcome.unwrap_or_else(|error| {
+            out.error(error);
+            false
+        });
+        input.consume(request.wire.len());
+        let sent = async { stream.write_all(out.as_bytes()).await.and(stream.flush().await) }.await;
+        if is_sealed {
+            waiting.sealed.notify_one();
+        }
+        sent?;
+    }
+    Ok(())
+}
+
+/// Returns whether it found the node sealed.
+async fn run(waiting: &Arc<Waiting>, args: &[&[u8]], login: &mut Login, out: &mut Writer) -> Result<bool, ErrorReply> {
+    let Some(name) = args.first().map(|name| name.to_ascii_lowercase()) else { return Ok(false) };
+    let (security, failed) = (&waiting.options.security, |error| ErrorReply::Err(format!("{error}").into()));
+    match name.as_slice() {
+        b"auth" => {
+            if !security.unauthenticated_rights().admin {
+                login.attempt(security, args)?;
+            }
+            out.simple("OK");
+        }
+        b"ping" => out.simple("PONG"),
+        b"ed.init" if !login.rights.admin => {
+            audit::record(Topic::Forbidden("ed.init"), login.who, "");
+            return Err(ErrorReply::Other("NOPERM this command needs the password for administration".into()));
+        }
+        b"ed.init" => {
+            let request = init_request(&waiting.options.node, args)?;
+            let is_step = !matches!(request, Request::Describe | Request::Keys { .. });
+            let stage = waiting.step(|newcomer, volume| newcomer.handle(volume, request)).await.map_err(failed);
+            let stage = stage.inspect_err(|_| audit::record(Topic::Failed("ed.init"), login.who, "ERR"))?;
+            if is_step {
+                audit::record(Topic::Done("ed.init"), login.who, format_args!("this node is {stage}"));
+            }
+            out.bulk(init_reply(stage));
+            return Ok(matches!(stage, Stage::Sealed(_)));
+        }
+        _ => {
+            let stage = waiting.step(|newcomer, volume| newcomer.stage(volume)).await.map_err(failed)?;
+            if name != b"ed.status" {
+                return Err(ErrorReply::ClusterDown(waiting.explain(stage).into()));
+            }
+            out.bulk(serde_json::to_string(&waiting.status(stage)).expect("a status is plain data"));
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,5 @@
+//! What all three ports share: accepting, buffering, and access control.
+
+pub(crate) mod buffer;
+pub(crate) mod limiter;
+pub(crate) mod security;

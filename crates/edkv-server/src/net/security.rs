@@ -1,0 +1,70 @@
+//! Who may connect, and what each may do.
+
+use std::net::SocketAddr;
+
+use edkv_secure::{Acceptor, Password, PeerTls};
+
+/// A node's defences. The default has none, and is fit only for loopback.
+#[derive(Clone, Default)]
+pub struct Security {
+    /// Any of these lets a client read and write keys. There are several while one is being replaced.
+    pub data_passwords: Vec<Password>,
+    /// Any of these lets a client change the cluster, back it up or empty it, but not run commands on keys.
+    pub admin_passwords: Vec<Password>,
+    /// If set, clients must speak TLS.
+    pub client_tls: Option<Acceptor>,
+    /// If set, nodes prove to each other who they are.
+    pub peer_tls: Option<PeerTls>,
+    /// Whether to listen beyond loopback even where nothing keeps strangers out.
+    pub insecure: bool,
+}
+
+/// What a client may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Rights {
+    pub(crate) data: bool,
+    pub(crate) admin: bool,
+}
+
+/// One of a node's three addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Port {
+    Client,
+    Peer,
+    Http,
+}
+
+impl Port {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Client => "client",
+            Self::Peer => "peer",
+            Self::Http => "http",
+        }
+    }
+}
+
+impl Security {
+    /// The rights of a client that has given no password. Once data has a password, administration is never open.
+    pub(crate) fn unauthenticated_rights(&self) -> Rights {
+        let data = self.data_passwords.is_empty();
+        Rights { data, admin: data && self.admin_passwords.is_empty() }
+    }
+
+    /// The rights that `password` earns. Stock clients name the user `default` when they have been given none.
+    pub(crate) fn log_in(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
+        let is_among = |passwords: &[Password]| passwords.iter().any(|known| known.matches(password));
+        let data = is_among(&self.data_passwords) && user == b"default";
+        let admin = is_among(&self.admin_passwords) && matches!(user, b"default" | b"admin");
+        (data || admin).then_some(Rights { data: data || self.unauthenticated_rights().data, admin })
+    }
+
+    /// The flags that are missing for `port` to listen on `address`, if any are.
+    pub(crate) fn missing_for(&self, port: Port, address: SocketAddr) -> Option<&'static str> {
+        let missing = match port {
+            Port::Client | Port::Http => self.data_passwords.is_empty().then_some("--password-file"),
+            Port::Peer => self.peer_tls.is_none().then_some("--peer-cert, --peer-key and --peer-ca"),
+        };
+        missing.filter(|_| !self.insecure && !address.ip().to_canonical().is_loopback())
+    }
+}

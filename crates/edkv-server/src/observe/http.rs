@@ -1,0 +1,71 @@
+//! `/health`, `/ready` and `/metrics`. They need no password, so every caller stays a stranger, with one request.
+
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+
+use crate::client::acceptor::{HandshakeLimiter, accept_each};
+use crate::state::node::Node;
+
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const METRICS_FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// For how long a page of metrics is given to further callers, if an earlier one has yet to read it. A page can be a
+/// megabyte, and a thousand callers that read nothing must not get one each.
+const SHARE_PAGE_FOR: Duration = Duration::from_secs(1);
+
+/// A page of metrics, for as long as somebody is being sent it, and when it was made.
+type Page = (Weak<[u8]>, Instant);
+
+#[derive(Clone, Default)]
+struct LatestPage(Arc<Mutex<Option<Page>>>);
+
+impl LatestPage {
+    fn share_or(&self, render: impl FnOnce() -> String) -> Bytes {
+        let mut latest = self.0.lock();
+        let recent = latest.as_ref().filter(|(_, at)| at.elapsed() < SHARE_PAGE_FOR);
+        Bytes::from_owner(recent.and_then(|(page, _)| page.upgrade()).unwrap_or_else(|| {
+            let page = Arc::from(render().into_bytes());
+            *latest = Some((Arc::downgrade(&page), Instant::now()));
+            page
+        }))
+    }
+}
+
+/// The three pages, given how to tell whether the node is ready, and how to render its metrics.
+pub(crate) fn routes(
+    is_ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
+    metrics: impl Fn() -> String + Clone + Send + Sync + 'static,
+) -> Router {
+    let ready = move || {
+        let not_ready = (StatusCode::SERVICE_UNAVAILABLE, "not ready: `edkv status` says why\n");
+        std::future::ready(if is_ready() { (StatusCode::OK, "ready\n") } else { not_ready })
+    };
+    let latest = LatestPage::default();
+    let metrics = move || std::future::ready(([(header::CONTENT_TYPE, METRICS_FORMAT)], latest.share_or(&metrics)));
+    Router::new().route("/health", get("ok\n")).route("/ready", get(ready)).route("/metrics", get(metrics))
+}
+
+pub(crate) fn routes_of(node: Arc<Node>) -> Router {
+    let measured = node.clone();
+    routes(move || node.is_ready() && node.do_all_shards_serve(), move || measured.metrics.render(measured.status()))
+}
+
+pub(crate) async fn serve(routes: Router, listener: Arc<TcpListener>) {
+    let (service, limiter) = (TowerToHyperService::new(routes), Arc::new(HandshakeLimiter::default()));
+    let visit = |tcp| {
+        let mut server = hyper::server::conn::http1::Builder::new();
+        server.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+        let (exchange, limiter) = (server.serve_connection(TokioIo::new(tcp), service.clone()), limiter.clone());
+        async move { limiter.run(async { exchange.await.map_err(io::Error::other) }).await }
+    };
+    accept_each(listener, visit).await;
+}

@@ -1,0 +1,166 @@
+//! What a node reports at `/metrics`. `docs/operations/operations.md` says how to read it.
+//!
+//! A put counts nothing. Nearly every figure is state that a replica keeps anyway, read from its [`ReplicaStatus`] when
+//! somebody asks. The few that must be counted as they happen are counted once for a whole flush, packet or sync.
+
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use edkv_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Timings};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType::{self, Counter as COUNTER, Gauge as GAUGE};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+/// In seconds. One bound is 20 ms, so that the share of syncs that miss that target is exact.
+const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0];
+
+/// A name, a type, some help, and how to read the figure.
+type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
+
+const OF_THE_NODE: [Metric<NodeStatus>; 23] = [
+    ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
+    ("clock_skew_seconds", GAUGE, "How far its wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
+    ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
+    ("memory_bytes", GAUGE, "The memory that the keys take", |node| node.memory_bytes as f64),
+    ("max_key_memory_bytes", GAUGE, "The most that they may take", |node| node.memory.max_key_bytes as f64),
+    ("max_memory_bytes", GAUGE, "The bound on the process", |node| node.memory.max_process_bytes as f64),
+    ("resident_memory_bytes", GAUGE, "What the process holds", |node| node.memory.resident_bytes as f64),
+    ("heap_memory_bytes", GAUGE, "What the allocator has handed out", |node| node.memory.heap_bytes as f64),
+    ("client_memory_bytes", GAUGE, "What clients' connections hold", |node| node.memory.client_bytes as f64),
+    ("window_memory_bytes", GAUGE, "Windows, with their undo records", |node| node.memory.window_bytes as f64),
+    ("retained_memory_bytes", GAUGE, "Entries kept for slow followers", |node| node.memory.retained_bytes as f64),
+    ("clients_dropped", COUNTER, "Connections closed for want of memory", |node| node.memory.clients_dropped as f64),
+    ("log_bytes", GAUGE, "The log that a restart would replay", |node| node.log_bytes as f64),
+    ("checkpoint_bytes", GAUGE, "The checkpoints that it would load", |node| node.checkpoint_bytes as f64),
+    ("disk_total_bytes", GAUGE, "The size of the data directory's file system", |node| node.disk.total_bytes as f64),
+    ("disk_free_bytes", GAUGE, "Its free space", |node| node.disk.free_bytes as f64),
+    ("disk_used_bytes", GAUGE, "The files of the log and the checkpoints", |node| node.disk.used_bytes as f64),
+    ("disk_reserved_bytes", GAUGE, "The space held in reserve besides", |node| node.disk.reserved_bytes as f64),
+    ("disk_growth_bytes", GAUGE, "By how much the disk lets the data grow", |node| node.disk.growth_bytes as f64),
+    ("disk_full", GAUGE, "1 if its shards take only writes that delete", |node| node.disk.is_full.into()),
+    ("repair_dead_nodes", GAUGE, "Nodes that repair takes for dead", |node| sum_repairs(node, |it| it.is_dead.into())),
+    ("repair_replicas_left", GAUGE, "Replicas on dead or silent nodes", |node| {
+        sum_repairs(node, |it| it.replicas_left)
+    }),
+    ("repair_blocked_nodes", GAUGE, "Nodes whose repair waits", |node| sum_repairs(node, |it| it.is_blocked.into())),
+];
+
+fn sum_repairs(node: &NodeStatus, figure: fn(&RepairStatus) -> u64) -> f64 {
+    node.repairs.iter().map(figure).sum::<u64>() as f64
+}
+
+const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 17] = [
+    ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),
+    ("shard_away_from_home", GAUGE, "1 if it leads, and another should", |it| it.is_away_from_home().into()),
+    ("shard_proved", GAUGE, "1 if it counts towards a majority", |it| it.proved.into()),
+    ("shard_data_loss_suspected", GAUGE, "1 if it waits for an operator", |it| it.suspects_data_loss.into()),
+    ("shard_epoch", GAUGE, "The latest epoch that it knows of", |it| it.epoch as f64),
+    ("shard_keys", GAUGE, "The keys that it holds", |it| it.keys as f64),
+    ("shard_commits", COUNTER, "Durable entries in the shard's history", |it| it.commit_index as f64),
+    ("shard_cuts", COUNTER, "Epochs of that history that ended cut", |it| it.cuts as f64),
+    ("shard_death_notices_used", COUNTER, "Elections that a death notice let it begin early", |it| {
+        it.death_notices_used as f64
+    }),
+    ("shard_backpressure", COUNTER, "Times that a write met a full window here", |it| it.backpressure as f64),
+    ("shard_throttled_writes", COUNTER, "Times that flow control held a write here", |it| it.throttled as f64),
+    ("shard_flow_limit_bytes", GAUGE, "The tail at which heavy writers wait, or 0", |it| it.flow_limit_bytes as f64),
+    ("shard_flow_queue_seconds", GAUGE, "For how long entries lately queued", |it| it.queue_micros as f64 / 1e6),
+    ("shard_window_entries", GAUGE, "Entries that are speculative", |it| it.window_entries as f64),
+    ("shard_window_bytes", GAUGE, "The size of those entries", |it| it.window_bytes as f64),
+    ("shard_window_age_seconds", GAUGE, "The age of the oldest", |it| it.window_age_ms as f64 / 1e3),
+    ("shard_window_fill_ratio", GAUGE, "How near the nearest bound is", |it| it.window_percent as f64 / 1e2),
+];
+
+/// What is counted as it happens.
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub(crate) flushes: Latency,
+    pub(crate) syncs: Latency,
+    pub(crate) losses_reported: Counter,
+    pub(crate) peer_packets: Counter,
+    pub(crate) elections: Counter,
+    pub(crate) log_bytes: AtomicU64,
+    pub(crate) checkpoint_bytes: AtomicU64,
+}
+
+/// How long something takes: a histogram for Prometheus, and totals for `edkv top`.
+pub(crate) struct Latency {
+    histogram: Histogram,
+    count: AtomicU64,
+    micros: AtomicU64,
+}
+
+impl Default for Latency {
+    fn default() -> Self {
+        Self { histogram: Histogram::new(BUCKETS), count: AtomicU64::new(0), micros: AtomicU64::new(0) }
+    }
+}
+
+impl Latency {
+    pub(crate) fn observe(&self, time: Duration) {
+        self.histogram.observe(time.as_secs_f64());
+        self.count.fetch_add(1, Relaxed);
+        self.micros.fetch_add(time.as_micros() as u64, Relaxed);
+    }
+
+    pub(crate) fn totals(&self) -> Timings {
+        Timings { count: self.count.load(Relaxed), micros: self.micros.load(Relaxed) }
+    }
+}
+
+impl Metrics {
+    /// These and the figures of `status`, in the OpenMetrics format.
+    pub(crate) fn render(&self, status: NodeStatus) -> String {
+        let mut registry = Registry::with_prefix("edkv");
+        registry.register("flush_seconds", "How long flushes of the log take", self.flushes.histogram.clone());
+        registry.register("sync_wait_seconds", "How long syncs wait for a verdict", self.syncs.histogram.clone());
+        registry.register("losses_reported", "Answers of LOST", self.losses_reported.clone());
+        registry.register("peer_packets", "Batches of letters written to peers", self.peer_packets.clone());
+        registry.register("elections", "Terms won on this node, by handover too", self.elections.clone());
+        registry.register_collector(Box::new(StatusCollector(status)));
+
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+        text
+    }
+}
+
+#[derive(Debug)]
+struct StatusCollector(NodeStatus);
+
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Self(node) = self;
+        for (name, kind, help, read) in OF_THE_NODE {
+            encode(&mut encoder, (name, kind, help), [(Vec::new(), read(node))])?;
+        }
+        let shard = |replica: &ReplicaStatus| ("shard", replica.shard.to_string());
+        for (name, kind, help, read) in OF_EACH_REPLICA {
+            encode(&mut encoder, (name, kind, help), node.replicas.iter().map(|it| (vec![shard(it)], read(it))))?;
+        }
+        let lags = node.replicas.iter().flat_map(|leader| {
+            leader.lags.iter().map(move |(id, &lag)| (vec![shard(leader), ("follower", id.clone())], lag as f64))
+        });
+        encode(&mut encoder, ("shard_follower_lag_entries", GAUGE, "Durable entries that a follower lacks"), lags)
+    }
+}
+
+fn encode(
+    encoder: &mut DescriptorEncoder,
+    (name, kind, help): (&str, MetricType, &str),
+    samples: impl IntoIterator<Item = (Vec<(&'static str, String)>, f64)>,
+) -> fmt::Result {
+    let mut metric = encoder.encode_descriptor(name, &format!("{help}."), None, kind)?;
+    let write = |sample: &mut MetricEncoder, value: f64| match kind {
+        COUNTER => sample.encode_counter::<NoLabelSet, _, f64>(&(value as u64), None),
+        _ => sample.encode_gauge(&value),
+    };
+    samples.into_iter().try_for_each(|(labels, value)| match labels[..] {
+        [] => write(&mut metric, value),
+        _ => write(&mut metric.encode_family(&labels)?, value),
+    })
+}

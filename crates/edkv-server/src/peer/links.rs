@@ -1,0 +1,142 @@
+//! One thread's connections to its peers. Sending never waits: what a peer cannot take is dropped, as a network would
+//! drop it, and the protocol sends it again.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed_raft::{Config, NodeId, Time};
+use edkv_core::Frame;
+use edkv_core::replica::Letter;
+use edkv_secure::Stream;
+use tokio::io::AsyncReadExt;
+use tokio::sync::Notify;
+
+use super::handshake::dial;
+use super::preamble::send;
+use crate::clock;
+use crate::state::node::Node;
+
+/// The most that may wait for one peer, apart from the last frame.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// A link that has taken nothing from its queue for this long gets no more than `KEPT_BYTES`.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// A buffer that has grown beyond this is not kept for use again.
+const KEPT_BYTES: usize = 512 << 10;
+/// How often the links are compared with the placement.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Links {
+    node: Arc<Node>,
+    worker: usize,
+    links: BTreeMap<NodeId, Rc<Link>>,
+    next_review: Time,
+}
+
+#[derive(Default)]
+struct Link {
+    queued: RefCell<Vec<u8>>,
+    /// When the queue was last emptied into a packet.
+    taken_at: Cell<Time>,
+    wakeup: Notify,
+    /// Whether it has been asked for since the last review.
+    is_wanted: Cell<bool>,
+    closed: Notify,
+    /// Until when probes may share the last padding.
+    padded_until: Cell<Time>,
+}
+
+impl Links {
+    pub(crate) fn new(node: Arc<Node>, worker: usize) -> Self {
+        Self { node, worker, links: BTreeMap::new(), next_review: Time::ZERO }
+    }
+
+    /// Queues a letter until the next [`Self::send_queued`].
+    pub(crate) fn queue(&mut self, to: NodeId, shard: u32, letter: Letter) {
+        let probe = letter.is_probe().then(|| (clock::now().time, self.node.settings().timing.lease));
+        let link = self.to(to);
+        let mut queued = link.queued.borrow_mut();
+        // Entries are bounded by the windows, but heartbeats are not. A part of a snapshot is never sent again.
+        let is_stuck = || clock::now().time - link.taken_at.get() > STUCK_AFTER;
+        let is_futile = queued.len() >= KEPT_BYTES && !matches!(letter, Letter::Part { .. }) && is_stuck();
+        if queued.len() < MAX_QUEUED_BYTES && !is_futile {
+            if let Some((now, lease)) = probe.filter(|&(now, _)| now >= link.padded_until.get()) {
+                link.padded_until.set(now + lease);
+                Frame::Padding(vec![0; Config::default().probe_bytes() as usize]).encode(&mut queued);
+            }
+            Frame::Letter { shard, letter }.encode(&mut queued);
+        }
+    }
+
+    pub(crate) fn send_queued(&self) {
+        self.links.values().filter(|link| !link.queued.borrow().is_empty()).for_each(|link| link.wakeup.notify_one());
+    }
+
+    /// Dials every node that shares a group with this one: followers have nothing to say to each other until an
+    /// election, and no time then. Hangs up on any other that has been sent nothing since the last review.
+    ///
+    /// Returns when to call again.
+    pub(crate) fn review(&mut self, now: Time) -> Time {
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_EVERY;
+            for peer in self.node.placement().peers_of(self.node.me.number) {
+                self.to(NodeId(peer));
+            }
+            self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
+        }
+        self.next_review
+    }
+
+    fn to(&mut self, peer: NodeId) -> &Link {
+        let link = self.links.entry(peer).or_insert_with(|| {
+            let link = Rc::new(Link::default());
+            tokio::task::spawn_local(link.clone().run(self.node.clone(), peer, self.worker));
+            link
+        });
+        link.is_wanted.set(true);
+        link
+    }
+}
+
+impl Link {
+    async fn run(self: Rc<Self>, node: Arc<Node>, peer: NodeId, worker: usize) {
+        let carrying = async {
+            loop {
+                let (stream, _) = dial(&node, peer, worker, || self.drop_queued()).await;
+                let Err(error) = self.pump(&node, stream).await;
+                self.drop_queued();
+                tracing::debug!("lost a connection to node {peer}: {error}");
+            }
+        };
+        tokio::select! { () = carrying => {}, () = self.closed.notified() => {} }
+    }
+
+    /// No probe may arrive without its padding.
+    fn drop_queued(&self) {
+        self.queued.take();
+        self.padded_until.take();
+    }
+
+    async fn pump(&self, node: &Node, mut stream: Stream) -> io::Result<std::convert::Infallible> {
+        let mut packet = Vec::new();
+        loop {
+            std::mem::swap(&mut packet, &mut self.queued.borrow_mut());
+            if !packet.is_empty() {
+                self.taken_at.set(clock::now().time);
+                send(&mut stream, &packet).await?;
+                node.metrics.peer_packets.inc();
+                packet.clear();
+                packet.shrink_to(KEPT_BYTES);
+            }
+            tokio::select! {
+                biased;
+                () = self.wakeup.notified() => {}
+                // The peer never speaks, so this ends only when the connection does.
+                ended = stream.read_u8() => return Err(ended.err().unwrap_or(io::ErrorKind::InvalidData.into())),
+            }
+        }
+    }
+}

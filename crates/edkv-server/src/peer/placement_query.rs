@@ -1,0 +1,146 @@
+//! Asking a node for its placement, without becoming its peer. The caller writes `*` for what it does not know, and is
+//! answered only if the placement names it.
+//!
+//! ```text
+//! dialler:  edkv-peer <version> <cluster> <from> *
+//!           <cluster id>
+//! listener: welcome <its id and its placement>            or            refused: <why>
+//! ```
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::{Duration, Instant};
+
+use edkv_cluster::{ClusterId, Placement};
+use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch};
+use edkv_core::rebalance::Host;
+use edkv_secure::{PeerTls, Stream};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::preamble::{ANY, HANDSHAKE_TIMEOUT, connect, read_long_line, refusal, refuse, send};
+use crate::clock;
+use crate::state::node::Node;
+
+/// For how long the members' answers stand, so that callers that are refused cannot have them asked without pause.
+const ANSWERS_LAST: Duration = Duration::from_secs(1);
+/// For how long a call from another cluster shows in the status, and how many such callers do.
+const OTHER_CLUSTERS: (Duration, usize) = (Duration::from_secs(5), 16);
+
+/// A node that asks, and what it knows of its cluster.
+pub(crate) struct PlacementQuery<'a> {
+    pub(crate) node: &'a str,
+    pub(crate) cluster: Option<&'a str>,
+    pub(crate) id: Option<ClusterId>,
+    pub(crate) tls: Option<&'a PeerTls>,
+}
+
+impl PlacementQuery<'_> {
+    /// Asks a random few of the other members of `placement`, on behalf of the member `node`.
+    pub(crate) async fn ask_members(placement: &Placement, node: &str, tls: Option<&PeerTls>) -> Vec<Answer> {
+        let query = PlacementQuery { node, cluster: Some(&placement.name), id: Some(placement.cluster_id), tls };
+        let others: Vec<_> = placement.nodes.iter().filter(|other| other.id != node).map(|other| &other.peer).collect();
+        let (mut answers, _) = query.ask_some(others, 2 * ENOUGH_ANSWERS).await;
+        answers.retain(|answer| answer.placement.cluster_id == placement.cluster_id);
+        answers
+    }
+
+    /// Asks so many of `addresses`, chosen at random, all at once. Returns the answers, and the refusals in words.
+    pub(crate) async fn ask_some(
+        &self,
+        addresses: impl IntoIterator<Item = &String>,
+        most: usize,
+    ) -> (Vec<Answer>, Vec<String>) {
+        let mut asking = JoinSet::new();
+        for address in fastrand::Rng::with_seed(clock::entropy()).choose_multiple(addresses, most) {
+            let (address, tls) = (address.clone(), self.tls.cloned());
+            let (cluster, node) = (self.cluster.unwrap_or(ANY).to_owned(), self.node.to_owned());
+            let details = self.id.map_or(ANY.to_owned(), |id| id.to_string());
+            asking.spawn(async move {
+                let request = query_one(&address, tls.as_ref(), [&cluster, &node, ANY], &details);
+                (timeout(HANDSHAKE_TIMEOUT, request).await, address.clone())
+            });
+        }
+        let (mut answers, mut refusals) = (Vec::new(), Vec::new());
+        for (outcome, address) in asking.join_all().await {
+            match outcome {
+                Ok(Ok(answer)) => answers.push(answer),
+                Ok(Err(why)) if why.kind() == io::ErrorKind::PermissionDenied => {
+                    refusals.push(format!("at the peer address {address}, {why}"));
+                }
+                Ok(Err(_)) | Err(_) => {}
+            }
+        }
+        (answers, refusals)
+    }
+}
+
+async fn query_one(address: &str, tls: Option<&PeerTls>, names: [&str; 3], details: &str) -> io::Result<Answer> {
+    let line = read_long_line(&mut connect(address, tls, names, details).await?).await?;
+    let json = line.strip_prefix("welcome ").ok_or_else(|| refusal(format!("it answered {line:?}")))?;
+    let answer: Answer = serde_json::from_str(json)?;
+    if answer.placement.is_possible() { Ok(answer) } else { Err(refusal("its placement is malformed".to_owned())) }
+}
+
+pub(super) async fn answer_query(node: &Node, stream: &mut Stream, from: &str, details: &str) -> io::Result<()> {
+    let placement = node.placement();
+    if let Some(id) = details.parse().ok().filter(|&id| id != placement.cluster_id) {
+        return refuse(stream, node.foreign_callers.note_other_cluster(node, from, id)).await;
+    }
+    if placement.node_named(from).is_none() && !placement.has_removed(from) {
+        return refuse(stream, format!("this cluster has no node {from:?}; waiting for `edkv node add {from}`")).await;
+    }
+    let answer = Answer { node: node.me.id.clone(), placement: Placement::clone(&placement) };
+    send(stream, format!("welcome {}\n", serde_json::to_string(&answer)?)).await
+}
+
+/// What a node remembers about callers that are not its members.
+#[derive(Default)]
+pub(crate) struct ForeignCallers {
+    /// When the members last answered, and whether enough of them did.
+    asked: tokio::sync::Mutex<Option<(Instant, bool)>>,
+    /// By caller: its cluster, and when it last called.
+    other_clusters: Mutex<BTreeMap<String, (ClusterId, Instant)>>,
+}
+
+impl ForeignCallers {
+    /// Has the node learn the latest placement that its members have. Returns whether it [is in touch](is_in_touch).
+    pub(super) async fn ask_members(&self, node: &Node) -> bool {
+        let mut asked = self.asked.lock().await;
+        if let Some((_, verdict)) = asked.filter(|(at, _)| at.elapsed() < ANSWERS_LAST) {
+            return verdict;
+        }
+        let placement = node.placement();
+        let answers = PlacementQuery::ask_members(&placement, &node.me.id, node.security.peer_tls.as_ref()).await;
+        let verdict = is_in_touch(&placement, &node.me.id, &answers);
+        answers.into_iter().for_each(|answer| node.learn(answer.placement));
+        asked.insert((Instant::now(), verdict)).1
+    }
+
+    /// Returns the refusal.
+    pub(super) fn note_other_cluster(&self, node: &Node, caller: &str, id: ClusterId) -> String {
+        let (mut callers, (span, most)) = (self.other_clusters.lock(), OTHER_CLUSTERS);
+        callers.retain(|known, (_, at)| at.elapsed() < span && known != caller);
+        if callers.len() < most {
+            callers.insert(caller.to_owned(), (id, Instant::now()));
+        }
+        format!("{caller:?} is of the cluster with id {id}, and {:?} of {}", node.me.id, node.placement().cluster_id)
+    }
+
+    /// Whether most of the nodes that should hold `shard` are calling as members of another cluster.
+    pub(crate) fn hold_most_of(&self, placement: &Placement, shard: u32) -> bool {
+        let callers = self.other_clusters.lock();
+        let is_foreign = |id| callers.get(id).is_some_and(|(_, at)| at.elapsed() < OTHER_CLUSTERS.0);
+        2 * placement.holders(shard).filter(|node| is_foreign(&node.id)).count() > placement.holders(shard).count()
+    }
+
+    /// For the node's status.
+    pub(crate) fn problems(&self) -> Vec<String> {
+        let callers = self.other_clusters.lock();
+        let recent = callers.iter().filter(|(_, (_, at))| at.elapsed() < OTHER_CLUSTERS.0);
+        recent
+            .map(|(caller, (id, _))| format!("it refuses calls from {caller:?}, a node of another cluster ({id})"))
+            .collect()
+    }
+}

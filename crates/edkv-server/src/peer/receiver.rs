@@ -1,0 +1,76 @@
+//! Reading what a peer sends.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use ed_raft::NodeId;
+use edkv_core::Frame;
+use edkv_secure::Stream;
+use parking_lot::Mutex;
+
+use super::addresses::take_announcement;
+use crate::clock;
+use crate::lifecycle::MAX_WORKERS;
+use crate::net::buffer::ReadBuffer;
+use crate::state::node::Node;
+use crate::threads::TimeSlice;
+
+const READ_BYTES: usize = 256 << 10;
+
+/// How many bytes each of this node's workers has read from each peer.
+#[derive(Default)]
+pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<[AtomicU64; MAX_WORKERS]>>>);
+
+/// Hands each frame from `caller` to whatever it is for, until the connection ends. `worker` is the thread that
+/// listens, unless that is the control one.
+pub(crate) async fn listen_to(
+    node: Arc<Node>,
+    worker: Option<usize>,
+    caller: NodeId,
+    mut stream: Stream,
+) -> io::Result<()> {
+    stream.move_here()?;
+    let mut input = ReadBuffer::new(READ_BYTES);
+    let mut placements = node.placements();
+    placements.mark_changed();
+    let received = node.received.0.lock().entry(caller).or_default().clone();
+    while let read @ 1.. = input.fill(&mut stream).await? {
+        if let Some(worker) = worker {
+            received[worker].fetch_add(read as u64, Relaxed);
+        }
+        // A caller that has been removed since its handshake takes no further part.
+        if placements.has_changed().is_ok_and(|it| it) && placements.borrow_and_update().node(caller.0).is_none() {
+            break;
+        }
+        let (now, mut slice) = (clock::now(), TimeSlice::begin());
+        while let Some((frame, size)) = Frame::decode(input.unread()).map_err(io::Error::other)? {
+            input.consume(size);
+            slice.pause_if_over().await;
+            match frame {
+                Frame::Letter { shard, letter } => {
+                    let is_control = letter.is_control();
+                    if let Some(worker) = worker.filter(|_| !is_control) {
+                        node.workers.note_received_on(shard, worker);
+                    }
+                    let received = received[node.workers.received_on(shard)].load(Relaxed);
+                    node.submit(shard, true, move |shard| {
+                        shard.note_received(received);
+                        shard.receive(now, caller, letter);
+                        if is_control { shard.take_control() } else { Vec::new() }
+                    });
+                }
+                Frame::Padding(_) => {}
+                Frame::News(news) => news.tell(&*node),
+                Frame::Served(ages) => node.availability.merge(now.time, ages),
+                Frame::Addresses(entry) => take_announcement(&node, caller, entry),
+            }
+        }
+        // After a full buffer the next read would not wait, and the thread has other peers and its own rounds.
+        if input.is_full() {
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,4 @@
+//! The threads that drive the Raft groups.
+
+pub(crate) mod control;
+pub(crate) mod worker;

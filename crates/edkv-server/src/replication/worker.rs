@@ -1,0 +1,227 @@
+//! A worker is a thread that replicates some of the node's shards.
+//!
+//! In each *round* it collects from those that have something to do. All that they have for one peer leaves in one
+//! packet, and all that they have for the disk in one batch. It has its own links to each peer, and reads the
+//! links of the peers' workers.
+//!
+//! `workers` says which worker has which shard, and a [`Scaler`] how many are in use. A worker hears of work through its
+//! `inbox`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed_raft::Time;
+use edkv_core::flow::tuning::{MAX_TRANSFERS, TARGET_UTILIZATION};
+use edkv_core::flow::{Limits, Load, Scaler, Utilization};
+use edkv_core::replica::{FlushToken, Now, Output, Shard};
+use edkv_log::Batch;
+
+use crate::clock;
+use crate::peer::Links;
+use crate::state::leadership::Leadership;
+use crate::state::node::Node;
+use crate::state::shard_lock::BRIEF_WAIT;
+use crate::threads::{self, TimeSlice, busy_period};
+
+pub(crate) struct Worker {
+    node: Arc<Node>,
+    number: usize,
+    shards: BTreeMap<u32, AssignedShard>,
+    links: Links,
+    limits: Limits,
+    output: Output,
+    batch: Batch,
+    tokens: Vec<(u32, FlushToken)>,
+    /// When it last reported to the [`Scaler`], with its processor time then, and the process's.
+    reported: (Time, [Duration; 2]),
+    /// The share of its time that it has been working, or of the node's cores that the process has, if that is more.
+    utilization: Utilization,
+    cores: f32,
+}
+
+/// A shard in a worker's charge, as the worker remembers it between rounds.
+#[derive(Clone, Copy)]
+struct AssignedShard {
+    due: Time,
+    is_transferring: bool,
+    /// It stays for a heartbeat at least. Two workers that each saw reason to pass it on would otherwise do nothing else.
+    arrived_at: Time,
+}
+
+/// What a worker keeps count of during a round.
+struct Round {
+    now: Now,
+    heartbeat: Duration,
+    workers_in_use: usize,
+    load: Load,
+    /// How many snapshots it is sending.
+    transfers: usize,
+    /// The shards to pass on when the round is over, each with its next worker.
+    leaving: Vec<(u32, usize)>,
+}
+
+impl Worker {
+    pub(crate) async fn run(node: Arc<Node>, number: usize) {
+        let mut worker = Self {
+            links: Links::new(node.clone(), number),
+            limits: Limits::default(),
+            node: node.clone(),
+            number,
+            shards: BTreeMap::new(),
+            output: Output::default(),
+            batch: Batch::new(),
+            tokens: Vec::new(),
+            reported: Default::default(),
+            utilization: Utilization::default(),
+            cores: threads::cores() as f32,
+        };
+        let inbox = node.workers.inbox(number);
+        let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
+        loop {
+            let began = clock::now().time;
+            worker.report_work(began);
+            worker.read_inbox();
+            let due = worker.round().await;
+            inbox.sleep_until(&alarm, due).await;
+            worker.report_stall(due.max(began));
+        }
+    }
+
+    fn report_work(&mut self, now: Time) {
+        if now - self.reported.0 >= Scaler::REPORT_EVERY {
+            let worked = [clock::worked(), clock::process_worked()];
+            let (then, before) = std::mem::replace(&mut self.reported, (now, worked));
+            let [share, cores] = [0, 1].map(|which| (worked[which] - before[which]).div_duration_f32(now - then));
+            self.node.workers.scaler.lock().report(self.number, share, now);
+            self.utilization = self.utilization.followed_by(share.max(cores / self.cores), now);
+        }
+    }
+
+    /// Slow syncs after a stall are no fault of the network's, and the operator needs to know which it was.
+    fn report_stall(&self, due: Time) {
+        let late = clock::now().time - due;
+        if late > self.node.settings().timing.lease / 2 {
+            tracing::warn!(worker = self.number, "stalled for {late:.0?}: the machine is paused or short of processor");
+        }
+    }
+
+    fn read_inbox(&mut self) {
+        let (inbox, now) = (self.node.workers.inbox(self.number), clock::now());
+        for (shard, token) in inbox.take_flushed() {
+            self.node.submit(shard, false, move |shard| {
+                shard.flushed(now, token);
+                Vec::new()
+            });
+        }
+        for (shard, due) in inbox.take_scheduled() {
+            // One that has gone to another worker since was stirred again there, and collected from in full.
+            if self.node.workers.of(shard) == self.number {
+                let arrival = AssignedShard { due, is_transferring: false, arrived_at: now.time };
+                let assigned = self.shards.entry(shard).or_insert(arrival);
+                assigned.due = assigned.due.min(due);
+            }
+        }
+    }
+
+    /// Collects from every shard that is due, and returns when the next one will be.
+    async fn round(&mut self) -> Time {
+        let (mut round, mut slice) = (self.begin_round(), TimeSlice::begin());
+        let now = round.now.time;
+        for (shard, mut assigned) in self.due_by(now) {
+            slice.pause_if_over().await;
+            let next_worker = self.collect(shard, &mut assigned, &mut round);
+            if next_worker == Some(self.number) {
+                self.shards.insert(shard, assigned);
+            } else {
+                self.shards.remove(&shard);
+                round.leaving.extend(next_worker.map(|worker| (shard, worker)));
+            }
+        }
+        self.links.send_queued();
+
+        let workers = &self.node.workers;
+        workers.inbox(self.number).pace(round.load);
+        self.node.log.submit(&mut self.batch, &mut self.tokens);
+        // Only now, so that a shard's records reach the log in order.
+        round.leaving.into_iter().for_each(|(shard, worker)| workers.pass(shard, worker));
+        self.shards.values().map(|assigned| assigned.due).fold(self.links.review(now), Time::min)
+    }
+
+    fn begin_round(&self) -> Round {
+        let (now, workers) = (clock::now(), &self.node.workers);
+        let workers_in_use = workers.scaler.lock().in_use();
+        let (flush, bytes) = self.node.log.last_flush();
+        let load = if self.utilization.as_of(now.time) > TARGET_UTILIZATION { Load::new } else { Load::starved };
+        let load = load(busy_period::longest(now.time), flush, bytes);
+        let transfers = self.shards.values().filter(|assigned| assigned.is_transferring).count();
+        let heartbeat = self.node.settings().timing.heartbeat_interval();
+        Round { now, heartbeat, workers_in_use, load, transfers, leaving: Vec::new() }
+    }
+
+    fn due_by(&self, now: Time) -> Vec<(u32, AssignedShard)> {
+        self.shards
+            .iter()
+            .filter(|(_, assigned)| assigned.due <= now)
+            .map(|(&shard, &assigned)| (shard, assigned))
+            .collect()
+    }
+
+    /// Collects from one shard, and returns the worker that should do so next, unless the replica has left the node.
+    fn collect(&mut self, number: u32, assigned: &mut AssignedShard, round: &mut Round) -> Option<usize> {
+        let (now, workers) = (round.now, &self.node.workers);
+        // Snapshots are spread over all the workers, and the parts of each must take one connection.
+        let transfer_worker = workers.assigned_to(number, workers.count());
+        let may_transfer = round.transfers < MAX_TRANSFERS && transfer_worker == self.number;
+        let was_transferring = assigned.is_transferring;
+        let mut state_size = None;
+        let under_lock = |shard: &mut Shard| {
+            let waited = shard.replica().tail(now.time).unwrap_or_default().age;
+            shard.set_load(round.load);
+            shard.set_shortage(self.node.shortage(number));
+            assigned.due = shard.collect(now, may_transfer, &mut self.limits, &mut self.output);
+            state_size = Some(shard.state_size());
+            if shard.is_serving(now) {
+                // A leader that holds its lease but commits nothing has served only until its oldest speculative write.
+                self.node.availability.note(number, now.time, waited);
+            }
+            assigned.is_transferring = shard.is_transferring();
+            (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
+        };
+        let Ok(collected) = self.node.with_shard_for_worker(number, under_lock) else {
+            assigned.due = clock::now().time + BRIEF_WAIT;
+            return Some(self.number);
+        };
+        round.transfers -= usize::from(was_transferring);
+        self.node.disk.note_size(number, state_size);
+        // A replica that has gone leads no longer, and that is news too.
+        let leadership = collected.map(|(leadership, _)| leadership).unwrap_or_default();
+        leadership.report(number, workers.replace_leadership(number, leadership), &self.node);
+        let (_, wants_transfer) = collected?;
+        round.transfers += usize::from(assigned.is_transferring);
+        self.deliver(number);
+
+        let workers = &self.node.workers;
+        Some(if now.time - assigned.arrived_at < round.heartbeat {
+            self.number
+        } else if !leadership.leads_here() {
+            workers.received_on(number)
+        } else if assigned.is_transferring {
+            self.number
+        } else if wants_transfer {
+            transfer_worker
+        } else {
+            workers.assigned_to(number, round.workers_in_use)
+        })
+    }
+
+    /// Adds what has just been collected from `shard` to the round's packets and its batch.
+    fn deliver(&mut self, shard: u32) {
+        let token = self.output.deliver(shard, &mut self.batch, |to, letter| match letter.is_control() {
+            true => self.node.control.send(to, shard, letter),
+            false => self.links.queue(to, shard, letter),
+        });
+        self.tokens.extend(token.map(|token| (shard, token)));
+        self.node.memory.discard(self.output.take_garbage());
+    }
+}

@@ -1,0 +1,119 @@
+//! How other threads tell a worker that it has work, and when the worker gets to it.
+//!
+//! [`Rounds`] decides when. A put never wakes the worker. At most it brings the worker's alarm forward.
+
+use std::io;
+use std::time::Duration;
+
+use ed_raft::Time;
+use edkv_core::flow::{Load, Rounds};
+use edkv_core::replica::{FlushToken, Urgency};
+use edkv_timer::{Alarm, Timer};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::clock;
+
+pub(crate) struct Inbox {
+    pending: Mutex<Pending>,
+    /// For what cannot wait.
+    wakeup: Notify,
+    /// For what can.
+    timer: Timer,
+}
+
+/// Bounded, because a shard is stirred only when its urgency rises, and has one token in each batch.
+struct Pending {
+    /// Shards, each with the time at which to collect from it.
+    scheduled: Vec<(u32, Time)>,
+    flushed: Vec<(u32, FlushToken)>,
+    /// The earliest of those times.
+    due: Time,
+    /// When the timer will ring.
+    timer_at: Time,
+    is_asleep: bool,
+    rounds: Rounds,
+}
+
+impl Inbox {
+    pub(crate) fn new() -> io::Result<Self> {
+        let (scheduled, flushed, rounds) = Default::default();
+        let pending = Pending { scheduled, flushed, due: Time::NEVER, timer_at: Time::NEVER, is_asleep: false, rounds };
+        Ok(Self { pending: Mutex::new(pending), wakeup: Notify::new(), timer: Timer::new()? })
+    }
+
+    /// Asks for `shard` to be collected from.
+    pub(crate) fn schedule(&self, shard: u32, urgency: Urgency) {
+        if urgency > Urgency::Idle {
+            let mut pending = self.pending.lock();
+            let due = pending.rounds.due(urgency, clock::now().time);
+            pending.scheduled.push((shard, due));
+            self.wake_by(pending, due);
+        }
+    }
+
+    /// Spaces the rounds that somebody waits for by the worker's `load`.
+    pub(crate) fn pace(&self, load: Load) {
+        self.pending.lock().rounds.pace(load);
+    }
+
+    /// Passes on tokens that are now on disk.
+    pub(crate) fn flushed(&self, tokens: &mut Vec<(u32, FlushToken)>) {
+        let mut pending = self.pending.lock();
+        pending.flushed.append(tokens);
+        self.wake_by(pending, Time::ZERO);
+    }
+
+    pub(crate) fn take_flushed(&self) -> Vec<(u32, FlushToken)> {
+        std::mem::take(&mut self.pending.lock().flushed)
+    }
+
+    pub(crate) fn take_scheduled(&self) -> Vec<(u32, Time)> {
+        let mut pending = self.pending.lock();
+        pending.due = if pending.flushed.is_empty() { Time::NEVER } else { Time::ZERO };
+        std::mem::take(&mut pending.scheduled)
+    }
+
+    pub(crate) fn alarm(&self) -> io::Result<Alarm> {
+        self.timer.alarm()
+    }
+
+    /// Sleeps until `due`, or until something else is. The thread's other tasks get to run in any case.
+    pub(crate) async fn sleep_until(&self, alarm: &Alarm, due: Time) {
+        alarm.forget();
+        let must_sleep = {
+            let mut pending = self.pending.lock();
+            let due = due.min(pending.due);
+            pending.is_asleep = due > clock::now().time;
+            if pending.is_asleep && due != pending.timer_at {
+                self.set_timer(&mut pending, due);
+            }
+            pending.is_asleep
+        };
+        if !must_sleep {
+            return tokio::task::yield_now().await;
+        }
+        tokio::select! {
+            biased;
+            () = self.wakeup.notified() => {}
+            _ = alarm.rung() => {}
+        }
+        self.pending.lock().is_asleep = false;
+    }
+
+    fn wake_by(&self, mut pending: parking_lot::MutexGuard<Pending>, due: Time) {
+        pending.due = pending.due.min(due);
+        if pending.is_asleep && due == Time::ZERO {
+            pending.is_asleep = false;
+            drop(pending);
+            self.wakeup.notify_one();
+        } else if pending.is_asleep && due < pending.timer_at {
+            self.set_timer(&mut pending, due);
+        }
+    }
+
+    fn set_timer(&self, pending: &mut Pending, at: Time) {
+        pending.timer_at = at;
+        self.timer.ring_at(Duration::from_nanos(at.0));
+    }
+}

@@ -1,0 +1,170 @@
+//! The lock around one replica, for which threads that replicate never wait long.
+//!
+//! A client's thread may hold the lock for a whole command, or lose its core meanwhile. A thread that replicates many
+//! shards, or renews their leases, then leaves its job in the lock's backlog and goes on. The next thread to take the
+//! lock runs the backlog first, and the shard's worker keeps trying until it has had the lock too.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use ed_raft::Time;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::clock;
+
+/// The longest that a thread which replicates waits for the lock, and how soon the worker tries again.
+pub(crate) const BRIEF_WAIT: Duration = Duration::from_micros(250);
+/// Once the worker has been kept out for this long, clients let it go first. They could otherwise keep it out for ever.
+const STARVED_AFTER: Duration = Duration::from_millis(10);
+/// How long they wait for it to come.
+const WORKER_PRIORITY_FOR: Duration = Duration::from_millis(2);
+/// More jobs than this are refused. Flow control keeps a shard's messages far below it.
+const MAX_BACKLOG: usize = 4096;
+
+pub(crate) struct ShardLock<T, Job> {
+    value: Mutex<T>,
+    /// Since when the worker has needed the lock, or 0. It is not 0 while the backlog has a job, unless the thread that
+    /// holds the lock is about to take that job.
+    wanted_since: AtomicU64,
+    backlog: Mutex<Vec<Job>>,
+}
+
+/// The lock, and the jobs that its holder must run before anything else.
+pub(crate) type Locked<'a, T, Job> = (MutexGuard<'a, T>, Vec<Job>);
+
+impl<T: Default, Job> Default for ShardLock<T, Job> {
+    fn default() -> Self {
+        Self { value: Mutex::default(), wanted_since: AtomicU64::new(0), backlog: Mutex::default() }
+    }
+}
+
+impl<T, Job> ShardLock<T, Job> {
+    /// Waits for as long as it takes. It spins for up to `busy_poll` before it sleeps: a sleeper may take a millisecond to
+    /// wake, and the lock is now and then handed straight to it, so that every other thread soon waits as well.
+    pub(crate) fn lock(&self, busy_poll: Duration) -> Locked<'_, T, Job> {
+        let mut guard = self.spin(busy_poll).unwrap_or_else(|| self.value.lock());
+        let since = self.wanted_since.load(SeqCst);
+        if since == 0 {
+            return (guard, Vec::new());
+        }
+        if clock::now().time - Time(since) > STARVED_AFTER {
+            MutexGuard::unlocked(&mut guard, || self.wait_for_worker(since));
+            // A worker that has not come is overloaded, and must not slow every command.
+            _ = self.wanted_since.compare_exchange(since, 0, SeqCst, SeqCst);
+        }
+        (guard, std::mem::take(&mut self.backlog.lock()))
+    }
+
+    /// Gives up after [`BRIEF_WAIT`], or at once if that has already been too short.
+    pub(crate) fn lock_briefly(&self, busy_poll: Duration) -> Option<Locked<'_, T, Job>> {
+        let guard = self.wait_briefly(busy_poll)?;
+        Some((guard, if self.is_wanted() { std::mem::take(&mut self.backlog.lock()) } else { Vec::new() }))
+    }
+
+    /// The same, for the shard's worker. After a failure the worker must try again soon.
+    pub(crate) fn lock_for_worker(&self, busy_poll: Duration) -> Option<Locked<'_, T, Job>> {
+        let Some(guard) = self.wait_briefly(busy_poll) else {
+            self.want();
+            return None;
+        };
+        let was_wanted = self.is_wanted() && self.wanted_since.swap(0, SeqCst) != 0;
+        Some((guard, if was_wanted { std::mem::take(&mut self.backlog.lock()) } else { Vec::new() }))
+    }
+
+    /// Leaves `job` for the next holder, unless it `may_be_lost` and the backlog is full. Returns whether the worker must
+    /// be told to come.
+    pub(crate) fn defer(&self, job: Job, may_be_lost: bool) -> bool {
+        let mut backlog = self.backlog.lock();
+        if backlog.len() < MAX_BACKLOG || !may_be_lost {
+            backlog.push(job);
+        }
+        self.want()
+    }
+
+    /// Takes the lock only if it is free, and leaves the backlog alone.
+    pub(crate) fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
+        self.value.try_lock()
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.wanted_since.load(SeqCst) != 0
+    }
+
+    /// Returns whether that is news.
+    fn want(&self) -> bool {
+        self.wanted_since.compare_exchange(0, clock::now().time.0, SeqCst, SeqCst).is_ok()
+    }
+
+    fn wait_briefly(&self, busy_poll: Duration) -> Option<MutexGuard<'_, T>> {
+        if self.is_wanted() {
+            return self.value.try_lock();
+        }
+        let busy_poll = busy_poll.min(BRIEF_WAIT);
+        self.spin(busy_poll).or_else(|| self.value.try_lock_for(BRIEF_WAIT - busy_poll))
+    }
+
+    fn spin(&self, busy_poll: Duration) -> Option<MutexGuard<'_, T>> {
+        let mut since = None;
+        loop {
+            let guard = self.value.try_lock();
+            if guard.is_some() || since.get_or_insert_with(Instant::now).elapsed() >= busy_poll {
+                return guard;
+            }
+            std::hint::spin_loop();
+        }
+    }
+
+    fn wait_for_worker(&self, wanted_since: u64) {
+        let began = Instant::now();
+        while self.wanted_since.load(SeqCst) == wanted_since && began.elapsed() < WORKER_PRIORITY_FOR {
+            std::thread::sleep(BRIEF_WAIT / 4);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn jobs_that_meet_a_held_lock_go_to_the_next_holder_in_order() {
+        let lock = ShardLock::<(), u32>::default();
+        let guard = lock.lock(Duration::ZERO);
+        assert!(lock.lock_briefly(Duration::ZERO).is_none());
+        assert_eq!([lock.defer(1, true), lock.defer(2, true)], [true, false]);
+        assert!(lock.lock_for_worker(Duration::ZERO).is_none());
+        drop(guard);
+        assert_eq!(lock.lock_briefly(Duration::ZERO).unwrap().1, [1, 2]);
+        assert_eq!(lock.lock_for_worker(Duration::ZERO).unwrap().1, [0; 0]);
+        assert!(lock.defer(3, true), "the worker has been, and must be told again");
+    }
+
+    #[test]
+    fn the_worker_gets_a_lock_that_clients_hand_from_one_to_the_next() {
+        let (lock, is_over) = (ShardLock::<(), ()>::default(), AtomicBool::new(false));
+        let client = || {
+            while !is_over.load(SeqCst) {
+                let (guard, _) = lock.lock(Duration::ZERO);
+                thread::sleep(Duration::from_millis(3));
+                MutexGuard::unlock_fair(guard);
+            }
+        };
+        let (began, mut turns) = (Instant::now(), 0);
+        thread::scope(|scope| {
+            (0..4).for_each(|_| drop(scope.spawn(client)));
+            while turns < 10 && began.elapsed() < Duration::from_secs(60) {
+                thread::sleep(BRIEF_WAIT);
+                if lock.lock_for_worker(Duration::ZERO).is_some() {
+                    turns += 1;
+                    thread::sleep(Duration::from_millis(20));
+                }
+            }
+            is_over.store(true, SeqCst);
+        });
+        assert_eq!(turns, 10);
+    }
+}

@@ -1,0 +1,39 @@
+//! For how long an event loop has had no rest. No work can have queued for it any longer than that.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use ed_raft::Time;
+use edkv_core::flow::tuning::SYNC_INTERVAL;
+
+use crate::clock;
+
+#[derive(Clone, Copy)]
+struct BusyPeriod {
+    began: Time,
+    parked_at: Time,
+    /// The length of the spell before this one.
+    previous: Duration,
+}
+
+thread_local! {
+    static PERIOD: Cell<BusyPeriod> = const { Cell::new(BusyPeriod { began: Time::NEVER, parked_at: Time::ZERO, previous: Duration::ZERO }) };
+}
+
+pub(crate) fn on_park() {
+    PERIOD.set(BusyPeriod { parked_at: clock::now().time, ..PERIOD.get() });
+}
+
+/// A loop also parks to find that there is work already, and that is no rest.
+pub(crate) fn on_unpark() {
+    let (period, now) = (PERIOD.get(), clock::now().time);
+    if now - period.parked_at >= SYNC_INTERVAL {
+        PERIOD.set(BusyPeriod { began: now, previous: period.parked_at - period.began, ..period });
+    }
+}
+
+/// The length of this thread's present spell of work, or of its last if that was longer.
+pub(crate) fn longest(now: Time) -> Duration {
+    let period = PERIOD.get();
+    period.previous.max(now - period.began)
+}

@@ -1,0 +1,130 @@
+//! Starting the node's threads.
+
+pub(crate) mod busy_period;
+
+use std::cell::Cell;
+use std::io;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use tokio::task::{LocalSet, spawn_local, yield_now};
+
+/// How long a thread may keep a core from another that wants it. Linux's default of about 3 ms is three times a put's
+/// whole budget, and in a virtual machine it often wakes a thread on a busy core though others are idle.
+#[derive(Clone, Copy)]
+pub(crate) struct Slice(Duration);
+
+impl Slice {
+    /// A thread with a shorter slice takes the core from one with a longer, so what is urgent gets the shortest there is.
+    pub(crate) const URGENT: Self = Self(Duration::from_micros(100));
+    pub(crate) const BACKGROUND: Self = Self(Duration::from_micros(300));
+
+    /// Asks for this slice for the calling thread. It changes nobody's share of the processor, and needs no privilege.
+    /// Kernels before 6.12 ignore it, and a sandbox may refuse it; either costs only latency.
+    #[expect(unsafe_code, reason = "no safe wrapper of sched_setattr exists")]
+    fn request(self) {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: 0,
+            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+            sched_priority: 0,
+            sched_runtime: self.0.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel reads `size` bytes of `attributes`, which outlives the call, and writes nothing.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+}
+
+pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let run = move || {
+        slice.request();
+        work();
+    };
+    std::thread::Builder::new().name(name).spawn(run).map(drop)
+}
+
+/// The cores that the process may use, by its affinity and by its cgroup's quota.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub(crate) fn runtime() -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(busy_period::on_park)
+        .on_thread_unpark(busy_period::on_unpark)
+        .build()
+}
+
+/// A thread with an event loop.
+#[derive(Clone)]
+pub(crate) struct EventLoop(mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>);
+
+impl EventLoop {
+    pub(crate) fn start(name: String, slice: Slice) -> io::Result<Self> {
+        let (runtime, (sender, mut jobs)) = (runtime()?, mpsc::unbounded_channel::<Box<dyn FnOnce() + Send>>());
+        spawn(name, slice, move || {
+            LocalSet::new().block_on(&runtime, async move {
+                while let Some(job) = jobs.recv().await {
+                    job();
+                }
+                std::future::pending().await
+            })
+        })?;
+        Ok(Self(sender))
+    }
+
+    /// Runs `start` on the thread. It returns what makes a task of each connection that comes out of `connections`.
+    pub(crate) fn serve<C: Send + 'static, Handler, Task>(
+        &self,
+        mut connections: mpsc::Receiver<C>,
+        start: impl FnOnce() -> Handler + Send + 'static,
+    ) where
+        Handler: Fn(C) -> Task + 'static,
+        Task: Future<Output = io::Result<()>> + 'static,
+    {
+        let accept = move |serve_one: Handler| async move {
+            while let Some(connection) = connections.recv().await {
+                let task = serve_one(connection);
+                spawn_local(async { task.await.inspect_err(|error| tracing::debug!("a connection ended: {error}")) });
+            }
+        };
+        // The thread never ends, so this cannot fail.
+        let _ = self.0.send(Box::new(move || drop(spawn_local(accept(start())))));
+    }
+}
+
+thread_local! {
+    /// The time that this thread has spent on clients.
+    static CLIENT_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+pub(crate) fn count_client_time(time: Duration) {
+    CLIENT_TIME.set(CLIENT_TIME.get() + time);
+}
+
+/// Lets a replication task share its thread with clients. The task runs for an [urgent](Slice::URGENT) slice, or for as
+/// long as clients did during its last pause. So a put waits little, and a crowd of clients cannot starve replication.
+pub(crate) struct TimeSlice {
+    /// `None` on a thread that has served no client.
+    ends: Option<Instant>,
+}
+
+impl TimeSlice {
+    pub(crate) fn begin() -> Self {
+        Self { ends: (!CLIENT_TIME.get().is_zero()).then(|| Instant::now() + Slice::URGENT.0) }
+    }
+
+    /// Lets the thread's other tasks run, if the slice is over.
+    pub(crate) async fn pause_if_over(&mut self) {
+        if self.ends.is_some_and(|ends| Instant::now() >= ends) {
+            let before = CLIENT_TIME.get();
+            yield_now().await;
+            self.ends = Some(Instant::now() + Slice::URGENT.0.max(CLIENT_TIME.get() - before));
+        }
+    }
+}

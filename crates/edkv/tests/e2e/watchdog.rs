@@ -1,0 +1,112 @@
+//! The process that sends a dead node's death notice: it does so only after a death, and never stays behind.
+
+use std::io::{ErrorKind, Write};
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Error, Result};
+use edkv_cluster::Timing;
+use edkv_lab::{Node, Options};
+use serde_json::json;
+
+use crate::support::{EDKV, Process, Records, Router, small, start, wait_until};
+
+/// Long enough to tell a failover that waited for it from one that did not, however busy the machine is.
+const LEASE: Duration = Duration::from_secs(8);
+
+fn watchdog_of(node: &Node) -> Result<u32> {
+    let log = node.log();
+    let (_, rest) = log.rsplit_once("started a watchdog pid=").context("it has started no watchdog")?;
+    Ok(rest.lines().next().unwrap_or_default().parse()?)
+}
+
+/// A zombie has no command line.
+fn is_running(pid: u32) -> bool {
+    std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+}
+
+fn has_used_a_death_notice(node: &Node) -> Result<bool> {
+    Ok(node.status()?.replicas.iter().any(|replica| replica.death_notices_used > 0))
+}
+
+#[test]
+fn nobody_waits_for_the_lease_of_a_leader_that_was_killed() -> Result<()> {
+    let timing = Timing { lease: LEASE, ..small().timing };
+    let cluster = start(Options { timing, secure: true, ..small() })?;
+    let (mut router, records, leader) = (Router::new(&cluster), Records::small(0..50), cluster.home_node(0));
+    router.save(&records)?;
+
+    let (watchdog, killed_at) = (watchdog_of(leader)?, Instant::now());
+    leader.kill_sparing_watchdog();
+    let successor = cluster.wait_for_leader(0)?;
+    assert!(killed_at.elapsed() < LEASE * 9 / 10, "it took {:?}", killed_at.elapsed());
+    assert!(has_used_a_death_notice(successor)?);
+    router.check(&records)?;
+    wait_until("the watchdog to end", || Ok(!is_running(watchdog)))
+}
+
+/// This is the death that the lab's `kill` stands for, and so the one that most tests meet.
+#[test]
+fn a_leader_that_dies_with_its_watchdog_is_waited_for() -> Result<()> {
+    let timing = Timing { lease: LEASE / 2, ..small().timing };
+    let cluster = start(Options { timing, ..small() })?;
+    let killed_at = Instant::now();
+    cluster.home_node(0).kill();
+    let successor = cluster.wait_for_leader(0)?;
+    assert!(killed_at.elapsed() > timing.lease / 2, "it took only {:?}", killed_at.elapsed());
+    assert!(!has_used_a_death_notice(successor)?);
+    Ok(())
+}
+
+#[test]
+fn a_node_that_stops_in_good_order_takes_its_watchdog_with_it() -> Result<()> {
+    let cluster = start(small())?;
+    let watchdog = watchdog_of(cluster.node("a0"))?;
+    assert!(is_running(watchdog));
+    cluster.node("a0").stop()?;
+    assert!(!is_running(watchdog));
+    Ok(())
+}
+
+#[test]
+fn a_holder_shares_the_nodes_memory_and_ends_with_the_node() -> Result<()> {
+    let cluster = start(small())?;
+    let proc = |path: String| std::fs::read_to_string(format!("/proc/{path}"));
+    let peak = |pid| {
+        Ok::<_, Error>(proc(format!("{pid}/status"))?.lines().find(|it| it.starts_with("VmPeak")).map(String::from))
+    };
+    for (node, is_killed) in [(cluster.node("a0"), false), (cluster.node("b0"), true)] {
+        let pid = node.pid().context("it is not running")?;
+        let children = proc(format!("{pid}/task/{pid}/children"))?;
+        let is_holder = |child: &&str| proc(format!("{child}/comm")).is_ok_and(|name| name == "edkv-holder\n");
+        let holder = children.split_whitespace().find(is_holder).context("it has no holder")?.parse()?;
+        // The node has started its threads since, so a mere copy would be far smaller.
+        wait_until("both to have the same memory", || Ok(peak(holder)? == peak(pid)?))?;
+        if is_killed {
+            node.kill_sparing_watchdog()
+        } else {
+            node.stop()?
+        }
+        wait_until("the holder to end", || Ok(!is_running(holder)))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_end_of_its_pipe_is_not_taken_for_a_death() -> Result<()> {
+    let peer = TcpListener::bind("127.0.0.1:0")?;
+    let peer_notice = json!({"to": "b0", "address": peer.local_addr()?, "frames": []});
+    let lease = Duration::from_millis(500);
+    let notice = json!({"cluster": "lab", "from": "a0", "details": "", "lease": lease, "peers": [peer_notice]});
+
+    let mut command = Command::new(EDKV);
+    let mut watchdog = Process(command.args(["watchdog", "a0"]).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?);
+    writeln!(watchdog.0.stdin.take().context("it was asked for")?, "{notice}")?;
+    // With no death notice that it could read, it would have ended well.
+    assert!(!watchdog.wait_for_exit()?.success());
+
+    peer.set_nonblocking(true)?;
+    assert_eq!(peer.accept().map(drop).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+    Ok(())
+}
