@@ -19,7 +19,7 @@ pub(crate) type Outcome = Result<Response<Decoded>, Error>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CallKind {
     /// Answered from the leader's memory, at once.
-    Prompt,
+    Immediate,
     /// Answered after a majority has been heard.
     Waiting,
 }
@@ -140,14 +140,14 @@ impl Call {
     }
 
     /// About how much memory it holds.
-    pub(crate) fn weight(&self) -> usize {
+    pub(crate) fn memory_bytes(&self) -> usize {
         self.request.bytes.capacity() + size_of::<Self>() + size_of::<Outcome>()
     }
 
     /// The scope hears first, and hears even if the caller has gone: dropping a future hides nothing from a sync.
     pub(crate) fn finish(self, outcome: Outcome) {
         if let Some(ticket) = self.ticket {
-            ticket.redeem(&self.request, self.shard, &outcome);
+            ticket.record_outcome(&self.request, self.shard, &outcome);
         }
         let _ = self.caller.send(outcome);
     }

@@ -136,7 +136,7 @@ impl Client {
     /// connection with other calls, so it must not wait or change the connection's state.
     pub fn command(&self, name: &str, key: impl AsRef<[u8]>, rest: &[&[u8]]) -> Pending<Response<Reply>> {
         let args = [&[name.as_bytes(), key.as_ref()], rest].concat();
-        self.start(Request::new(&args, Shape::Any, CallKind::Prompt), None, Response::reply)
+        self.start(Request::new(&args, Shape::Any, CallKind::Immediate), None, Response::reply)
     }
 
     /// How many shards the cluster has.
@@ -207,7 +207,7 @@ pub(crate) fn del(key: &[u8], durable: bool) -> Request {
 }
 
 pub(crate) fn mark(key: &[u8]) -> Request {
-    Request::new(&[b"ED.MARK", key], Shape::Receipt, CallKind::Prompt)
+    Request::new(&[b"ED.MARK", key], Shape::Receipt, CallKind::Immediate)
 }
 
 /// `args` ends in `DURABLE`, which is left off unless it is wanted.
@@ -215,6 +215,6 @@ fn maybe_durable(args: &[&[u8]], durable: bool, shape: Shape) -> Request {
     if durable {
         Request::new(args, shape, CallKind::Waiting)
     } else {
-        Request::new(&args[..args.len() - 1], shape, CallKind::Prompt)
+        Request::new(&args[..args.len() - 1], shape, CallKind::Immediate)
     }
 }

@@ -41,9 +41,9 @@ impl Driver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         retries.set_missed_tick_behavior(MissedTickBehavior::Skip);
         while !self.0.lock().is_finished() {
-            let (dials, needs_seeds, busy, hopeful) = {
+            let (dials, needs_seeds, busy, fast_retry) = {
                 let mut router = self.0.lock();
-                (router.take_dials(), router.take_need_for_seeds(), router.is_busy(), router.is_hopeful())
+                (router.take_dials(), router.take_need_for_seeds(), router.is_busy(), router.wants_fast_retry())
             };
             for dial in dials {
                 links.spawn(run_link(self.0.clone(), dial));
@@ -56,7 +56,7 @@ impl Driver {
             tokio::select! {
                 () = wakeup.notified() => {}
                 _ = ticks.tick(), if busy => self.0.lock().tick(Instant::now()),
-                _ = retries.tick(), if hopeful => self.0.lock().retry(Instant::now()),
+                _ = retries.tick(), if fast_retry => self.0.lock().retry(Instant::now()),
                 Some(asked) = maps.join_next() => if let Ok(Ok(map)) = asked {
                     self.0.lock().learn_from_seed(&map, Instant::now());
                 },
@@ -79,7 +79,7 @@ async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
     // Once a write is reported as unknown, the kernel should not go on trying to deliver it.
     connection.stream.socket().set_zero_linger()?;
     // No call is sent before this reply, so a node that accepts but is paused leaves no write in doubt.
-    within(dial.patience, connection.forbid_holding()).await?;
+    within(dial.time_limit, connection.forbid_holding()).await?;
     router.lock().greeted(dial.link, Instant::now());
 
     let (mut reader, mut writer) = tokio::io::split(connection.stream);
@@ -118,7 +118,7 @@ async fn write_rest(writer: &mut (impl AsyncWriteExt + Unpin), bytes: &[u8], wri
     writer.flush().await
 }
 
-pub(crate) async fn within<T>(patience: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    let late = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {patience:?}"));
-    timeout(patience, work).await.map_err(late)?
+pub(crate) async fn within<T>(time_limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let late = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {time_limit:?}"));
+    timeout(time_limit, work).await.map_err(late)?
 }

@@ -15,8 +15,8 @@
 //!
 //! # The way of a call
 //!
-//! `client` encodes a `call` and gives it to the `router`, which puts it in its shard's line. The `driver` runs a task
-//! for each connection, which takes whatever is in line, writes it in one go, and hands the replies back to the router.
+//! `client` encodes a `call` and gives it to the `router`, which puts it in its shard's queue. The `driver` runs a task
+//! for each connection, which takes whatever is in queue, writes it in one go, and hands the replies back to the router.
 //! The router does no I/O, and makes every decision: where to send, when to send again, and when to give up.
 
 mod answer;

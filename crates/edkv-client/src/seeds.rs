@@ -18,8 +18,8 @@ pub(crate) async fn first_map(seeds: &[String], options: &Options) -> Result<Map
 }
 
 /// The map of whichever of the seed's addresses answers first.
-pub(crate) async fn ask(seed: String, credentials: Credentials, patience: Duration) -> io::Result<Map> {
-    let map = within(patience, async {
+pub(crate) async fn ask(seed: String, credentials: Credentials, time_limit: Duration) -> io::Result<Map> {
+    let map = within(time_limit, async {
         let routes = lookup_host(&seed).await?;
         first_success(routes.map(|route| fetch_map(seed.clone(), route.to_string(), credentials.clone()))).await
     });

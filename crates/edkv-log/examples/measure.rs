@@ -10,7 +10,9 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use edkv_log::{Batch, Checkpoints, Chores, Group, Log, Options, Owner, RealDisk, Recovered, Result, Witness, open};
+use edkv_log::{
+    Batch, Checkpoints, FreshnessMarker, Group, Log, Maintenance, Options, Owner, RealDisk, Recovered, Result, open,
+};
 
 const GROUPS: Group = 64;
 const RECORD_BYTES: usize = 160;
@@ -19,7 +21,7 @@ const TICK: Duration = Duration::from_micros(500);
 const REPLAY_THREADS: usize = 4;
 
 enum Job {
-    Chores(Chores),
+    Maintenance(Maintenance),
     Checkpoint(Group, u64),
 }
 
@@ -31,8 +33,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (directory, tmpfs) = (tempfile::tempdir_in(directory)?, tempfile::tempdir_in("/dev/shm")?);
     let start = |entropy| {
         let (owner, disk) = (Owner { cluster: "measure".into(), node: 0 }, RealDisk::create(&directory)?);
-        let witness = Witness::find(&tmpfs, &owner, &disk);
-        open(Arc::new(disk), witness, &owner, Options::default(), entropy)
+        let marker = FreshnessMarker::find(&tmpfs, &owner, &disk);
+        open(Arc::new(disk), marker, &owner, Options::default(), entropy)
     };
 
     let (mut log, _) = start(1)?;
@@ -79,7 +81,7 @@ fn load(
             batch.finish_checkpoint(group, id, size);
             busy.remove(&group);
         }
-        for group in log.in_the_way().into_iter().filter(|&group| busy.insert(group)) {
+        for group in log.checkpoints_due().into_iter().filter(|&group| busy.insert(group)) {
             batch.begin_checkpoint(group, tick.into());
             jobs.send(Job::Checkpoint(group, tick.into()))?;
         }
@@ -89,7 +91,7 @@ fn load(
         tick = arrived.end;
         waits.extend(arrived.map(|tick| began.elapsed() - TICK * tick));
         batch.clear();
-        log.chores().map(|chores| jobs.send(Job::Chores(chores))).transpose()?;
+        log.maintenance().map(|maintenance| jobs.send(Job::Maintenance(maintenance))).transpose()?;
     }
     report("flush", flushes);
     report("wait", waits);
@@ -106,7 +108,7 @@ fn run_jobs(
     done: &mpsc::Sender<(Group, u64, u64)>,
 ) -> Result<()> {
     queue.into_iter().try_for_each(|job| match job {
-        Job::Chores(chores) => chores.run(),
+        Job::Maintenance(maintenance) => maintenance.run(),
         Job::Checkpoint(group, id) => {
             let mut writer = checkpoints.create(group, id)?;
             (0..chunks).try_for_each(|_| writer.write(&[1; CHUNK_BYTES]))?;

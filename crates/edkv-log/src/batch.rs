@@ -3,7 +3,7 @@
 //! An entry is a kind (1 byte), a group (4), a length (4) and that many bytes. A batch holds entries exactly as they
 //! will lie on disk, so the thread that fills it does the encoding.
 
-use crate::envelope::{take_u32, take_u64};
+use crate::file_header::{take_u32, take_u64};
 use crate::{Group, Position};
 
 const RECORD: u8 = 1;

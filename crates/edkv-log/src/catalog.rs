@@ -16,21 +16,21 @@ use crate::{Batch, Group, Position};
 pub(crate) struct Catalog {
     /// The run that is writing the log, and so the one that new checkpoints belong to.
     pub(crate) run: u64,
-    pub(crate) groups: BTreeMap<Group, Holdings>,
+    pub(crate) groups: BTreeMap<Group, GroupCatalog>,
 }
 
 /// What one group has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Holdings {
+pub(crate) struct GroupCatalog {
     pub(crate) checkpoint: Option<Checkpoint>,
     /// The first record that the checkpoint does not cover. The log must be kept from here on.
     pub(crate) first_record: Option<Position>,
     /// Checkpoints that are begun and not finished, oldest first.
-    begun: Vec<Beginning>,
+    begun: Vec<PendingCheckpoint>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Beginning {
+struct PendingCheckpoint {
     id: u64,
     position: Position,
     next_record: Option<Position>,
@@ -49,15 +49,15 @@ impl Catalog {
     pub(crate) fn apply(&mut self, position: Position, entry: Entry<'_>) -> Option<Name> {
         match entry {
             Entry::Record { group, .. } => {
-                let holdings = self.groups.entry(group).or_default();
-                holdings.first_record.get_or_insert(position);
-                for beginning in &mut holdings.begun {
-                    beginning.next_record.get_or_insert(position);
+                let stored = self.groups.entry(group).or_default();
+                stored.first_record.get_or_insert(position);
+                for pending in &mut stored.begun {
+                    pending.next_record.get_or_insert(position);
                 }
                 None
             }
             Entry::BeginCheckpoint { group, id } => {
-                self.groups.entry(group).or_default().begun.push(Beginning { id, position, next_record: None });
+                self.groups.entry(group).or_default().begun.push(PendingCheckpoint { id, position, next_record: None });
                 None
             }
             Entry::FinishCheckpoint { group, id, size } => {
@@ -66,7 +66,7 @@ impl Catalog {
                 Some(garbage?.name(group))
             }
             Entry::AbandonCheckpoint { group, id } => {
-                self.groups.get_mut(&group)?.begun.retain(|beginning| beginning.id != id);
+                self.groups.get_mut(&group)?.begun.retain(|pending| pending.id != id);
                 None
             }
             Entry::Forget { group } => Some(self.groups.remove(&group)?.checkpoint?.name(group)),
@@ -77,21 +77,21 @@ impl Catalog {
     /// Hands the catalog to a new run. Checkpoints that were under way will never finish.
     pub(crate) fn restart(&mut self, run: u64) {
         self.run = run;
-        self.groups.values_mut().for_each(|holdings| holdings.begun.clear());
-        self.groups.retain(|_, holdings| !holdings.is_empty());
+        self.groups.values_mut().for_each(|stored| stored.begun.clear());
+        self.groups.retain(|_, stored| !stored.is_empty());
     }
 
     /// The first record that any group still needs.
     pub(crate) fn first_record(&self) -> Option<Position> {
-        self.groups.values().filter_map(|holdings| holdings.first_record).min()
+        self.groups.values().filter_map(|stored| stored.first_record).min()
     }
 
     pub(crate) fn checkpoints(&self) -> impl Iterator<Item = (Group, Checkpoint)> {
-        self.groups.iter().filter_map(|(&group, holdings)| Some((group, holdings.checkpoint?)))
+        self.groups.iter().filter_map(|(&group, stored)| Some((group, stored.checkpoint?)))
     }
 }
 
-impl Holdings {
+impl GroupCatalog {
     pub(crate) fn is_empty(&self) -> bool {
         self.checkpoint.is_none() && self.first_record.is_none()
     }
@@ -99,17 +99,17 @@ impl Holdings {
     /// From where this group will hold the log back once the checkpoints under way are finished. They count from
     /// their beginnings, so that a group that gives one up is asked again in time.
     pub(crate) fn pin(&self) -> Option<Position> {
-        self.first_record.map(|first| self.begun.last().map_or(first, |beginning| beginning.position))
+        self.first_record.map(|first| self.begun.last().map_or(first, |pending| pending.position))
     }
 
     /// The id of the latest checkpoint that is under way.
     pub(crate) fn unfinished(&self) -> Option<u64> {
-        self.begun.last().map(|beginning| beginning.id)
+        self.begun.last().map(|pending| pending.id)
     }
 
     /// Returns whichever checkpoint is now of no use.
     fn finish(&mut self, finished: Checkpoint) -> Option<Checkpoint> {
-        let Some(index) = self.begun.iter().position(|beginning| beginning.id == finished.id) else {
+        let Some(index) = self.begun.iter().position(|pending| pending.id == finished.id) else {
             return Some(finished).filter(|_| self.checkpoint != Some(finished));
         };
         self.first_record = self.begun[index].next_record;

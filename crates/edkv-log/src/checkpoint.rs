@@ -1,4 +1,4 @@
-//! Checkpoint files: an envelope that holds the file's own name, and then chunks.
+//! Checkpoint files: a file header that holds the file's own name, and then chunks.
 //!
 //! A chunk is a length (4 bytes), a checksum (4) and that many bytes. Each checksum continues the one before, so a
 //! chunk verifies only in its own place in its own file. The log records the file's size, which shows a truncation.
@@ -9,9 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, File};
-use crate::envelope::{self, Magic};
+use crate::file_header::{self, Magic};
 use crate::name::Name;
-use crate::used::UsedFiles;
+use crate::recycled::RecycledFiles;
 use crate::{Error, Group, Result};
 
 const MAGIC: &Magic = b"edkv-chk";
@@ -38,7 +38,7 @@ impl Checkpoint {
 pub struct Checkpoints {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) run: u64,
-    pub(crate) used: UsedFiles,
+    pub(crate) recycled: RecycledFiles,
 }
 
 impl Checkpoints {
@@ -47,7 +47,7 @@ impl Checkpoints {
     pub fn create(&self, group: Group, id: u64) -> Result<CheckpointWriter> {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
         let (buffer, checksum) = header(&name);
-        let file = self.used.create(&*self.disk, &name)?;
+        let file = self.recycled.create(&*self.disk, &name)?;
         Ok(CheckpointWriter { file, disk: self.disk.clone(), unfinished: Some(name), buffer, size: 0, checksum })
     }
 }
@@ -182,7 +182,7 @@ pub(crate) fn find_damage(disk: &dyn Disk, group: Group, checkpoint: Checkpoint)
 
 /// How a file starts, and the checksum that its first chunk continues.
 fn header(name: &str) -> (Vec<u8>, u32) {
-    (envelope::wrap(MAGIC, &name), crc32fast::hash(name.as_bytes()))
+    (file_header::wrap(MAGIC, &name), crc32fast::hash(name.as_bytes()))
 }
 
 fn checksum(previous: u32, chunk: &[u8]) -> u32 {

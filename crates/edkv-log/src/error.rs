@@ -3,7 +3,7 @@
 use std::io;
 
 use crate::Owner;
-use crate::envelope::FORMAT;
+use crate::file_header::FORMAT;
 
 /// The result of this crate's calls.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

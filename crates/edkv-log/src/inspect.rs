@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::disk::Disk;
 use crate::name::Name;
-use crate::survey::Survey;
+use crate::scan::Scan;
 use crate::{Group, Owner, Recovered, Result};
 
 /// What a data directory holds, as a start would find it.
@@ -57,40 +57,40 @@ pub struct GroupReport {
 /// Reads and verifies a whole directory. Under a running node, files come and go as they are read, which can look like
 /// damage or cause an error.
 pub fn inspect(disk: &dyn Disk) -> Result<Report> {
-    Survey::take(disk, None).map(|survey| report(&survey))
+    Scan::take(disk, None).map(|scan| report(&scan))
 }
 
-/// Like [`inspect`], but also returns all that a start would replay. The witness is not consulted.
+/// Like [`inspect`], but also returns all that a start would replay. The freshness marker is not consulted.
 pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
-    let survey = Survey::take(&*disk, None)?;
-    let report = report(&survey);
+    let scan = Scan::take(&*disk, None)?;
+    let report = report(&scan);
     // Without an owner file nobody knows the incarnation, so take one that no replica will have stored.
     let (incarnation, loss, finding) = (report.incarnation.unwrap_or(u64::MAX), report.loss, report.damage.join("; "));
     let is_warning = !report.damage.is_empty();
-    Ok((report, Recovered { incarnation, loss, finding, is_warning, disk, survey }))
+    Ok((report, Recovered { incarnation, loss, finding, is_warning, disk, scan }))
 }
 
-fn report(survey: &Survey) -> Report {
-    let segments = survey.segments.iter().map(|segment| SegmentReport {
+fn report(scan: &Scan) -> Report {
+    let segments = scan.segments.iter().map(|segment| SegmentReport {
         name: Name::Segment(segment.number).to_string(),
         bytes: segment.size,
         frames: segment.frame_count,
         used_bytes: segment.spans.last().map_or(0, |frame| frame.extent.end as u64),
     });
-    let groups = survey.groups().map(|group| GroupReport {
+    let groups = scan.groups().map(|group| GroupReport {
         group,
-        checkpoint_bytes: survey.catalog.groups[&group].checkpoint.map(|checkpoint| checkpoint.size),
-        records: survey.records.get(&group).map_or(0, |index| index.count),
-        record_bytes: survey.records.get(&group).map_or(0, |index| index.bytes),
+        checkpoint_bytes: scan.catalog.groups[&group].checkpoint.map(|checkpoint| checkpoint.size),
+        records: scan.records.get(&group).map_or(0, |index| index.count),
+        record_bytes: scan.records.get(&group).map_or(0, |index| index.bytes),
     });
-    let file = survey.owner_file.as_ref();
+    let file = scan.owner_file.as_ref();
     Report {
         owner: file.map(|file| file.owner.clone()),
         incarnation: file.map(|file| file.incarnation),
         loss: file.and_then(|file| file.loss),
         segments: segments.collect(),
         groups: groups.collect(),
-        damage: survey.damage.clone(),
-        aside: survey.names.iter().filter(|name| matches!(name, Name::Aside { .. })).map(Name::to_string).collect(),
+        damage: scan.damage.clone(),
+        aside: scan.names.iter().filter(|name| matches!(name, Name::Aside { .. })).map(Name::to_string).collect(),
     }
 }

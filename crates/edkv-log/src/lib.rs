@@ -1,4 +1,4 @@
-//! A node's data directory: one write-ahead log shared by many groups, their checkpoints, and the witness.
+//! A node's data directory: one write-ahead log shared by many groups, their checkpoints, and the freshness marker.
 //!
 //! A group's state is its latest *checkpoint*, if it has one, followed by its *records* since. Both are opaque bytes:
 //! this crate knows no Raft and no keys. It starts no thread and reads no clock, and reaches files only through
@@ -6,11 +6,11 @@
 //!
 //! ```
 //! # use std::sync::Arc;
-//! use edkv_log::{Batch, MemDisk, Options, Owner, Witness, open};
+//! use edkv_log::{Batch, MemDisk, Options, Owner, FreshnessMarker, open};
 //!
 //! let (disk, tmpfs) = (MemDisk::new(), MemDisk::new());
 //! let owner = Owner { cluster: "kestrel".into(), node: 1 };
-//! let start = |entropy| open(Arc::new(disk.clone()), Witness::on(&tmpfs), &owner, Options::default(), entropy);
+//! let start = |entropy| open(Arc::new(disk.clone()), FreshnessMarker::on(&tmpfs), &owner, Options::default(), entropy);
 //! let (mut log, first) = start(1)?;
 //!
 //! // Any thread fills a batch. The log's thread flushes many at once.
@@ -20,14 +20,14 @@
 //! batch.record(7, |bytes| bytes.extend(b"late"));
 //! log.write([&batch])?;
 //!
-//! // Another thread writes the group's state as of that point, and afterwards does the log's chores.
+//! // Another thread writes the group's state as of that point, and afterwards does the log's maintenance.
 //! let mut checkpoint = log.checkpoints().create(7, 1)?;
 //! checkpoint.write(b"all that came before")?;
 //! batch.clear();
 //! batch.finish_checkpoint(7, 1, checkpoint.finish()?);
 //! log.write([&batch])?;
-//! if let Some(chores) = log.chores() {
-//!     chores.run()?;
+//! if let Some(maintenance) = log.maintenance() {
+//!     maintenance.run()?;
 //! }
 //!
 //! disk.crash();
@@ -38,7 +38,7 @@
 //! # Ok::<(), edkv_log::Error>(())
 //! ```
 //!
-//! To follow a record to the disk, read `batch`, `log` and `segment`. To follow it back, read `open` and `survey`.
+//! To follow a record to the disk, read `batch`, `log` and `segment`. To follow it back, read `open` and `scan`.
 //! For a disk that fills up, read `space` and `reserve`.
 //! `docs/internals/storage.md` gives the formats and the reasoning.
 
@@ -46,43 +46,43 @@ mod ancestors;
 mod batch;
 mod catalog;
 mod checkpoint;
-mod chores;
 mod disk;
-mod draft;
-mod envelope;
 mod error;
+mod file_header;
 mod index;
 mod inspect;
 mod log;
+mod maintenance;
+mod marker;
 mod name;
 mod open;
 mod owner;
 mod pace;
 mod recovered;
+mod recycled;
 mod reserve;
+mod scan;
 mod segment;
 mod space;
-mod survey;
-mod used;
-mod witness;
+mod temp_file;
 
 pub use batch::Batch;
 pub use checkpoint::{CheckpointWriter, Checkpoints};
-pub use chores::Chores;
 pub use disk::{Capacity, Disk, File, Lock, MemDisk, RealDisk};
 pub use error::{Error, Result};
 pub use inspect::{GroupReport, Report, SegmentReport, inspect, read};
 pub use log::{Log, Options};
+pub use maintenance::Maintenance;
+pub use marker::FreshnessMarker;
 pub use open::{erase, is_blank, open};
 pub use owner::Owner;
 pub use recovered::Recovered;
 pub use reserve::Reserve;
 pub use space::{Space, StateSize};
-pub use witness::Witness;
 
 /// Names one of the groups that share a log. Ids need not be dense.
 pub type Group = u32;
 
 /// A place in the log: how many bytes of entries came before it. Every flush moves the log's end forward, so the end
-/// is also the counter that the witness keeps.
+/// is also the counter that the freshness marker keeps.
 type Position = u64;

@@ -9,16 +9,18 @@ use parking_lot::Mutex;
 use crate::batch::Entries;
 use crate::catalog::Catalog;
 use crate::checkpoint::Checkpoint;
-use crate::chores::Spare;
 use crate::disk::{Disk, Lock};
+use crate::maintenance::Preallocated;
+use crate::marker::MarkerRecord;
 use crate::name::Name;
-use crate::segment::{FrameBuffer, Link, Writer};
+use crate::recycled::RecycledFiles;
+use crate::segment::{FrameBoundary, FrameBuffer, Writer};
 use crate::space::{GroupUse, Limits, Review};
-use crate::used::UsedFiles;
-use crate::witness::Testimony;
-use crate::{Batch, Checkpoints, Chores, Error, Group, Position, Reserve, Result, Space, StateSize, Witness, pace};
+use crate::{
+    Batch, Checkpoints, Error, FreshnessMarker, Group, Maintenance, Position, Reserve, Result, Space, StateSize, pace,
+};
 
-/// If chores are late, a segment grows to this many times its size before the log stops to make the next one itself.
+/// If maintenance are late, a segment grows to this many times its size before the log stops to make the next one itself.
 const MAX_OVERSIZE: u64 = 4;
 
 /// Every start adds a segment, however little it then writes. This many are allowed beyond what the budget explains.
@@ -45,7 +47,7 @@ impl Default for Options {
 /// The writing end of a data directory, made by [`open`](crate::open()). It holds the directory's lock.
 pub struct Log {
     disk: Reserve,
-    witness: Witness,
+    marker: FreshnessMarker,
     options: Options,
     /// From the last review of the space.
     limits: Limits,
@@ -56,15 +58,15 @@ pub struct Log {
     head_start: Position,
     /// The earlier segments that are kept, oldest first.
     closed: VecDeque<Closed>,
-    spare: Arc<Mutex<Spare>>,
-    /// The spare, if it was taken for a frame that the disk had no room for.
+    preallocated: Arc<Mutex<Preallocated>>,
+    /// The preallocated, if it was taken for a frame that the disk had no room for.
     next: Option<Writer>,
-    /// Chores hold a clone of one of these until they have run: the first if they delete files, or else the second.
-    deleting_chores: Arc<()>,
-    other_chores: Arc<()>,
-    used_segments: UsedFiles,
-    used_checkpoints: UsedFiles,
-    /// Checkpoints for the next chores to delete.
+    /// Maintenance hold a clone of one of these until they have run: the first if they delete files, or else the second.
+    deleting_maintenance: Arc<()>,
+    other_maintenance: Arc<()>,
+    recycled_segments: RecycledFiles,
+    recycled_checkpoints: RecycledFiles,
+    /// Checkpoints for the next maintenance to delete.
     garbage: Vec<Name>,
     poisoned: bool,
     _lock: Lock,
@@ -79,7 +81,7 @@ pub(crate) struct Closed {
 /// The end of the log: the segment being written, and what the log adds up to so far.
 pub(crate) struct Head {
     pub(crate) segment: Writer,
-    pub(crate) end: Link,
+    pub(crate) end: FrameBoundary,
     pub(crate) catalog: Catalog,
     pub(crate) frame: FrameBuffer,
 }
@@ -93,8 +95,8 @@ impl Head {
         Ok(entries.filter_map(|(position, entry)| self.catalog.apply(position, entry)).collect())
     }
 
-    pub(crate) fn testimony(&self) -> Testimony {
-        Testimony { run: self.catalog.run, end: self.end.position }
+    pub(crate) fn marker_record(&self) -> MarkerRecord {
+        MarkerRecord { run: self.catalog.run, end: self.end.position }
     }
 }
 
@@ -102,34 +104,34 @@ impl Log {
     pub(crate) fn new(
         disk: Reserve,
         lock: Lock,
-        witness: Witness,
+        marker: FreshnessMarker,
         options: Options,
         head: Head,
         closed: VecDeque<Closed>,
-        spare: Spare,
+        preallocated: Preallocated,
     ) -> Log {
         Log {
             disk,
-            witness,
+            marker,
             options,
             limits: Limits::usual(options),
             head_start: head.end.position,
             head,
             head_is_new: false,
             closed,
-            used_segments: spare.used.clone(),
-            spare: Arc::new(Mutex::new(spare)),
+            recycled_segments: preallocated.recycled.clone(),
+            preallocated: Arc::new(Mutex::new(preallocated)),
             next: None,
-            deleting_chores: Arc::default(),
-            other_chores: Arc::default(),
-            used_checkpoints: UsedFiles::default(),
+            deleting_maintenance: Arc::default(),
+            other_maintenance: Arc::default(),
+            recycled_checkpoints: RecycledFiles::default(),
             garbage: Vec::new(),
             poisoned: false,
             _lock: lock,
         }
     }
 
-    /// Appends the batches, flushes once, and raises the witness. After a crash, either all of them are there or none.
+    /// Appends the batches, flushes once, and updates the freshness marker. After a crash, either all of them are there or none.
     /// If they are all empty, it writes nothing, unless a frame is all that it takes to free a segment.
     ///
     /// After an error that [is a full disk](Error::is_disk_full), write the same batches again. After any other, all
@@ -169,7 +171,7 @@ impl Log {
     }
 
     /// Takes the work that has come up, if any. Call it after every write and every review: it is cheap.
-    pub fn chores(&mut self) -> Option<Chores> {
+    pub fn maintenance(&mut self) -> Option<Maintenance> {
         if self.poisoned {
             return None;
         }
@@ -180,28 +182,29 @@ impl Log {
             let count = self.closed.partition_point(|segment| segment.end <= needed);
             garbage.extend(self.closed.drain(..count).map(|segment| Name::Segment(segment.number)));
         }
-        // Anything but garbage is found again later, so it is not handed out while other chores are waiting.
-        if garbage.is_empty() && [&self.deleting_chores, &self.other_chores].iter().any(|it| Arc::strong_count(it) > 1)
+        // Anything but garbage is found again later, so it is not handed out while other maintenance are waiting.
+        if garbage.is_empty()
+            && [&self.deleting_maintenance, &self.other_maintenance].iter().any(|it| Arc::strong_count(it) > 1)
         {
             return None;
         }
         let Limits { segment_bytes, is_trimming, max_recycled_checkpoint, .. } = self.limits;
         // A segment never shrinks, so one that grew well past its size would waste disk, and time at a start, for ever.
         let largest = if is_trimming { [0, 0] } else { [segment_bytes + segment_bytes / 2, max_recycled_checkpoint] };
-        let used = [(self.used_segments.clone(), largest[0]), (self.used_checkpoints.clone(), largest[1])];
-        let order_spare = self.next.is_none()
+        let recycled = [(self.recycled_segments.clone(), largest[0]), (self.recycled_checkpoints.clone(), largest[1])];
+        let preallocate = self.next.is_none()
             && self.head.segment.size >= segment_bytes / 2
-            && self.spare.try_lock().is_some_and(|spare| spare.ready.is_none());
+            && self.preallocated.try_lock().is_some_and(|preallocated| preallocated.ready.is_none());
         let new_reserve = self.limits.new_reserve.take();
-        let is_deleting = !garbage.is_empty() || used.iter().any(|(files, largest)| files.has_any_over(*largest));
-        (order_spare || new_reserve.is_some() || is_deleting).then(|| Chores {
+        let is_deleting = !garbage.is_empty() || recycled.iter().any(|(files, largest)| files.has_any_over(*largest));
+        (preallocate || new_reserve.is_some() || is_deleting).then(|| Maintenance {
             disk: self.disk.clone(),
-            spare: self.spare.clone(),
-            used,
-            order_spare,
+            preallocated: self.preallocated.clone(),
+            recycled,
+            preallocate,
             new_reserve,
             garbage,
-            _waiting: if is_deleting { &self.deleting_chores } else { &self.other_chores }.clone(),
+            _waiting: if is_deleting { &self.deleting_maintenance } else { &self.other_maintenance }.clone(),
         })
     }
 
@@ -217,14 +220,14 @@ impl Log {
     ) -> Result<Option<Space>> {
         let run = self.head.catalog.run;
         let written = |group, id| self.disk.open(&Checkpoint { run, id, size: 0 }.name(group).to_string())?.size();
-        let groups = self.head.catalog.groups.iter().map(|(&group, holdings)| {
-            let (size, checkpoint) = (size_of(group), holdings.checkpoint.map_or(0, |checkpoint| checkpoint.size));
+        let groups = self.head.catalog.groups.iter().map(|(&group, stored)| {
+            let (size, checkpoint) = (size_of(group), stored.checkpoint.map_or(0, |checkpoint| checkpoint.size));
             GroupUse {
                 group,
                 size: size.unwrap_or(StateSize { data: checkpoint, ..StateSize::default() }),
                 checkpoint,
-                first_record: holdings.first_record,
-                written: holdings.unfinished().map(|id| written(group, id).unwrap_or(0)),
+                first_record: stored.first_record,
+                written: stored.unfinished().map(|id| written(group, id).unwrap_or(0)),
                 may_begin: size.is_some_and(|size| !size.is_receiving),
             }
         });
@@ -238,7 +241,9 @@ impl Log {
         (space, self.limits) = review.decide(paced, can_delete);
         if self.limits.is_trimming && !self.poisoned {
             self.head.segment.trim()?;
-            self.spare.try_lock().map_or(Ok(()), |spare| spare.ready.iter().try_for_each(Writer::trim))?;
+            self.preallocated
+                .try_lock()
+                .map_or(Ok(()), |preallocated| preallocated.ready.iter().try_for_each(Writer::trim))?;
         }
         Ok(Some(space))
     }
@@ -258,7 +263,7 @@ impl Log {
     ///
     /// If they do, the log stays near the larger of [`Options::min_log_bytes`] and twice the checkpoints, and
     /// the work comes evenly. A group with no record since its checkpoint is never named.
-    pub fn in_the_way(&self) -> Vec<Group> {
+    pub fn checkpoints_due(&self) -> Vec<Group> {
         self.due_within(self.usual_budget(self.checkpoint_bytes()))
     }
 
@@ -273,7 +278,7 @@ impl Log {
             Some(one_too_many) => budget.min(end - one_too_many.end),
             None => budget,
         };
-        pace::due(self.head.catalog.groups.iter().map(|(&group, holdings)| (holdings.pin(), group)), end, budget)
+        pace::due(self.head.catalog.groups.iter().map(|(&group, stored)| (stored.pin(), group)), end, budget)
     }
 
     /// A handle with which another thread can write checkpoints.
@@ -281,7 +286,7 @@ impl Log {
         Checkpoints {
             disk: Arc::new(self.disk.clone()),
             run: self.head.catalog.run,
-            used: self.used_checkpoints.clone(),
+            recycled: self.recycled_checkpoints.clone(),
         }
     }
 
@@ -295,14 +300,14 @@ impl Log {
         self.head.catalog.checkpoints().map(|(_, checkpoint)| checkpoint.size).sum()
     }
 
-    /// Whether chores and a frame or two would free some files.
+    /// Whether maintenance and a frame or two would free some files.
     fn can_delete(&self) -> bool {
         let needed = self.head.catalog.first_record().unwrap_or(Position::MAX);
         !self.garbage.is_empty()
-            || Arc::strong_count(&self.deleting_chores) > 1
+            || Arc::strong_count(&self.deleting_maintenance) > 1
             || self.closed.front().is_some_and(|oldest| oldest.end <= needed)
             || (self.is_head_full() && needed == Position::MAX)
-            || [&self.used_segments, &self.used_checkpoints].iter().any(|files| files.has_any_over(0))
+            || [&self.recycled_segments, &self.recycled_checkpoints].iter().any(|files| files.has_any_over(0))
     }
 
     fn is_head_full(&self) -> bool {
@@ -311,13 +316,15 @@ impl Log {
 
     /// A segment can be deleted only after a frame has sealed it, and another has begun the next.
     fn wants_frame(&self) -> bool {
-        let has_next = || self.next.is_some() || self.spare.try_lock().is_some_and(|spare| spare.ready.is_some());
+        let has_next = || {
+            self.next.is_some() || self.preallocated.try_lock().is_some_and(|preallocated| preallocated.ready.is_some())
+        };
         self.limits.is_trimming && (self.head_is_new || (self.is_head_full() && has_next()))
     }
 
     fn flush_frame(&mut self, next: Option<Writer>) -> io::Result<()> {
         self.head.segment.file.sync()?;
-        self.witness.raise(self.head.testimony())?;
+        self.marker.update(self.head.marker_record())?;
         self.head_is_new = next.is_some();
         if let Some(next) = next {
             let full = std::mem::replace(&mut self.head.segment, next);
@@ -334,11 +341,11 @@ impl Log {
         if self.next.is_some() || size < self.limits.segment_bytes || must_wait {
             Ok(self.next.take())
         } else if self.head.segment.size / MAX_OVERSIZE < self.limits.segment_bytes {
-            Ok(self.spare.try_lock().and_then(|mut spare| spare.ready.take()))
+            Ok(self.preallocated.try_lock().and_then(|mut preallocated| preallocated.ready.take()))
         } else {
-            let mut spare = self.spare.lock();
-            spare.prepare(&self.disk)?;
-            Ok(spare.ready.take())
+            let mut preallocated = self.preallocated.lock();
+            preallocated.prepare(&self.disk)?;
+            Ok(preallocated.ready.take())
         }
     }
 }

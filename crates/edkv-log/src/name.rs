@@ -18,7 +18,7 @@ pub(crate) enum Name {
         id: u64,
     },
     /// A file that is not yet complete, or that waits to be written over.
-    Draft(String),
+    Incomplete(String),
     /// A file that was set aside. Those of one recovery make up one numbered set.
     Aside {
         set: u32,
@@ -46,7 +46,7 @@ impl Name {
                 let run = u64::from_str_radix(run, 16).ok()?;
                 Some(Name::Checkpoint { group: group.parse().ok()?, run, id: id.parse().ok()? })
             }
-            "draft" => Some(Name::Draft(rest.to_owned())),
+            "incomplete" => Some(Name::Incomplete(rest.to_owned())),
             "aside" => {
                 let (set, name) = rest.split_once('-')?;
                 Some(Name::Aside { set: set.parse().ok()?, name: name.to_owned() })
@@ -62,7 +62,7 @@ impl fmt::Display for Name {
             Name::Owner => write!(f, "owner"),
             Name::Segment(number) => write!(f, "segment-{number:010}"),
             Name::Checkpoint { group, run, id } => write!(f, "checkpoint-{group}-{run:016x}-{id}"),
-            Name::Draft(name) => write!(f, "draft-{name}"),
+            Name::Incomplete(name) => write!(f, "incomplete-{name}"),
             Name::Aside { set, name } => write!(f, "aside-{set}-{name}"),
         }
     }

@@ -1,4 +1,4 @@
-//! Starting: judging a directory against its witness, and getting it ready for more writes.
+//! Starting: judging a directory against its freshness marker, and getting it ready for more writes.
 //!
 //! The steps are ordered so that a crash between any two loses nothing and hides nothing:
 //!
@@ -7,7 +7,7 @@
 //! 3. Publish a new segment. That leaves a torn tail behind for good. After a loss, the new segment also takes a copy
 //!    of every record that can be kept, so that the log no longer needs any of the old ones.
 //! 4. Delete the files that are no longer needed or, after a loss, set them aside.
-//! 5. Note in the owner file that this is done, and only then tell the witness of the new run.
+//! 5. Note in the owner file that this is done, and only then tell the freshness marker of the new run.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -15,16 +15,16 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-use crate::chores::Spare;
 use crate::disk::Disk;
 use crate::log::{Closed, Head};
+use crate::maintenance::Preallocated;
+use crate::marker::MarkerRecord;
 use crate::name::Name;
 use crate::owner::OwnerFile;
+use crate::recycled::RecycledFiles;
+use crate::scan::Scan;
 use crate::segment::{FrameBuffer, Writer};
-use crate::survey::Survey;
-use crate::used::UsedFiles;
-use crate::witness::Testimony;
-use crate::{Batch, Error, Log, Options, Owner, Recovered, Reserve, Result, Witness};
+use crate::{Batch, Error, FreshnessMarker, Log, Options, Owner, Recovered, Reserve, Result};
 
 /// How many sets of files set aside are kept besides the very first, which is the likeliest to be an only copy.
 const MAX_RECENT_SETS: u32 = 2;
@@ -37,7 +37,7 @@ const REPAIR_FRAME_BYTES: usize = 1 << 20;
 /// Damage is not an error. Each group keeps what it can, and [`Recovered::loss`] changes.
 pub fn open(
     disk: Arc<dyn Disk>,
-    witness: Witness,
+    marker: FreshnessMarker,
     owner: &Owner,
     options: Options,
     entropy: u64,
@@ -45,36 +45,33 @@ pub fn open(
     let reserve = Reserve::new(disk, options);
     let disk: Arc<dyn Disk> = Arc::new(reserve.clone());
     let lock = disk.lock()?.ok_or(Error::Locked)?;
-    let mut survey = Survey::take(&*disk, Some(owner))?;
-    let verdict = Verdict::reach(&survey, witness.testimony());
+    let mut scan = Scan::take(&*disk, Some(owner))?;
+    let verdict = Verdict::reach(&scan, marker.read());
     let mut rng = Rng::with_seed(entropy);
     let run = rng.u64(..);
-    let mut owner_file = verdict.to_owner_file(&survey, owner, &witness, run, &mut rng);
-    let finding = verdict.describe(&witness, owner_file.repairing);
+    let mut owner_file = verdict.to_owner_file(&scan, owner, &marker, run, &mut rng);
+    let finding = verdict.describe(&marker, owner_file.repairing);
     let is_warning =
-        witness.absence().is_some() || matches!(verdict, Verdict::Lost(_) | Verdict::Blank { had_data: true });
+        marker.absence().is_some() || matches!(verdict, Verdict::Lost(_) | Verdict::Blank { had_data: true });
 
-    flush_all(&*disk, &survey)?;
+    flush_all(&*disk, &scan)?;
     owner_file.write(&*disk)?;
-    let head = publish_head(&*disk, &survey, &owner_file, run, rng.u64(..))?;
-    let closed = clear_out(&*disk, &survey, &head, owner_file.repairing)?;
+    let head = publish_head(&*disk, &scan, &owner_file, run, rng.u64(..))?;
+    let closed = clear_out(&*disk, &scan, &head, owner_file.repairing)?;
     owner_file.end = head.end.position;
-    survey.set_aside = owner_file.repairing.take();
+    scan.set_aside = owner_file.repairing.take();
     owner_file.write(&*disk)?;
     reserve.finish_start(options.segment_bytes / 16)?;
-    witness.raise(head.testimony())?;
+    marker.update(head.marker_record())?;
 
-    let spare = Spare::new(owner.clone(), rng, head.segment.number + 1);
-    let log = Log::new(reserve, lock, witness, options, head, closed, spare);
-    Ok((
-        log,
-        Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, is_warning, disk, survey },
-    ))
+    let preallocated = Preallocated::new(owner.clone(), rng, head.segment.number + 1);
+    let log = Log::new(reserve, lock, marker, options, head, closed, preallocated);
+    Ok((log, Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, is_warning, disk, scan }))
 }
 
 /// Whether a directory has never held a log. This changes nothing, and reads no file.
 pub fn is_blank(disk: &dyn Disk) -> Result<bool> {
-    Ok(Name::list(disk)?.iter().all(|name| matches!(name, Name::Draft(_))))
+    Ok(Name::list(disk)?.iter().all(|name| matches!(name, Name::Incomplete(_))))
 }
 
 /// Deletes a directory's log and checkpoints, so that it is blank again. After a crash, call it again.
@@ -87,65 +84,77 @@ pub fn erase(disk: &dyn Disk) -> Result<()> {
 
 /// How far a directory can be trusted.
 enum Verdict {
-    /// It holds nothing, whether or not a witness shows that it once did.
+    /// It holds nothing, whether or not a freshness marker shows that it once did.
     Blank {
         had_data: bool,
     },
     /// It holds everything that was ever flushed.
     Current,
-    /// It verifies, but so would an old copy: there is no witness, or only an outdated one.
-    Unwitnessed,
+    /// It verifies, but so would an old copy: there is no freshness marker, or only an outdated one.
+    Unconfirmed,
     Lost(String),
 }
 
 impl Verdict {
-    fn reach(survey: &Survey, testimony: Option<Testimony>) -> Verdict {
-        if !survey.damage.is_empty() {
-            return Verdict::Lost(survey.damage.join("; "));
+    fn reach(scan: &Scan, marker_record: Option<MarkerRecord>) -> Verdict {
+        if !scan.damage.is_empty() {
+            return Verdict::Lost(scan.damage.join("; "));
         }
-        let Some(file) = &survey.owner_file else { return Verdict::Blank { had_data: testimony.is_some() } };
-        let Some(testimony) = testimony else { return Verdict::Unwitnessed };
-        if file.previous_testimony == Some(testimony) {
-            // The last start never got to tell the witness, or anyone else, of its verdict. So that still stands.
+        let Some(file) = &scan.owner_file else { return Verdict::Blank { had_data: marker_record.is_some() } };
+        let Some(marker_record) = marker_record else { return Verdict::Unconfirmed };
+        if file.previous_marker_record == Some(marker_record) {
+            // The last start never got to tell the freshness marker, or anyone else, of its verdict. So that still stands.
             Verdict::Current
-        } else if file.ancestors.include(testimony) {
-            Verdict::Unwitnessed
-        } else if testimony.run != file.run {
-            Verdict::Lost("its witness saw writes of another run that it lacks, so it is probably an old copy".into())
-        } else if testimony.end > survey.end.position {
-            Verdict::Lost(format!("its log is {} bytes behind its witness", testimony.end - survey.end.position))
+        } else if file.ancestors.include(marker_record) {
+            Verdict::Unconfirmed
+        } else if marker_record.run != file.run {
+            Verdict::Lost(
+                "its freshness marker saw writes of another run that it lacks, so it is probably an old copy".into(),
+            )
+        } else if marker_record.end > scan.end.position {
+            Verdict::Lost(format!(
+                "its log is {} bytes behind its freshness marker",
+                marker_record.end - scan.end.position
+            ))
         } else {
             Verdict::Current
         }
     }
 
-    fn to_owner_file(&self, survey: &Survey, owner: &Owner, witness: &Witness, run: u64, rng: &mut Rng) -> OwnerFile {
-        let (old, lost) = (survey.owner_file.as_ref(), matches!(self, Verdict::Lost(_)));
+    fn to_owner_file(
+        &self,
+        scan: &Scan,
+        owner: &Owner,
+        marker: &FreshnessMarker,
+        run: u64,
+        rng: &mut Rng,
+    ) -> OwnerFile {
+        let (old, lost) = (scan.owner_file.as_ref(), matches!(self, Verdict::Lost(_)));
         let vouched = old.filter(|_| matches!(self, Verdict::Current));
-        let next_set = || aside_sets(survey).last().map_or(1, |last| last.saturating_add(1));
+        let next_set = || aside_sets(scan).last().map_or(1, |last| last.saturating_add(1));
         OwnerFile {
             owner: owner.clone(),
             incarnation: vouched.map_or_else(|| rng.u64(1..), |old| old.incarnation),
             loss: if lost { Some(rng.u64(1..)) } else { old.and_then(|old| old.loss) },
             run,
-            has_witness: witness.absence().is_none(),
-            ancestors: old.map(|old| old.next_ancestors(survey.end.position, witness.testimony())).unwrap_or_default(),
-            previous_testimony: witness.testimony(),
-            end: survey.end.position,
+            has_marker: marker.absence().is_none(),
+            ancestors: old.map(|old| old.next_ancestors(scan.end.position, marker.read())).unwrap_or_default(),
+            previous_marker_record: marker.read(),
+            end: scan.end.position,
             repairing: lost.then(|| old.and_then(|old| old.repairing).unwrap_or_else(next_set)),
         }
     }
 
-    fn describe(&self, witness: &Witness, set: Option<u32>) -> String {
+    fn describe(&self, marker: &FreshnessMarker, set: Option<u32>) -> String {
         let finding = match self {
             Verdict::Blank { had_data: false } => "the data directory is blank: this is a new incarnation".to_owned(),
             Verdict::Blank { had_data: true } => {
-                "the data directory is blank, and its witness shows that it has lost data: this is a new incarnation"
+                "the data directory is blank, and its freshness marker shows that it has lost data: this is a new incarnation"
                     .into()
             }
-            Verdict::Current => "the data directory is intact, and its witness shows that it is current".to_owned(),
-            Verdict::Unwitnessed => {
-                "the data directory is intact, but no witness shows that it is current: this is a new incarnation"
+            Verdict::Current => "the data directory is intact, and its freshness marker shows that it is current".to_owned(),
+            Verdict::Unconfirmed => {
+                "the data directory is intact, but no freshness marker shows that it is current: this is a new incarnation"
                     .into()
             }
             Verdict::Lost(how) => format!(
@@ -154,24 +163,26 @@ impl Verdict {
                 Name::Aside { set: set.unwrap_or_default(), name: "*".to_owned() }
             ),
         };
-        match witness.absence() {
-            Some(reason) => format!("{finding}; every start will be one, because there can be no witness: {reason}"),
+        match marker.absence() {
+            Some(reason) => {
+                format!("{finding}; every start will be one, because there can be no freshness marker: {reason}")
+            }
             None => finding,
         }
     }
 }
 
-/// Step 1: makes all that was found durable, and deletes the drafts that a crash left.
-fn flush_all(disk: &dyn Disk, survey: &Survey) -> Result<()> {
+/// Step 1: makes all that was found durable, and deletes the temp files that a crash left.
+fn flush_all(disk: &dyn Disk, scan: &Scan) -> Result<()> {
     // After a failed flush, Linux may still show bytes that it will never save, unless they are written again. Only
     // the last frame can be like that, because a failed flush is the last thing that a log does.
-    if let Some((segment, frame)) = survey.last_frame() {
+    if let Some((segment, frame)) = scan.last_frame() {
         let file = disk.edit(&Name::Segment(segment.number).to_string())?;
         file.write_at(frame.extent.start as u64, &frame.read(disk, segment.number, |_, _, _| ())?)?;
     }
-    for name in &survey.names {
+    for name in &scan.names {
         match name {
-            Name::Draft(_) => disk.remove(&name.to_string())?,
+            Name::Incomplete(_) => disk.remove(&name.to_string())?,
             Name::Segment(_) | Name::Checkpoint { .. } => disk.open(&name.to_string())?.sync()?,
             Name::Owner | Name::Aside { .. } => {}
         }
@@ -180,12 +191,12 @@ fn flush_all(disk: &dyn Disk, survey: &Survey) -> Result<()> {
 }
 
 /// Step 3: begins a new segment, with a copy of every record that is kept if this is a repair.
-fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, stamp: u64) -> Result<Head> {
-    let number = survey.segments.last().map_or(0, |segment| segment.number) + 1;
-    let (draft, segment) = Writer::create(disk, &file.owner, number, stamp, &UsedFiles::default())?;
-    let mut head = Head { segment, end: survey.end, catalog: survey.catalog.clone(), frame: FrameBuffer::default() };
+fn publish_head(disk: &dyn Disk, scan: &Scan, file: &OwnerFile, run: u64, nonce: u64) -> Result<Head> {
+    let number = scan.segments.last().map_or(0, |segment| segment.number) + 1;
+    let (temp_file, segment) = Writer::create(disk, &file.owner, number, nonce, &RecycledFiles::default())?;
+    let mut head = Head { segment, end: scan.end, catalog: scan.catalog.clone(), frame: FrameBuffer::default() };
     if file.repairing.is_some() {
-        head.catalog.groups.values_mut().for_each(|holdings| holdings.first_record = None);
+        head.catalog.groups.values_mut().for_each(|stored| stored.first_record = None);
     }
     head.catalog.restart(run);
     let mut batch = head.catalog.to_batch();
@@ -195,8 +206,8 @@ fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, st
         batch.clear();
         head.append_frame(false)
     };
-    for group in survey.groups().filter(|_| file.repairing.is_some()) {
-        for record in survey.read_records(disk, group) {
+    for group in scan.groups().filter(|_| file.repairing.is_some()) {
+        for record in scan.read_records(disk, group) {
             let record = record?;
             if batch.len() >= REPAIR_FRAME_BYTES {
                 append(&mut batch)?;
@@ -205,22 +216,22 @@ fn publish_head(disk: &dyn Disk, survey: &Survey, file: &OwnerFile, run: u64, st
         }
     }
     append(&mut batch)?;
-    draft.publish(disk, &*head.segment.file)?;
+    temp_file.publish(disk, &*head.segment.file)?;
     Ok(head)
 }
 
 /// Step 4: gets rid of the files that `head` does not need, and returns the segments that it does.
-fn clear_out(disk: &dyn Disk, survey: &Survey, head: &Head, set: Option<u32>) -> io::Result<VecDeque<Closed>> {
+fn clear_out(disk: &dyn Disk, scan: &Scan, head: &Head, set: Option<u32>) -> io::Result<VecDeque<Closed>> {
     let first_record = head.catalog.first_record().filter(|_| set.is_none());
-    let closed: VecDeque<_> = (survey.segments.iter())
+    let closed: VecDeque<_> = (scan.segments.iter())
         .filter_map(|segment| Some(Closed { number: segment.number, end: segment.spans.last()?.end.position }))
         .skip_while(|segment| first_record.is_none_or(|first| segment.end <= first))
         .collect();
     let checkpoints = head.catalog.checkpoints().map(|(group, checkpoint)| checkpoint.name(group));
     let needed: BTreeSet<_> = closed.iter().map(|segment| Name::Segment(segment.number)).chain(checkpoints).collect();
-    let first_set = aside_sets(survey).next();
+    let first_set = aside_sets(scan).next();
 
-    for name in survey.names.iter().filter(|name| !needed.contains(name)) {
+    for name in scan.names.iter().filter(|name| !needed.contains(name)) {
         let text = name.to_string();
         match (name, set) {
             (Name::Segment(_) | Name::Checkpoint { .. }, None) => disk.remove(&text)?,
@@ -240,6 +251,6 @@ fn clear_out(disk: &dyn Disk, survey: &Survey, head: &Head, set: Option<u32>) ->
 }
 
 /// The set of each file that was set aside, in order.
-fn aside_sets(survey: &Survey) -> impl Iterator<Item = u32> {
-    survey.names.iter().filter_map(|name| if let Name::Aside { set, .. } = name { Some(*set) } else { None })
+fn aside_sets(scan: &Scan) -> impl Iterator<Item = u32> {
+    scan.names.iter().filter_map(|name| if let Name::Aside { set, .. } = name { Some(*set) } else { None })
 }

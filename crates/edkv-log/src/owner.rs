@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::ancestors::Ancestors;
 use crate::disk::Disk;
-use crate::draft::Draft;
-use crate::envelope::{self, Magic};
+use crate::file_header::{self, Magic};
+use crate::marker::MarkerRecord;
 use crate::name::Name;
-use crate::used::UsedFiles;
-use crate::witness::Testimony;
+use crate::recycled::RecycledFiles;
+use crate::temp_file::TempFile;
 use crate::{Position, Result};
 
 const MAGIC: &Magic = b"edkv-own";
@@ -38,11 +38,11 @@ pub(crate) struct OwnerFile {
     /// The last run. Every start is a new run, so two copies of a directory that went separate ways can never be
     /// taken for each other, even if their logs are of one length.
     pub(crate) run: u64,
-    /// Whether that run had a witness.
-    pub(crate) has_witness: bool,
+    /// Whether that run had a freshness marker.
+    pub(crate) has_marker: bool,
     pub(crate) ancestors: Ancestors,
-    /// What the witness said when that run started. If it says so still, the run died before `open` returned.
-    pub(crate) previous_testimony: Option<Testimony>,
+    /// What the freshness marker said when that run started. If it says so still, the run died before `open` returned.
+    pub(crate) previous_marker_record: Option<MarkerRecord>,
     /// The log was durable at least up to here.
     pub(crate) end: Position,
     /// While a loss is being repaired, the set that files are moved aside into.
@@ -50,25 +50,25 @@ pub(crate) struct OwnerFile {
 }
 
 impl OwnerFile {
-    /// The ancestors of the next run, whose start finds `testimony` and a log that ends at `end`.
-    pub(crate) fn next_ancestors(&self, end: Position, testimony: Option<Testimony>) -> Ancestors {
+    /// The ancestors of the next run, whose start finds `marker_record` and a log that ends at `end`.
+    pub(crate) fn next_ancestors(&self, end: Position, marker_record: Option<MarkerRecord>) -> Ancestors {
         let mut ancestors = self.ancestors.clone();
-        let died_starting = testimony.is_some() && testimony == self.previous_testimony;
-        ancestors.push(self.run, end, self.has_witness && !died_starting);
-        testimony.into_iter().for_each(|testimony| ancestors.note_overwritten(testimony.run));
+        let died_starting = marker_record.is_some() && marker_record == self.previous_marker_record;
+        ancestors.push(self.run, end, self.has_marker && !died_starting);
+        marker_record.into_iter().for_each(|marker_record| ancestors.note_overwritten(marker_record.run));
         ancestors
     }
 
     /// Returns `None` if the file is damaged.
     pub(crate) fn read(disk: &dyn Disk) -> Result<Option<OwnerFile>> {
         let bytes = disk.open(&Name::Owner.to_string())?.read_all()?;
-        Ok(envelope::unwrap(MAGIC, &bytes)?.map(|(file, _)| file))
+        Ok(file_header::unwrap(MAGIC, &bytes)?.map(|(file, _)| file))
     }
 
     /// Replaces the file, atomically and durably.
     pub(crate) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let (draft, file) = Draft::create(disk, Name::Owner, &UsedFiles::default())?;
-        file.write_at(0, &envelope::wrap(MAGIC, self))?;
-        draft.publish(disk, &*file)
+        let (temp_file, file) = TempFile::create(disk, Name::Owner, &RecycledFiles::default())?;
+        file.write_at(0, &file_header::wrap(MAGIC, self))?;
+        temp_file.publish(disk, &*file)
     }
 }

@@ -36,7 +36,7 @@ struct Shared {
 #[derive(Default)]
 struct State {
     /// The last part, which is not planned with. See [`Kind`].
-    floor: u64,
+    minimum: u64,
     /// Whether the file system refuses space although it reports plenty, as it does under a quota.
     was_refused: bool,
 }
@@ -63,11 +63,11 @@ impl Reserve {
         }))
     }
 
-    /// Ends a start: counts the files that it has left, and keeps `floor` bytes for the next one.
-    pub(crate) fn finish_start(&self, floor: u64) -> io::Result<()> {
+    /// Ends a start: counts the files that it has left, and keeps `minimum` bytes for the next one.
+    pub(crate) fn finish_start(&self, minimum: u64) -> io::Result<()> {
         let sizes = self.list()?.into_iter().filter(|name| is_counted(name)).map(|name| self.open(&name)?.size());
         self.0.used.store(sizes.sum::<io::Result<u64>>()?, Relaxed);
-        self.0.state.lock().floor = floor;
+        self.0.state.lock().minimum = minimum;
         // A copy of the directory may have made the file sparse. If it cannot be filled now, it holds less than it seems.
         let _ = self.0.disk.edit(FILE_NAME).and_then(|file| file.allocate(0, file.size()?));
         Ok(())
@@ -90,7 +90,7 @@ impl Reserve {
         Ok(Some(Measurement {
             capacity,
             used,
-            reserved: size.saturating_sub(state.floor),
+            reserved: size.saturating_sub(state.minimum),
             was_refused: state.was_refused,
         }))
     }
@@ -99,7 +99,7 @@ impl Reserve {
     pub(crate) fn resize(&self, bytes: u64) -> io::Result<()> {
         let (Shared { disk, step, .. }, mut state) = (&*self.0, self.0.state.lock());
         let file = disk.edit(FILE_NAME).or_else(|_| disk.create(FILE_NAME))?;
-        let wanted = state.floor + bytes;
+        let wanted = state.minimum + bytes;
         if file.size()? > wanted {
             file.truncate(wanted)?;
         }
@@ -133,7 +133,7 @@ impl Reserve {
         let mut bytes = bytes.max(1).next_multiple_of(self.0.step);
         loop {
             match attempt() {
-                Err(error) if is_full(&error) && !self.give_up(bytes, kind)? => {
+                Err(error) if is_full(&error) && !self.release(bytes, kind)? => {
                     return Err(io::Error::new(ErrorKind::StorageFull, error));
                 }
                 Err(error) if is_full(&error) => bytes = bytes.saturating_mul(2),
@@ -143,15 +143,15 @@ impl Reserve {
     }
 
     /// Returns whether there was anything to give up.
-    fn give_up(&self, bytes: u64, kind: Kind) -> io::Result<bool> {
+    fn release(&self, bytes: u64, kind: Kind) -> io::Result<bool> {
         let mut state = self.0.state.lock();
         self.0.was_used.store(true, Relaxed);
         state.was_refused |= self.reports_more_than(bytes)?;
         let Ok(file) = self.0.disk.edit(FILE_NAME) else { return Ok(false) };
         let size = file.size()?;
         let kept = match kind {
-            Kind::Checkpoint => state.floor,
-            Kind::Segment => state.floor / 2,
+            Kind::Checkpoint => state.minimum,
+            Kind::Segment => state.minimum / 2,
             Kind::Other => 0,
         };
         let bytes = bytes.min(size.saturating_sub(kept));
@@ -177,7 +177,7 @@ enum Kind {
 impl Kind {
     fn of(name: &str) -> Kind {
         match Name::parse(name) {
-            Some(Name::Draft(name)) => Kind::of(&name),
+            Some(Name::Incomplete(name)) => Kind::of(&name),
             Some(Name::Checkpoint { .. }) => Kind::Checkpoint,
             Some(Name::Segment(_)) => Kind::Segment,
             _ => Kind::Other,

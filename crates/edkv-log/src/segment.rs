@@ -1,11 +1,11 @@
-//! Segments, the files of the log: an envelope, and then one *frame* for each flush.
+//! Segments, the files of the log: a file header, and then one *frame* for each flush.
 //!
 //! ```text
-//! stamp (8) | checksum (4) | previous frame's checksum (4) | position (8) | length (8) | sealed (1) | entries
+//! nonce (8) | checksum (4) | previous frame's checksum (4) | position (8) | length (8) | sealed (1) | entries
 //! ```
 //!
 //! A frame verifies whole or not at all, and names the one before it, so the log is a chain in which a missing piece
-//! shows. The stamp is a random number of the segment's own. It lets a reader find the frames beyond a bad one, and
+//! shows. The nonce is a random number of the segment's own. It lets a reader find the frames beyond a bad one, and
 //! since no client can know it, no stored value can pass for a frame.
 
 use std::io;
@@ -16,16 +16,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::{Entries, Entry};
 use crate::disk::{Disk, File};
-use crate::draft::Draft;
-use crate::envelope::{self, Magic, take_u32, take_u64};
+use crate::file_header::{self, Magic, take_u32, take_u64};
 use crate::name::Name;
-use crate::used::UsedFiles;
+use crate::recycled::RecycledFiles;
+use crate::temp_file::TempFile;
 use crate::{Error, Owner, Position, Result};
 
 const MAGIC: &Magic = b"edkv-log";
 
 // Where the fields of a frame's header lie. The checksum covers all that follows it.
-const STAMP: Range<usize> = 0..8;
+const NONCE: Range<usize> = 0..8;
 const CHECKSUM: Range<usize> = 8..12;
 const PREVIOUS_CHECKSUM: Range<usize> = 12..16;
 const POSITION: Range<usize> = 16..24;
@@ -43,12 +43,12 @@ const MAX_POSITION: Position = 1 << 62;
 struct Header {
     owner: Owner,
     number: u64,
-    stamp: u64,
+    nonce: u64,
 }
 
 /// The place where one frame ends and the next one joins it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Link {
+pub(crate) struct FrameBoundary {
     pub(crate) position: Position,
     checksum: u32,
 }
@@ -77,24 +77,24 @@ pub(crate) struct Writer {
     pub(crate) number: u64,
     pub(crate) file: Box<dyn File>,
     pub(crate) size: u64,
-    stamp: u64,
+    nonce: u64,
 }
 
 impl Writer {
-    /// Starts a segment as a draft. So a segment never has a torn envelope: a bad one is always damage.
+    /// Starts a segment as a temp file. So a segment never has a torn file header: a bad one is always damage.
     ///
-    /// It may be written over a `used` file, whose old frames bear another stamp and so are never seen.
+    /// It may be written over a `recycled` file, whose old frames bear another nonce and so are never seen.
     pub(crate) fn create(
         disk: &dyn Disk,
         owner: &Owner,
         number: u64,
-        stamp: u64,
-        used: &UsedFiles,
-    ) -> io::Result<(Draft, Writer)> {
-        let (draft, file) = Draft::create(disk, Name::Segment(number), used)?;
-        let header = envelope::wrap(MAGIC, &Header { owner: owner.clone(), number, stamp });
+        nonce: u64,
+        recycled: &RecycledFiles,
+    ) -> io::Result<(TempFile, Writer)> {
+        let (temp_file, file) = TempFile::create(disk, Name::Segment(number), recycled)?;
+        let header = file_header::wrap(MAGIC, &Header { owner: owner.clone(), number, nonce });
         file.write_at(0, &header)?;
-        Ok((draft, Writer { number, file, size: header.len() as u64, stamp }))
+        Ok((temp_file, Writer { number, file, size: header.len() as u64, nonce }))
     }
 
     /// Frees whatever is left of a recycled file beyond the frames.
@@ -104,10 +104,15 @@ impl Writer {
 
     /// Writes a frame that joins `after`, without flushing it, and returns its end. A `sealed` frame is the segment's
     /// last, and attests that the next segment exists.
-    pub(crate) fn append(&mut self, frame: &mut FrameBuffer, after: Link, sealed: bool) -> io::Result<Link> {
+    pub(crate) fn append(
+        &mut self,
+        frame: &mut FrameBuffer,
+        after: FrameBoundary,
+        sealed: bool,
+    ) -> io::Result<FrameBoundary> {
         let length = frame.entries().len() as u64;
         let bytes = &mut frame.0;
-        bytes[STAMP].copy_from_slice(&self.stamp.to_le_bytes());
+        bytes[NONCE].copy_from_slice(&self.nonce.to_le_bytes());
         bytes[PREVIOUS_CHECKSUM].copy_from_slice(&after.checksum.to_le_bytes());
         bytes[POSITION].copy_from_slice(&after.position.to_le_bytes());
         bytes[LENGTH].copy_from_slice(&length.to_le_bytes());
@@ -117,7 +122,7 @@ impl Writer {
 
         self.file.write_at(self.size, bytes)?;
         self.size += bytes.len() as u64;
-        Ok(Link { position: after.position + length, checksum })
+        Ok(FrameBoundary { position: after.position + length, checksum })
     }
 }
 
@@ -125,7 +130,7 @@ impl Writer {
 pub(crate) struct Segment {
     pub(crate) number: u64,
     pub(crate) size: u64,
-    /// Whether the envelope verifies, and names this owner and this number. If not, no frame is believed.
+    /// Whether the file header verifies, and names this owner and this number. If not, no frame is believed.
     pub(crate) is_ours: bool,
     /// The frames that verify. A healthy segment has one span.
     pub(crate) spans: Vec<Span>,
@@ -138,8 +143,8 @@ pub(crate) struct Segment {
 /// One frame that verifies, or several that lie side by side and join. A copy of the catalog begins a new span.
 #[derive(Clone, Debug)]
 pub(crate) struct Span {
-    pub(crate) start: Link,
-    pub(crate) end: Link,
+    pub(crate) start: FrameBoundary,
+    pub(crate) end: FrameBoundary,
     pub(crate) sealed: bool,
     pub(crate) starts_with_catalog: bool,
     /// Where it lies in its segment.
@@ -150,26 +155,26 @@ impl Segment {
     /// Reads a segment, which must be `owner`'s if that is known.
     pub(crate) fn read(disk: &dyn Disk, number: u64, owner: Option<&Owner>) -> Result<Segment> {
         let bytes = disk.open(&Name::Segment(number).to_string())?.read_all()?;
-        let header = envelope::unwrap::<Header>(MAGIC, &bytes)?
+        let header = file_header::unwrap::<Header>(MAGIC, &bytes)?
             .filter(|(header, _)| header.number == number && owner.is_none_or(|owner| header.owner == *owner));
         let (size, is_ours, (spans, frame_count, last_frame)) =
             (bytes.len() as u64, header.is_some(), Default::default());
         let mut segment = Segment { number, size, is_ours, spans, frame_count, last_frame, bad_frames_at_end: 0 };
         if let Some((header, length)) = header {
-            segment.find_frames(&bytes, header.stamp, length);
+            segment.find_frames(&bytes, header.nonce, length);
         }
         Ok(segment)
     }
 
-    fn find_frames(&mut self, bytes: &[u8], stamp: u64, mut offset: usize) {
-        let stamp = stamp.to_le_bytes();
-        let finder = memmem::Finder::new(&stamp);
+    fn find_frames(&mut self, bytes: &[u8], nonce: u64, mut offset: usize) {
+        let nonce = nonce.to_le_bytes();
+        let finder = memmem::Finder::new(&nonce);
         while let Some(skipped) = finder.find(&bytes[offset..]) {
             if let Some(frame) = frame_at(bytes, offset + skipped) {
                 offset = frame.extent.end;
                 self.add(frame);
             } else {
-                offset += skipped + stamp.len();
+                offset += skipped + nonce.len();
                 self.bad_frames_at_end += 1;
             }
         }
@@ -199,15 +204,15 @@ impl Span {
     ) -> Result<Vec<u8>> {
         let (name, mut bytes) = (Name::Segment(number).to_string(), vec![0; self.extent.len()]);
         disk.open(&name)?.read_at(self.extent.start as u64, &mut bytes)?;
-        let (mut offset, mut link) = (0, self.start);
+        let (mut offset, mut boundary) = (0, self.start);
         while offset < bytes.len() {
-            let frame = frame_at(&bytes, offset).filter(|frame| frame.start == link);
+            let frame = frame_at(&bytes, offset).filter(|frame| frame.start == boundary);
             let frame = frame.ok_or_else(|| Error::Damaged(name.clone()))?;
-            let mut entries = Entries::new(&bytes[frame.extent.clone()][FRAME_HEADER..], link.position);
+            let mut entries = Entries::new(&bytes[frame.extent.clone()][FRAME_HEADER..], boundary.position);
             while let Some((position, entry)) = entries.next() {
                 visit(position, entry, self.extent.start + frame.extent.end - entries.bytes_left());
             }
-            (offset, link) = (frame.extent.end, frame.end);
+            (offset, boundary) = (frame.extent.end, frame.end);
         }
         Ok(bytes)
     }
@@ -216,7 +221,7 @@ impl Span {
 fn frame_at(bytes: &[u8], offset: usize) -> Option<Span> {
     let mut rest = bytes.get(offset + CHECKSUM.start..)?;
     let checksum = take_u32(&mut rest)?;
-    let start = Link { checksum: take_u32(&mut rest)?, position: take_u64(&mut rest)? };
+    let start = FrameBoundary { checksum: take_u32(&mut rest)?, position: take_u64(&mut rest)? };
     let length = take_u64(&mut rest)?;
     let sealed = *rest.split_off_first()? != 0;
     let entries = rest.get(..usize::try_from(length).ok()?)?;
@@ -226,6 +231,12 @@ fn frame_at(bytes: &[u8], offset: usize) -> Option<Span> {
         && Entries::new(entries, start.position).are_well_formed();
     verifies.then(|| {
         let starts_with_catalog = matches!(Entries::new(entries, 0).next(), Some((_, Entry::Catalog(_))));
-        Span { start, end: Link { position: start.position + length, checksum }, sealed, starts_with_catalog, extent }
+        Span {
+            start,
+            end: FrameBoundary { position: start.position + length, checksum },
+            sealed,
+            starts_with_catalog,
+            extent,
+        }
     })
 }

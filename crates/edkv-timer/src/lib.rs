@@ -12,8 +12,8 @@
 //! for _ in 0..3 {
 //!     let (began, wait) = (Instant::now(), Duration::from_micros(300));
 //!     alarm.forget();
-//!     timer.ring_after(wait);
-//!     alarm.rung().await?;
+//!     timer.fire_after(wait);
+//!     alarm.fired().await?;
 //!     assert!(began.elapsed() >= wait);
 //! }
 //! # Ok::<(), std::io::Error>(()) })?;
@@ -41,12 +41,12 @@ impl Timer {
     }
 
     /// Sets it to ring once `wait` has passed.
-    pub fn ring_after(&self, wait: Duration) {
+    pub fn fire_after(&self, wait: Duration) {
         self.set(TimerfdTimerFlags::empty(), wait);
     }
 
     /// Sets it to ring when the machine has been up for `uptime`, suspends included.
-    pub fn ring_at(&self, uptime: Duration) {
+    pub fn fire_at(&self, uptime: Duration) {
         self.set(TimerfdTimerFlags::ABSTIME, uptime);
     }
 
@@ -79,7 +79,7 @@ impl Alarm {
     }
 
     /// Waits until the timer has rung since it was last [forgotten](Self::forget).
-    pub async fn rung(&self) -> io::Result<()> {
+    pub async fn fired(&self) -> io::Result<()> {
         self.0.readable().await
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use edkv_bench::report::{comparison, result_line};
-use edkv_bench::{Floor, Options, Point, Report, Sweep};
+use edkv_bench::{NullServer, Options, Point, Report, Sweep};
 
 use crate::secrets::CredentialFlags;
 
@@ -47,14 +47,15 @@ enum Tool {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
-    /// Be one node of the floor, a bare server that only answers
-    Floor(Floor),
+    /// Be one node of the null server, a bare server that only answers
+    #[command(alias = "floor")]
+    NullServer(NullServer),
 }
 
 pub(crate) fn run(Args { tool, json, credentials, options }: Args) -> anyhow::Result<()> {
     let (output, credentials) = (Output { json }, credentials.load()?);
     let reports = match tool {
-        Some(Tool::Floor(floor)) => return floor.serve(),
+        Some(Tool::NullServer(null_server)) => return null_server.serve(),
         Some(Tool::Plot { svg, files }) => {
             let tables = files.iter().map(|file| fs::read_to_string(file).with_context(|| file.display().to_string()));
             let tables = tables.collect::<anyhow::Result<Vec<_>>>()?;
@@ -117,7 +118,7 @@ fn read(files: &[PathBuf]) -> anyhow::Result<Vec<Report>> {
 }
 
 fn ensure_right(reports: &[Report]) -> anyhow::Result<()> {
-    let wrong: u64 = reports.iter().map(|report| report.tally.wrong).sum();
+    let wrong: u64 = reports.iter().map(|report| report.stats.wrong).sum();
     ensure!(wrong == 0, "{wrong} answers were wrong");
     Ok(())
 }

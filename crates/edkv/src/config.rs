@@ -39,15 +39,15 @@ pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
         let mut cluster = PlacementClient::new(client, remote.timeout);
         let settings = match change {
             Some((name, value)) => {
-                let before = cluster.look().await?.0.settings;
-                cluster.give(&Order::Set { name: name.clone(), value: value.clone() }).await?;
+                let before = cluster.fetch().await?.0.settings;
+                cluster.submit(&Order::Set { name: name.clone(), value: value.clone() }).await?;
                 // Once the order is durable, nothing may fail: a command that reports failure has had no effect.
                 let after = before.with(&name, &value).unwrap_or(before);
                 after.list().into_iter().filter(|(listed, _)| *listed == name).collect()
             }
             None => {
                 cluster.catch_up().await?;
-                cluster.look().await?.0.settings.list()
+                cluster.fetch().await?.0.settings.list()
             }
         };
         let text: String = settings.iter().map(|(name, value)| format!("{name} = {value}\n")).collect();

@@ -51,7 +51,9 @@ fn describe(found: &Inspection) -> String {
     ];
     let damage: Vec<_> = files.damage.iter().chain(&found.unreadable).map(|what| format!("Damaged: {what}")).collect();
     if damage.is_empty() {
-        lines.push("All of it verifies. So would an old copy: only the witness or a leader can tell.".to_owned());
+        lines.push(
+            "All of it verifies. So would an old copy: only the freshness marker or a leader can tell.".to_owned(),
+        );
     }
     lines.extend(damage);
     lines.extend(files.aside.iter().map(|name| format!("Set aside by an earlier repair: {name}")));

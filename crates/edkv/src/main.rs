@@ -2,6 +2,7 @@
 
 mod allocator;
 mod bench;
+mod cluster_status;
 mod config;
 mod descriptors;
 mod dev;
@@ -16,7 +17,6 @@ mod salvage;
 mod secrets;
 mod serve;
 mod status;
-mod survey;
 mod text;
 mod top;
 mod torture;

@@ -1,4 +1,4 @@
-//! `edkv status`: a [`Survey`] of the cluster, in words and tables.
+//! `edkv status`: a [`ClusterStatus`] of the cluster, in words and tables.
 
 use std::process::ExitCode;
 
@@ -7,8 +7,8 @@ use edkv_wire::status::ReplicaStatus;
 use serde::Serialize;
 use serde_json::json;
 
+use crate::cluster_status::{ClusterStatus, Node};
 use crate::remote::{Exit, Remote, Report, line};
-use crate::survey::{Node, Survey};
 use crate::text::table;
 
 #[derive(clap::Args)]
@@ -33,15 +33,15 @@ struct Shard {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.remote.run(async |client| {
-        let survey = Survey::take(&client, args.remote.timeout).await;
-        let (nodes, cluster, problems) = (&survey.nodes, survey.cluster(), survey.problems());
-        let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &survey)).collect();
+        let cluster_status = ClusterStatus::take(&client, args.remote.timeout).await;
+        let (nodes, cluster, problems) = (&cluster_status.nodes, cluster_status.cluster(), cluster_status.problems());
+        let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &cluster_status)).collect();
         let serving = shards.iter().filter(|shard| shard.leader.is_some()).count();
         let ready = nodes.iter().filter(|node| node.is_ready()).count();
-        let pending = survey.pending_recoveries();
-        let is_whole = survey.leader(survey.shards).is_some() && shards.iter().all(|shard| shard.is_whole(&survey));
+        let pending = cluster_status.pending_recoveries();
+        let is_whole = cluster_status.leader(cluster_status.shards).is_some() && shards.iter().all(|shard| shard.is_whole(&cluster_status));
         let has_room = !nodes.iter().any(Node::is_disk_full);
-        let is_settled = pending.is_empty() && !survey.has_pending_order();
+        let is_settled = pending.is_empty() && !cluster_status.has_pending_order();
         let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room && is_settled) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
@@ -61,20 +61,20 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         parts.extend(args.shards.then(|| shard_table(&shards)));
         parts.extend((!problems.is_empty()).then(|| problems.join("\n")));
         let json =
-            json!({ "cluster": cluster, "cluster_id": survey.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_order": survey.has_pending_order(), "repairs": survey.repairs(), "problems": problems });
+            json!({ "cluster": cluster, "cluster_id": cluster_status.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_order": cluster_status.has_pending_order(), "repairs": cluster_status.repairs(), "problems": problems });
         Ok(Report { exit, text: line(parts.join("\n\n")), advice: String::new(), json })
     })
 }
 
 impl Shard {
     /// Whether each node that should hold it does. One that has not heard of a move to it says that it is ready.
-    fn is_whole(&self, survey: &Survey) -> bool {
-        self.replicas.iter().all(|id| survey.replicas(self.shard).any(|replica| replica.node.id == *id))
+    fn is_whole(&self, cluster_status: &ClusterStatus) -> bool {
+        self.replicas.iter().all(|id| cluster_status.replicas(self.shard).any(|replica| replica.node.id == *id))
     }
 }
 
-fn describe(ShardInfo { shard, home_zone, replicas, .. }: ShardInfo, survey: &Survey) -> Shard {
-    let (node, state) = survey.leader(shard).map(|leader| (leader.node, leader.state.clone())).unzip();
+fn describe(ShardInfo { shard, home_zone, replicas, .. }: ShardInfo, cluster_status: &ClusterStatus) -> Shard {
+    let (node, state) = cluster_status.leader(shard).map(|leader| (leader.node, leader.state.clone())).unzip();
     let at_home = node.is_some_and(|node| node.zone == home_zone);
     Shard { shard, home_zone, at_home, replicas, leader: node.map(|node| node.id.clone()), state }
 }

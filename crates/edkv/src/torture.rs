@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use edkv_cluster::ClusterFile;
 use edkv_torture::fault_list;
-use edkv_torture::load::{Detours, Load, Workload};
+use edkv_torture::load::{DialOverrides, Load, Workload};
 use edkv_torture::record::Record;
 use edkv_torture::report::Report;
 use edkv_torture::scenario::{self, Scenario, Setup};
@@ -178,7 +178,7 @@ fn load(args: &LoadArgs) -> Result<()> {
 
     let workload = Workload { patience: args.patience, ..args.rates.applied_to(Workload::FULL) };
     let (load, end) =
-        (Load::start(&file, shards, Detours::new(), credentials, workload), Instant::now() + args.duration);
+        (Load::start(&file, shards, DialOverrides::new(), credentials, workload), Instant::now() + args.duration);
     eprintln!("loading {} for {}", file.name, humantime::format_duration(args.duration));
     while Instant::now() < end && !interrupted.load(Ordering::Relaxed) {
         thread::sleep(Duration::from_millis(50));

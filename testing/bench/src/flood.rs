@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::report::{Figures, Latencies, Tally};
+use crate::report::{Figures, Latencies, Stats};
 use crate::{Clients, Options, Workload};
 
 /// For how many seconds the measured client goes on. The flood's own backlog takes some of them to drain.
@@ -48,13 +48,13 @@ impl Options {
 impl FloodReport {
     /// Takes the seconds after `duration` out of `measured`, and adds the flood's wrong answers to it. The flood had its
     /// last answer `ended` after the measurement began.
-    pub(crate) fn new(measured: &mut Tally, flood: Tally, duration: u32, ended: Duration) -> Self {
+    pub(crate) fn new(measured: &mut Stats, flood: Stats, duration: u32, ended: Duration) -> Self {
         let second_after = (ended.as_secs_f64().ceil() as u32).max(duration);
         let puts_after = measured.puts().and_then(|seconds| seconds.get(&second_after)).cloned();
         for seconds in measured.series.values_mut().flat_map(|series| series.values_mut()) {
             seconds.split_off(&duration);
         }
-        measured.add(&Tally { wrong: flood.wrong, first_wrong: flood.first_wrong, ..Tally::default() });
+        measured.add(&Stats { wrong: flood.wrong, first_wrong: flood.first_wrong, ..Stats::default() });
         Self { carried_per_second: flood.puts_answered as f64 / f64::from(duration), puts_after }
     }
 

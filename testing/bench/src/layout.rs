@@ -37,7 +37,7 @@ impl Layout {
         Self { shards, source: None, detours: HashMap::new(), credentials: Credentials::default() }
     }
 
-    /// Asks the node at `address`, which may be edkv's, the floor's or Redis's.
+    /// Asks the node at `address`, which may be edkv's, the null server's or Redis's.
     pub(crate) fn discover(address: &str, credentials: Credentials) -> anyhow::Result<Self> {
         let hint = || format!("nothing answers at {address}: run `edkv dev` first, or add --start");
         let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());

@@ -4,7 +4,7 @@
 //! ends in a [`Report`]. From the top down:
 //!
 //! - `run` conducts it, and `sweep` repeats it at rising rates for `plot`.
-//! - `servers` starts the target on this machine, if asked to, and meters it. `floor` is the simplest target.
+//! - `servers` starts the target on this machine, if asked to, and meters it. `null_server` is the simplest target.
 //! - `layout` says where its shards are, and `cores` keeps it out of the generators' way.
 //! - `load` decides what is sent when, and judges the answers.
 //! - `flood` adds a second client, which sends more than the target can carry.
@@ -16,9 +16,9 @@
 mod cores;
 mod driver;
 mod flood;
-mod floor;
 mod layout;
 mod load;
+mod null_server;
 mod options;
 mod plot;
 pub mod report;
@@ -28,8 +28,8 @@ mod sweep;
 
 pub use driver::DriverKind;
 pub use flood::FloodReport;
-pub use floor::Floor;
 pub use load::{Clients, Hot, Op, Part, Workload};
+pub use null_server::NullServer;
 pub use options::{Options, Target};
 pub use plot::{Point, plot};
 pub use report::Report;

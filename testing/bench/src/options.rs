@@ -38,6 +38,9 @@ pub enum Target {
     /// edkv itself
     Edkv,
     /// A bare server that only answers
+    Null,
+    /// The former name of `Null`. Reports echo the name that was given, so scripts that use this one keep working.
+    #[value(hide = true)]
     Floor,
     /// Redis Cluster
     Redis,
@@ -62,7 +65,7 @@ impl Options {
 
 impl Target {
     pub(crate) fn keeps_data(self) -> bool {
-        self != Target::Floor
+        !matches!(self, Target::Null | Target::Floor)
     }
 }
 
@@ -70,6 +73,7 @@ impl fmt::Display for Target {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.pad(match self {
             Target::Edkv => "edkv",
+            Target::Null => "null",
             Target::Floor => "floor",
             Target::Redis => "redis",
         })

@@ -44,7 +44,7 @@ pub struct Point {
 impl From<&Report> for Point {
     fn from(report: &Report) -> Self {
         let p99 =
-            |op| report.tally.rows().iter().find(|row| row.op == op).map(|row| row.latencies.quantile(0.99).millis());
+            |op| report.stats.rows().iter().find(|row| row.op == op).map(|row| row.latencies.quantile(0.99).millis());
         let p99_ms = PANELS.map(|(op, _)| p99(op).unwrap_or(f64::NAN));
         Self { title: report.title(), puts_per_second: report.workload.puts.into(), p99_ms }
     }

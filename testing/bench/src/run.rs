@@ -11,7 +11,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::cores::Reservation;
 use crate::layout::Layout;
 use crate::load::Load;
-use crate::report::Tally;
+use crate::report::Stats;
 use crate::servers::{Meter, Servers};
 use crate::{Event, FloodReport, Options, Report, Target};
 
@@ -28,10 +28,11 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     let progress = ProgressBar::new(options.workload.duration.into()).with_prefix(target.to_string());
     progress.set_style(ProgressStyle::with_template("{prefix} {bar:20} {pos}/{len} s  {msg}")?);
     progress.set_message("starting");
-    // To answer a request costs the floor about as much as to send it costs a generator.
-    let floor_threads = options.driver_for(target).generators_for(options.workload.steady_rate(), &options.workload);
+    // To answer a request costs the null server about as much as to send it costs a generator.
+    let null_server_threads =
+        options.driver_for(target).generators_for(options.workload.steady_rate(), &options.workload);
     // The order matters: the servers get their threads, the generators their cores, and the servers start on the rest.
-    let mut lab = options.setup.start.then(|| options.setup.lab_options(target, floor_threads)).transpose()?;
+    let mut lab = options.setup.start.then(|| options.setup.lab_options(target, null_server_threads)).transpose()?;
     let _nodes_cores = lab.as_mut().map(|lab| options.setup.reserve_cores(lab)).transpose()?;
     let reservation = options.clients.generators.filter(|_| options.clients.pin).map(Reservation::new).transpose()?;
     let servers = lab.map(|lab| Servers::start(lab, target, &options.setup)).transpose()?;
@@ -86,11 +87,11 @@ fn measure(
         sending.join().expect("the load panicked")?;
         flooding.map(|flooding| flooding.join().expect("the flood panicked")).transpose()
     })?;
-    load.collect(&mut report.tally);
+    load.collect(&mut report.stats);
     if let Some((flood, ended)) = flood.zip(flood_ended) {
-        let mut tally = Tally::default();
-        flood.collect(&mut tally);
-        report.flood = Some(FloodReport::new(&mut report.tally, tally, options.workload.duration, ended));
+        let mut stats = Stats::default();
+        flood.collect(&mut stats);
+        report.flood = Some(FloodReport::new(&mut report.stats, stats, options.workload.duration, ended));
     }
     report.longest_gaps = load.longest_gaps().collect();
     Ok(report)
@@ -104,10 +105,10 @@ fn watch(report: &mut Report, load: &Load, cluster: Option<&Cluster>, began: Ins
     for second in 0..=duration {
         sleep_until(began + SECOND * second);
         report.usage.extend(cluster.map(|cluster| meter.sample(cluster, load.target, began)));
-        load.collect(&mut report.tally);
+        load.collect(&mut report.stats);
         let Some(past) = second.checked_sub(1) else { continue };
         progress.set_position(second.into());
-        progress.set_message(describe(&report.tally, past));
+        progress.set_message(describe(&report.stats, past));
         if progress.is_hidden() && second % SECONDS_PER_LOG_LINE == 0 {
             eprintln!("{} {second}/{duration} s  {}", report.target, progress.message());
         }
@@ -116,8 +117,8 @@ fn watch(report: &mut Report, load: &Load, cluster: Option<&Cluster>, began: Ins
     report.stolen_cores = stolen_time().saturating_sub(stolen_before).div_duration_f64(began.elapsed());
 }
 
-fn describe(tally: &Tally, second: u32) -> String {
-    let latest = tally
+fn describe(stats: &Stats, second: u32) -> String {
+    let latest = stats
         .series
         .values()
         .next()
@@ -125,7 +126,7 @@ fn describe(tally: &Tally, second: u32) -> String {
         .flatten()
         .filter_map(|(op, seconds)| Some((op, seconds.get(&second)?)));
     let p99: String = latest.map(|(op, latencies)| format!("{} {}, ", op.name(), latencies.quantile(0.99))).collect();
-    format!("p99 in ms: {p99}{} missed, {} wrong", tally.miss_reasons.values().sum::<u64>(), tally.wrong)
+    format!("p99 in ms: {p99}{} missed, {} wrong", stats.miss_reasons.values().sum::<u64>(), stats.wrong)
 }
 
 fn own_cpu() -> Duration {

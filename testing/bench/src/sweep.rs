@@ -34,7 +34,7 @@ impl Sweep {
                 (options.workload.puts, options.workload.durable) = (rate, durable);
                 let report = crate::run(&options, target)?;
                 done(&report);
-                let mut puts = report.tally.rows().into_iter().filter(|row| row.op == Op::Put);
+                let mut puts = report.stats.rows().into_iter().filter(|row| row.op == Op::Put);
                 let hopeless = puts.any(|row| row.latencies.quantile(1.0 - HOPELESS).millis().is_infinite());
                 reports.push(report);
                 if hopeless {

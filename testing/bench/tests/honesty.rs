@@ -120,50 +120,50 @@ fn bench_with(vice: Vice, more_flags: &str) -> Report {
 }
 
 fn put_millis(report: &Report, fraction: f64) -> f64 {
-    report.tally.rows().iter().find(|row| row.op == Op::Put).unwrap().latencies.quantile(fraction).millis()
+    report.stats.rows().iter().find(|row| row.op == Op::Put).unwrap().latencies.quantile(fraction).millis()
 }
 
 #[test]
 fn an_honest_server_passes() {
     let report = bench(Vice::None);
-    assert_eq!((report.tally.wrong, report.tally.miss_reasons.len()), (0, 0), "{report}");
+    assert_eq!((report.stats.wrong, report.stats.miss_reasons.len()), (0, 0), "{report}");
 }
 
 #[test]
 fn a_server_that_drops_acknowledged_puts_is_caught() {
-    let complaint = bench(Vice::DropsSomePuts).tally.first_wrong.unwrap();
+    let complaint = bench(Vice::DropsSomePuts).stats.first_wrong.unwrap();
     assert!(complaint.contains("had been acknowledged"), "{complaint}");
 }
 
 #[test]
 fn a_server_that_returns_another_keys_value_is_caught() {
-    assert!(bench(Vice::MixesUpKeys).tally.wrong > 0);
+    assert!(bench(Vice::MixesUpKeys).stats.wrong > 0);
 }
 
 #[test]
 fn a_server_that_damages_values_is_caught() {
-    assert!(bench(Vice::FlipsABit).tally.wrong > 0);
+    assert!(bench(Vice::FlipsABit).stats.wrong > 0);
 }
 
 #[test]
 fn when_losses_are_expected_a_missing_preload_is_mended_and_a_damaged_one_is_reported() {
-    assert_eq!(bench_with(Vice::DropsThePreload, "--expect-losses").tally.wrong, 0);
-    assert_eq!(bench_with(Vice::DamagesThePreload, "--expect-losses").tally.wrong, KEYS as u64);
+    assert_eq!(bench_with(Vice::DropsThePreload, "--expect-losses").stats.wrong, 0);
+    assert_eq!(bench_with(Vice::DamagesThePreload, "--expect-losses").stats.wrong, KEYS as u64);
 }
 
 #[test]
 fn refusals_are_infinitely_slow_but_not_wrong() {
     let report = bench(Vice::RefusesSomePuts);
     assert!(put_millis(&report, 0.85).is_finite() && put_millis(&report, 0.95).is_infinite(), "{report}");
-    assert_eq!(report.tally.wrong, 0);
+    assert_eq!(report.stats.wrong, 0);
 }
 
 #[test]
 fn a_redirect_is_followed_but_not_for_ever() {
     let report = bench(Vice::RedirectsSomePuts);
-    assert!(report.tally.wrong == 0 && put_millis(&report, 0.99).is_finite(), "{report}");
+    assert!(report.stats.wrong == 0 && put_millis(&report, 0.99).is_finite(), "{report}");
     let report = bench(Vice::RedirectsEveryGet);
-    assert!(report.tally.miss_reasons.keys().eq(["MOVED"]), "{report}");
+    assert!(report.stats.miss_reasons.keys().eq(["MOVED"]), "{report}");
 }
 
 /// Only four requests are on the wire during the stall. But half of all are due in it, and a quarter in its first half.

@@ -3,7 +3,7 @@
 
 mod data_directory;
 
-use data_directory::{Edits, check, forge_envelope, read_u32};
+use data_directory::{Edits, check, forge_file_header, read_u32};
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Edits)| {
     let (forged, edits) = input;
@@ -13,7 +13,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Edits)| {
 fn forge(name: &str, file: &mut [u8]) -> Option<()> {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(name.as_bytes());
-    let mut at = forge_envelope(file)?;
+    let mut at = forge_file_header(file)?;
     loop {
         let end = at + 8 + read_u32(file, at)?;
         let chunk = file.get_mut(at..end)?;

@@ -5,7 +5,7 @@ mod data_directory;
 
 use std::cell::Cell;
 
-use data_directory::{Edits, check, forge_envelope, read_u32};
+use data_directory::{Edits, check, forge_file_header, read_u32};
 
 const FRAME_HEADER: usize = 33;
 
@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, bool, Edits)| {
 });
 
 fn forge(file: &mut [u8]) -> Option<()> {
-    let mut at = forge_envelope(file)?;
+    let mut at = forge_file_header(file)?;
     loop {
         let end = at + FRAME_HEADER + read_u32(file, at + 24)?;
         let frame = file.get_mut(at..end)?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_core::flow::Limits;
 use edkv_core::replica::{FirstReplica, Letter, Now, Output, DurabilityQuery, Shard, Start, Target, Wait, create_replicas};
-use edkv_log::{Batch, Log, MemDisk, Options, Owner, Witness, open};
+use edkv_log::{Batch, Log, MemDisk, Options, Owner, FreshnessMarker, open};
 use edkv_wire::resp::Writer;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
@@ -100,7 +100,7 @@ impl Machine {
     fn start(node: NodeId, disk: MemDisk, tmpfs: MemDisk, now: Now) -> Self {
         let (owner, seed) = (Owner { cluster: "fuzz".into(), node: node.0 }, now.time.0 + u64::from(node.0));
         let options = Options { segment_bytes: 4096, ..Options::default() };
-        let open = |seed| open(Arc::new(disk.clone()), Witness::on(&tmpfs), &owner, options, seed).unwrap();
+        let open = |seed| open(Arc::new(disk.clone()), FreshnessMarker::on(&tmpfs), &owner, options, seed).unwrap();
         if node.0 < NODES - 1 && edkv_log::is_blank(&disk).unwrap() {
             let replica = FirstReplica { shard: 0, voters: (0..NODES - 1).map(NodeId).collect(), chunks: Vec::new() };
             create_replicas(&mut open(!seed).0, ed_raft::History(1), [replica]).unwrap();

@@ -16,7 +16,7 @@ use edkv_secure::Credentials;
 use edkv_server::MAX_WORKERS;
 use rustix::process::Signal;
 
-use crate::rig::Rig;
+use crate::fixture::Fixture;
 use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
 /// Besides its peers' workers, about this many nodes call a node with news of leaders.
@@ -34,7 +34,7 @@ pub struct Cluster {
     placement: Placement,
     /// A version of the placement in which every order so far is in force.
     pub(crate) ordered: AtomicU64,
-    rig: Arc<Rig>,
+    fixture: Arc<Fixture>,
 }
 
 impl Cluster {
@@ -69,7 +69,7 @@ impl Cluster {
             command.env("EDKV_PASSWORD_FILE", &secrets.admin_password_file);
             command.env("EDKV_TLS_CA", secrets.authority.certificate());
         }
-        command.process_group(self.rig.reaper.group()).stdin(Stdio::null());
+        command.process_group(self.fixture.reaper.group()).stdin(Stdio::null());
         command
     }
 
@@ -103,31 +103,31 @@ impl Cluster {
     }
 
     fn lay_out(options: Options) -> Result<Self> {
-        let rig = Arc::new(Rig::set_up(options)?);
-        let file = rig.cluster_file();
+        let fixture = Arc::new(Fixture::set_up(options)?);
+        let file = fixture.cluster_file();
         file.validate()?;
         let placement = Placement::founding(&file);
-        if rig.cluster_path.exists() {
-            ensure_same_shape(&ClusterFile::load(&rig.cluster_path)?, &file, &rig.dir)?;
+        if fixture.cluster_path.exists() {
+            ensure_same_shape(&ClusterFile::load(&fixture.cluster_path)?, &file, &fixture.dir)?;
         }
-        fs::write(&rig.cluster_path, file.to_toml())?;
+        fs::write(&fixture.cluster_path, file.to_toml())?;
 
-        let entries = rig.entries();
-        rig.relay.change(|network| entries.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
-        let entries = entries.iter().zip(&rig.addresses.nodes);
-        let nodes = entries.map(|(entry, &addresses)| Node::new(Arc::clone(&rig), entry, addresses)).collect();
-        Ok(Self { nodes, file, placement, ordered: AtomicU64::new(0), rig })
+        let entries = fixture.entries();
+        fixture.relay.change(|network| entries.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
+        let entries = entries.iter().zip(&fixture.addresses.nodes);
+        let nodes = entries.map(|(entry, &addresses)| Node::new(Arc::clone(&fixture), entry, addresses)).collect();
+        Ok(Self { nodes, file, placement, ordered: AtomicU64::new(0), fixture })
     }
 
     fn open_peer_addresses(&self) -> Result<()> {
         let peers = |number| self.placement.peers_of(number).len();
-        self.rig.relay.expect(self.placement.nodes.iter().map(|node| self.callers(peers(node.number))).sum());
+        self.fixture.relay.expect(self.placement.nodes.iter().map(|node| self.callers(peers(node.number))).sum());
         self.placement.nodes.iter().try_for_each(|node| self.open_peer_address(self.node(&node.id), peers(node.number)))
     }
 
     pub(crate) fn open_peer_address(&self, node: &Node, peers: usize) -> Result<()> {
         let route = Route { from: None, to: node.id().to_owned(), target: node.addresses().listen_peer };
-        self.rig.relay.listen(node.addresses().peer, route, self.callers(peers)).map(drop)
+        self.fixture.relay.listen(node.addresses().peer, route, self.callers(peers)).map(drop)
     }
 
     /// A peer calls once from each worker, of which it has no more than threads, and once from its control thread.
@@ -137,22 +137,22 @@ impl Cluster {
 
     /// The options that it was started with.
     pub fn options(&self) -> &Options {
-        &self.rig.options
+        &self.fixture.options
     }
 
     /// The directory that holds `cluster.toml`, and each node's data and log.
     pub fn dir(&self) -> &Path {
-        &self.rig.dir
+        &self.fixture.dir
     }
 
     /// Its passwords and its authority, if it is [secure](Options::secure).
     pub fn secrets(&self) -> Option<&Secrets> {
-        self.rig.secrets.as_ref()
+        self.fixture.secrets.as_ref()
     }
 
     /// What a client needs to read and write its keys.
     pub fn credentials(&self) -> Credentials {
-        self.rig.credentials()
+        self.fixture.credentials()
     }
 
     /// Its cluster file.
@@ -162,7 +162,7 @@ impl Cluster {
 
     /// Where that file is.
     pub fn file_path(&self) -> &Path {
-        &self.rig.cluster_path
+        &self.fixture.cluster_path
     }
 
     /// Its founding placement.
@@ -275,9 +275,9 @@ impl Cluster {
         self.nodes.iter().for_each(Node::kill);
     }
 
-    /// Cuts or congests links, as in `cluster.change_network(|network| network.cut_one_way("a0", "b"))`.
+    /// Cuts or congests links, as in `cluster.change_network(|network| network.partition_one_way("a0", "b"))`.
     pub fn change_network(&self, change: impl FnOnce(&mut Network)) {
-        self.rig.relay.change(change);
+        self.fixture.relay.change(change);
     }
 
     /// Ends every partition.
@@ -287,12 +287,12 @@ impl Cluster {
 
     /// The partitions in force, in words.
     pub fn partitions(&self) -> Vec<String> {
-        self.rig.relay.network().partitions()
+        self.fixture.relay.network().partitions()
     }
 
     /// The round trip between two nodes or zones when nothing is wrong.
     pub fn round_trip(&self, place: &str, other: &str) -> Duration {
-        self.rig.relay.network().round_trip(place, other)
+        self.fixture.relay.network().round_trip(place, other)
     }
 
     /// The *detours* of a client in `zone`: what it should dial instead of each node's client address.
@@ -308,7 +308,7 @@ impl Cluster {
                 return Ok((target, target));
             }
             let route = Route { from: Some(clients.clone()), to: node.id().to_owned(), target };
-            Ok((target, self.rig.relay.listen((target.ip(), 0).into(), route, CLIENT_CONNECTIONS)?))
+            Ok((target, self.fixture.relay.listen((target.ip(), 0).into(), route, CLIENT_CONNECTIONS)?))
         };
         self.nodes.iter().map(way_to).collect()
     }

@@ -11,7 +11,7 @@
 //! cluster.wait_ready()?;
 //!
 //! let leader = cluster.wait_for_leader(0)?;
-//! cluster.change_network(|network| network.cut_off(&[leader.id()]));
+//! cluster.change_network(|network| network.isolate(&[leader.id()]));
 //! leader.kill();
 //! leader.wipe_disk()?;
 //! cluster.heal();
@@ -25,13 +25,13 @@
 mod addresses;
 mod cluster;
 mod connection;
+mod fixture;
 mod growth;
 mod network;
 mod node;
 mod options;
 mod reaper;
 mod relay;
-mod rig;
 mod secrets;
 mod wait;
 

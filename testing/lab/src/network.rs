@@ -73,18 +73,18 @@ impl Network {
     }
 
     /// Silences what `from` sends to `to`. The other direction still works.
-    pub fn cut_one_way(&mut self, from: &str, to: &str) {
+    pub fn partition_one_way(&mut self, from: &str, to: &str) {
         self.partitions.push(Partition::OneWay { from: from.to_owned(), to: to.to_owned() });
     }
 
     /// Silences both directions between two places. Each still reaches all the others.
-    pub fn cut(&mut self, place: &str, other: &str) {
-        self.cut_one_way(place, other);
-        self.cut_one_way(other, place);
+    pub fn partition(&mut self, place: &str, other: &str) {
+        self.partition_one_way(place, other);
+        self.partition_one_way(other, place);
     }
 
     /// Parts these places from the rest. They still reach each other.
-    pub fn cut_off(&mut self, places: &[impl AsRef<str>]) {
+    pub fn isolate(&mut self, places: &[impl AsRef<str>]) {
         self.partitions.push(Partition::Around(places.iter().map(|place| place.as_ref().to_owned()).collect()));
     }
 
@@ -162,9 +162,9 @@ mod tests {
 
     #[test]
     fn a_partition_silences_exactly_what_it_names() {
-        assert_eq!(silenced(|network| network.cut_one_way("a", "b0")), "a0>b0 a1>b0");
-        assert_eq!(silenced(|network| network.cut("a0", "c")), "a0>c0 c0>a0");
-        assert_eq!(silenced(|network| network.cut_off(&["a0"])), "a0>a1 a0>b0 a0>c0 a1>a0 b0>a0 c0>a0");
-        assert_eq!(silenced(|network| network.cut_off(&["a", "b0"])), "a0>c0 a1>c0 b0>c0 c0>a0 c0>a1 c0>b0");
+        assert_eq!(silenced(|network| network.partition_one_way("a", "b0")), "a0>b0 a1>b0");
+        assert_eq!(silenced(|network| network.partition("a0", "c")), "a0>c0 c0>a0");
+        assert_eq!(silenced(|network| network.isolate(&["a0"])), "a0>a1 a0>b0 a0>c0 a1>a0 b0>a0 c0>a0");
+        assert_eq!(silenced(|network| network.isolate(&["a", "b0"])), "a0>c0 a1>c0 b0>c0 c0>a0 c0>a1 c0>b0");
     }
 }

@@ -72,7 +72,7 @@ fn a_close_follows_the_last_bytes_and_leaves_the_other_direction_open() {
 #[test]
 fn a_one_way_cut_holds_one_direction_until_it_heals() {
     let (relay, mut caller, mut target) = fixed(2);
-    relay.change(|network| network.cut_one_way(Relay::CALLER, Relay::TARGET));
+    relay.change(|network| network.partition_one_way(Relay::CALLER, Relay::TARGET));
     caller.write_all(b"held").unwrap();
     target.write_all(b"free").unwrap();
     expect(&mut caller, b"free");
@@ -84,7 +84,7 @@ fn a_one_way_cut_holds_one_direction_until_it_heals() {
 #[test]
 fn a_death_behind_a_cut_is_silent_and_takes_the_held_bytes_with_it() {
     let (relay, mut caller, mut target) = fixed(2);
-    relay.change(|network| network.cut_off(&[Relay::CALLER]));
+    relay.change(|network| network.isolate(&[Relay::CALLER]));
     caller.write_all(b"lost").unwrap();
     drop(caller);
     expect_silence(&mut target);
@@ -95,7 +95,7 @@ fn a_death_behind_a_cut_is_silent_and_takes_the_held_bytes_with_it() {
 #[test]
 fn a_cut_blocks_the_sender_instead_of_filling_memory() {
     let (relay, mut caller, _target) = fixed(2);
-    relay.change(|network| network.cut_off(&[Relay::CALLER]));
+    relay.change(|network| network.isolate(&[Relay::CALLER]));
     caller.set_write_timeout(Some(QUIET)).unwrap();
     assert!(caller.write_all(&vec![0; 128 << 20]).is_err());
 }
@@ -108,7 +108,7 @@ fn a_stream_survives_any_number_of_cuts() {
         scope.spawn(|| caller.write_all(&bytes).unwrap());
         let reader = scope.spawn(|| expect(&mut target, &bytes));
         while !reader.is_finished() {
-            relay.change(|network| network.cut(Relay::CALLER, Relay::TARGET));
+            relay.change(|network| network.partition(Relay::CALLER, Relay::TARGET));
             thread::sleep(Duration::from_millis(2));
             relay.change(Network::heal);
             thread::sleep(Duration::from_millis(2));
@@ -132,7 +132,7 @@ fn congestion_limits_the_rate() {
 #[test]
 fn a_greeting_says_whose_cuts_apply() {
     let relay = Relay::start(Network::default(), 2).unwrap();
-    relay.change(|network| network.cut("a0", "b0"));
+    relay.change(|network| network.partition("a0", "b0"));
     let call_b0 = |pieces: [&str; 2]| {
         let route = |target| Route { from: None, to: "b0".to_owned(), target };
         let (mut caller, target) = connect_by(|target| relay.listen("127.0.0.1:0".parse().unwrap(), route(target)));

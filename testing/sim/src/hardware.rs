@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::dice::Dice;
+use crate::rng::RngExt;
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 

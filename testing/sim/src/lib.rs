@@ -14,21 +14,21 @@
 
 mod check;
 mod cluster;
-mod dice;
 mod hardware;
 mod host;
 mod model;
 pub mod overload;
+mod rng;
 mod scenario;
+mod stats;
 mod sweep;
-mod tally;
 mod world;
 
 use std::convert::identity;
 
 pub use check::{Rule, Violation};
+pub use stats::{Count, Stats};
 pub use sweep::{Sweep, Until, sweep};
-pub use tally::{Count, Tally};
 
 use crate::host::{Bare, Node};
 use crate::scenario::Scenario;
@@ -39,7 +39,7 @@ use crate::world::World;
 pub enum Target {
     /// `ed-raft` alone, under the smallest host that does its duties.
     Raft,
-    /// The node's shards, store, log and witness, on disks in memory.
+    /// The node's shards, store, log and freshness marker, on disks in memory.
     Node,
     /// The same, with an operator who backs a shard up, restores it and recovers it.
     Salvage,
@@ -57,18 +57,18 @@ pub struct Report {
     /// The first breach of each rule that was broken.
     pub violations: Vec<Violation>,
     /// What the run reached.
-    pub tally: Tally,
+    pub stats: Stats,
 }
 
 /// Runs one seed. With `trace`, prints everything that happens.
 pub fn run(target: Target, seed: u64, trace: bool) -> Report {
-    let (violations, tally) = match target {
+    let (violations, stats) = match target {
         Target::Raft => World::<Bare>::new(seed, trace, identity).run(),
         Target::Node => World::<Node>::new(seed, trace, identity).run(),
         Target::Salvage => World::<Node>::new(seed, trace, Scenario::for_salvage).run_salvage(),
         Target::Cluster => cluster::run(seed, trace),
     };
-    Report { target, seed, violations, tally }
+    Report { target, seed, violations, stats }
 }
 
 impl std::fmt::Display for Report {

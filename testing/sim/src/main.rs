@@ -66,7 +66,7 @@ fn main() -> ExitCode {
             let usual = if arguments.keep_going { Until::End } else { Until::Failure };
             let until = arguments.seek.map_or(usual, Until::Breach);
             let sweep = edkv_sim::sweep(target, seeds, arguments.threads, until);
-            println!("{}in {:.1?}", sweep.tally, began.elapsed());
+            println!("{}in {:.1?}", sweep.stats, began.elapsed());
             for (rule, mut seeds) in sweep.failures.into_iter().filter(|_| arguments.keep_going) {
                 seeds.sort_unstable();
                 println!("{:>14}  broke {rule:?}, first {:?}", seeds.len(), &seeds[..seeds.len().min(8)]);

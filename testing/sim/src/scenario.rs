@@ -8,8 +8,8 @@ use std::time::Duration;
 use ed_raft::{Config, NodeId, Window};
 use fastrand::Rng;
 
-use crate::dice::Dice;
 use crate::hardware::Hardware;
+use crate::rng::RngExt;
 use crate::world::{Fault, Moment, Trial};
 
 #[derive(Debug)]

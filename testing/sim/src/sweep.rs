@@ -6,13 +6,13 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
-use crate::{Report, Rule, Tally, Target};
+use crate::{Report, Rule, Stats, Target};
 
 /// What came of a range of seeds.
 #[derive(Debug, Default)]
 pub struct Sweep {
     /// What the runs reached between them.
-    pub tally: Tally,
+    pub stats: Stats,
     /// The lowest seed that failed, however the threads happened to share the work.
     pub failure: Option<Report>,
     /// The seeds that broke each rule, in no order.
@@ -40,7 +40,7 @@ pub fn sweep(target: Target, seeds: Range<u64>, threads: Option<usize>, until: U
         for seed in unclaimed.take_while(|&seed| seed < end.load(Relaxed)) {
             let report = crate::run(target, seed, false);
             let mut sweep = sweep.lock().expect("no thread panics while it holds the lock");
-            sweep.tally.merge(&report.tally);
+            sweep.stats.merge(&report.stats);
             let mut broken = report.violations.iter().map(|violation| violation.rule);
             broken.clone().for_each(|rule| sweep.failures.entry(rule).or_default().push(seed));
             let fails = broken.any(|rule| match until {

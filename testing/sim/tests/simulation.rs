@@ -6,18 +6,18 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::process::Command;
 
-use edkv_sim::{Count, Tally, Target, Until, run, sweep};
+use edkv_sim::{Count, Stats, Target, Until, run, sweep};
 
 const TARGETS: [(Target, u64); 4] =
     [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000), (Target::Cluster, 200)];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-fn pass(target: Target, first: u64, seeds: u64) -> Tally {
+fn pass(target: Target, first: u64, seeds: u64) -> Stats {
     let sweep = sweep(target, first..first + seeds, None, Until::Failure);
     if let Some(failure) = sweep.failure {
         panic!("{failure}");
     }
-    sweep.tally
+    sweep.stats
 }
 
 fn must_reach(target: Target, count: Count) -> bool {
@@ -57,9 +57,9 @@ fn must_reach(target: Target, count: Count) -> bool {
 #[test]
 fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
     for (target, seeds) in TARGETS {
-        let tally = pass(target, 0, seeds);
+        let stats = pass(target, 0, seeds);
         for &(count, words) in Count::ALL {
-            assert!(tally.get(count) > 0 || !must_reach(target, count), "{target:?} reached no {words}");
+            assert!(stats.get(count) > 0 || !must_reach(target, count), "{target:?} reached no {words}");
         }
     }
 }

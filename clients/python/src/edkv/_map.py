@@ -12,15 +12,15 @@ from typing import Any
 
 from ._errors import Unavailable
 from ._pool import Args, Pool, Unanswered
-from ._threads import side_by_side
+from ._threads import in_parallel
 
-DEPOSED_PATIENCE = 4
+DEPOSED_TIMEOUT_FACTOR = 4
 """A silent node is given up after this many times `suspect_after`, if there is another. A slow one would answer."""
-SURVEY_INTERVAL = 0.015
+REFRESH_INTERVAL = 0.015
 """The least time between two questions about one shard, however many threads wait for it."""
-FULL_SURVEY_INTERVAL = 1.0
-"""The lists of all nodes and shards are long, so a survey asks for them at most this often."""
-REFRESH_INTERVAL = 60.0
+FULL_REFRESH_INTERVAL = 1.0
+"""The lists of all nodes and shards are long, so a refresh asks for them at most this often."""
+PERIODIC_REFRESH_INTERVAL = 60.0
 """They are asked for this often in any case. Followers are replaced without a word to any client, and one that knew
 of none of the new ones would have nobody to ask when the leader died."""
 SEEDS_AT_ONCE = 3
@@ -40,12 +40,12 @@ class Map:
     def __init__(self, seeds: Sequence[str], pool: Pool, suspect_after: float, dial: Callable[[str], str]) -> None:
         """Asks all seeds at once, so that a silent one costs no time."""
         self._pool, self._dial = pool, dial
-        self.patience = DEPOSED_PATIENCE * suspect_after
+        self.time_limit = DEPOSED_TIMEOUT_FACTOR * suspect_after
         self.shards: list[Shard] = []
         self._addresses: dict[bytes, str] = {}
         self._lock = threading.Lock()
-        self._next_survey: dict[int, float] = {}
-        self._fully_surveyed_at = time.monotonic()
+        self._next_refresh: dict[int, float] = {}
+        self._fully_refreshed_at = time.monotonic()
         self._next_seeds = itertools.cycle(random.sample(seeds, len(seeds)))
         self._seeds_at_once, self._seeds_asked_at = min(SEEDS_AT_ONCE, len(seeds)), -math.inf
         self._stuck_since: dict[int, float] = {}
@@ -61,7 +61,7 @@ class Map:
             except Unanswered as error:
                 failures.append(str(error))
 
-        side_by_side(ask, seeds)
+        in_parallel(ask, seeds)
         if not self.shards:
             raise Unavailable(f"cannot reach the cluster: {'; '.join(failures)}")
 
@@ -73,9 +73,9 @@ class Map:
         self._stuck_since.pop(shard, None)
         self._confirmed_leaders.pop(shard, None)
 
-    def refresh(self, node: str) -> None:
+    def refresh_periodically(self, node: str) -> None:
         """Asks a node that is known to be up for the whole map, if nobody has for long."""
-        if self._claim_full_survey(REFRESH_INTERVAL):
+        if self._claim_full_refresh(PERIODIC_REFRESH_INTERVAL):
             self._learn_from(node, None, {})
 
     def who_confirms(self, shard: int, leader: str) -> str | None:
@@ -83,20 +83,20 @@ class Map:
         replica, named = self._confirmed_leaders.get(shard, (None, None))
         return replica if named == leader else None
 
-    def survey(self, doubted: Mapping[int, str | None]) -> None:
+    def refresh(self, doubted: Mapping[int, str | None]) -> None:
         """Asks who leads these shards, each given with the leader that has failed it.
 
         A shard that another thread is asking about, or has just asked about, is left out.
         """
         with self._lock:
             now = time.monotonic()
-            shards = [shard for shard in doubted if now >= self._next_survey.get(shard, now)]
-            self._next_survey.update(dict.fromkeys(shards, math.inf))
+            shards = [shard for shard in doubted if now >= self._next_refresh.get(shard, now)]
+            self._next_refresh.update(dict.fromkeys(shards, math.inf))
         if not shards:
             return
         try:
             self._fall_back_on_seeds(doubted)
-            asked, shard = None if self._claim_full_survey(FULL_SURVEY_INTERVAL) else shards, random.choice(shards)
+            asked, shard = None if self._claim_full_refresh(FULL_REFRESH_INTERVAL) else shards, random.choice(shards)
             # Its replicas know first. Failing them, any node: the shard may have left them all.
             for nodes in (self.shards[shard].replicas, self._addresses.values()):
                 others = [node for node in nodes if node != doubted[shard]]
@@ -104,7 +104,7 @@ class Map:
                     return
         finally:
             with self._lock:
-                self._next_survey.update(dict.fromkeys(shards, time.monotonic() + SURVEY_INTERVAL))
+                self._next_refresh.update(dict.fromkeys(shards, time.monotonic() + REFRESH_INTERVAL))
 
     def _fall_back_on_seeds(self, doubted: Mapping[int, str | None]) -> None:
         """Every node that the client knows may have been replaced. A seed's name is looked up afresh each time.
@@ -114,29 +114,29 @@ class Map:
         with self._lock:
             now = time.monotonic()
             stuck_since = min(self._stuck_since.setdefault(shard, now) for shard in doubted)
-            if now - max(stuck_since, self._seeds_asked_at) < FULL_SURVEY_INTERVAL:
+            if now - max(stuck_since, self._seeds_asked_at) < FULL_REFRESH_INTERVAL:
                 return
             self._seeds_asked_at = now
             seeds = list(itertools.islice(self._next_seeds, self._seeds_at_once))
 
         def ask(seed: str) -> None:
             with suppress(Unanswered):
-                self._learn(self._describe(seed, None, lambda silence: silence > self.patience), doubted)
+                self._learn(self._describe(seed, None, lambda silence: silence > self.time_limit), doubted)
 
-        side_by_side(ask, seeds)
+        in_parallel(ask, seeds)
 
-    def _claim_full_survey(self, interval: float) -> bool:
+    def _claim_full_refresh(self, interval: float) -> bool:
         with self._lock:
             now = time.monotonic()
-            is_due = now - self._fully_surveyed_at > interval
+            is_due = now - self._fully_refreshed_at > interval
             if is_due:
-                self._fully_surveyed_at = now
+                self._fully_refreshed_at = now
             return is_due
 
     def _learn_from(self, node: str, shards: Sequence[int] | None, doubted: Mapping[int, str | None]) -> bool:
         """Returns whether `node` answered. A wrong answer costs a refusal, nothing more."""
         try:
-            described = self._describe(self._dial(node), shards, give_up=lambda silence: silence > self.patience)
+            described = self._describe(self._dial(node), shards, give_up=lambda silence: silence > self.time_limit)
         except Unanswered:
             described = {}
         for number in doubted.keys() & (described or doubted):

@@ -11,7 +11,7 @@ from redis.exceptions import MovedError
 from ._errors import Error, Lost, Rejected, Unavailable, Unknown, Unreachable
 from ._map import Map
 from ._pool import Args, NotApplied, Pool, Unanswered
-from ._threads import side_by_side
+from ._threads import in_parallel
 from ._types import Loss, Receipt
 
 T = TypeVar("T")
@@ -72,7 +72,7 @@ class Router:
                 for leader, its_calls in by_leader.items()
                 for start in range(0, len(its_calls), MAX_PIPELINE)
             ]
-            side_by_side(lambda pipeline: self._attempt(*pipeline, deadline), pipelines)
+            in_parallel(lambda pipeline: self._attempt(*pipeline, deadline), pipelines)
 
             calls = [call for call in calls if call.is_pending()]
             if not calls:
@@ -81,12 +81,12 @@ class Router:
             # The first redirection is followed at once. Otherwise, wait a little and ask another node who leads.
             if not (is_first_round and self._have_moved(doubted)):
                 time.sleep(min(max(PAUSES[0], (time.monotonic() - began) / 8), PAUSES[1]))
-                self._map.survey(doubted)
+                self._map.refresh(doubted)
             if time.monotonic() >= deadline:
-                return self._blame_the_network(calls)
+                return self._mark_unreachable(calls)
             is_first_round = False
 
-    def _blame_the_network(self, calls: Sequence[Call[Any]]) -> None:
+    def _mark_unreachable(self, calls: Sequence[Call[Any]]) -> None:
         """Fails as `Unreachable` the calls whose shard has a leader that only this client fails to reach."""
         for call in calls:
             if call.unreached and (replica := self._map.who_confirms(call.shard, call.unreached)):
@@ -105,9 +105,9 @@ class Router:
 
         def is_deposed(silence: float) -> bool:
             doubted: dict[int, str | None] = {call.shard: leader for call in calls}
-            self._map.survey(doubted)
+            self._map.refresh(doubted)
             # Reads can all be sent again, so one shard that has left a silent node is reason enough.
-            return silence > self._map.patience and any(self._have_moved({shard: leader}) for shard in doubted)
+            return silence > self._map.time_limit and any(self._have_moved({shard: leader}) for shard in doubted)
 
         replies = self._pool.call(self._dial(leader), [call.args for call in calls], is_deposed)
         for call, reply in zip(calls, replies):
@@ -121,7 +121,7 @@ class Router:
             if not isinstance(call.outcome, NotApplied | Unanswered):
                 self._map.note_served(call.shard)
         if not isinstance(replies[-1], Exception):
-            self._map.refresh(leader)
+            self._map.refresh_periodically(leader)
 
 
 def _classify(error: Exception) -> Exception:

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from ._errors import Lost, Rejected, Unavailable, Unknown
-from ._ledger import Ledger, UnderWay
+from ._scope_state import ScopeState, InFlight
 from ._types import Answer, Data, Receipt, encode
 
 if TYPE_CHECKING:
@@ -21,7 +21,7 @@ class Scope:
 
     def __init__(self, client: "Client") -> None:
         self._client = client
-        self._ledger = Ledger()
+        self._state = ScopeState()
         self._lock = threading.Condition()
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None) -> Receipt:
@@ -57,9 +57,9 @@ class Scope:
         """Takes on a receipt from elsewhere, so that the next sync covers it."""
         with self._lock:
             if 0 <= receipt.shard < self._client.shard_count:
-                self._ledger.note(None, receipt)
+                self._state.note(None, receipt)
             else:
-                self._ledger.spoil(Rejected(f"this cluster has no shard {receipt.shard}"))
+                self._state.poison(Rejected(f"this cluster has no shard {receipt.shard}"))
 
     def sync(self) -> None:
         """Makes permanent every operation that the scope began before this call, in any thread.
@@ -68,38 +68,38 @@ class Scope:
         `Unavailable` nothing is forgotten: sync again. It is `Rejected` if a write or mark that it waited for fails.
         """
         with self._lock:
-            earlier = set(self._ledger.under_way)
-            self._lock.wait_for(lambda: earlier.isdisjoint(self._ledger.under_way))
-            self._ledger.check_health()
+            earlier = set(self._state.in_flight)
+            self._lock.wait_for(lambda: earlier.isdisjoint(self._state.in_flight))
+            self._state.check_health()
             for failed in (operation.failure for operation in earlier if operation.failure):
                 # Not `Unavailable`, which says to sync again. No sync will make that write.
                 raise Rejected(f"a write or mark that this sync waited for failed: {failed}") from failed
-            origins, planned_at = [start.receipt for start in self._ledger.starts.values()], self._ledger.now
+            origins, planned_at = [start.receipt for start in self._state.starts.values()], self._state.now
         syncs = {origin: self._client._sync_call(origin) for origin in origins}
         self._client._router.run(list(syncs.values()))
         with self._lock:
             for origin, sync in syncs.items():
                 if isinstance(sync.outcome, Receipt):
-                    self._ledger.synced(origin, planned_at, sync.outcome)
+                    self._state.synced(origin, planned_at, sync.outcome)
                 elif isinstance(sync.outcome, Lost):
-                    self._ledger.cut(origin, sync.outcome.losses[0])
+                    self._state.cut(origin, sync.outcome.losses[0])
         self._judge_operations_after_cuts()
         with self._lock:
-            # The ledger has the last word: another thread's sync may have met a loss in the meantime.
-            self._ledger.check_health()
+            # The scope state has the last word: another thread's sync may have met a loss in the meantime.
+            self._state.check_health()
             for sync in syncs.values():
                 sync.result()
-            self._ledger.forget_through(planned_at)
+            self._state.forget_through(planned_at)
 
     def _judge_operations_after_cuts(self) -> None:
         """A sync reports only the first cut, which says nothing of the epochs after it."""
         with self._lock:
-            fates = {receipt: self._client._fate_call(receipt) for receipt in self._ledger.undecided_after_cuts()}
+            fates = {receipt: self._client._fate_call(receipt) for receipt in self._state.undecided_after_cuts()}
         self._client._router.run(list(fates.values()))
         with self._lock:
             for receipt, fate in fates.items():
                 if fate.outcome is True or isinstance(fate.outcome, Lost):
-                    self._ledger.judged(receipt, fate.outcome is True)
+                    self._state.judged(receipt, fate.outcome is True)
 
     def _mark(self, keys: Sequence[Data]) -> None:
         with self._operation(writes=False, marks=True):
@@ -108,19 +108,19 @@ class Scope:
             with self._lock:
                 for mark in marks:
                     if isinstance(mark.outcome, Receipt):
-                        self._ledger.note_mark(mark.outcome)
+                        self._state.note_mark(mark.outcome)
             for mark in marks:
                 mark.result()
 
     def _note(self, key: Data, receipt: Receipt) -> None:
         with self._lock:
-            self._ledger.note(encode(key), receipt)
+            self._state.note(encode(key), receipt)
 
     @contextmanager
     def _operation(self, writes: bool, marks: bool = False) -> Iterator[None]:
-        operation = UnderWay()
+        operation = InFlight()
         with self._lock:
-            self._ledger.under_way.add(operation)
+            self._state.in_flight.add(operation)
         try:
             yield
         except BaseException as error:
@@ -128,9 +128,9 @@ class Scope:
             # Whatever else stops a write, even Ctrl-C, may have come after it was sent.
             if writes and not isinstance(error, Unavailable | Rejected):
                 with self._lock:
-                    self._ledger.spoil(Unknown(f"a write of this scope has an unknown outcome: {error!r}"))
+                    self._state.poison(Unknown(f"a write of this scope has an unknown outcome: {error!r}"))
             raise
         finally:
             with self._lock:
-                self._ledger.under_way.remove(operation)
+                self._state.in_flight.remove(operation)
                 self._lock.notify_all()

@@ -11,7 +11,7 @@ T = TypeVar("T")
 MAX_THREADS = 64
 
 
-def side_by_side(work: Callable[[T], None], items: Sequence[T]) -> None:
+def in_parallel(work: Callable[[T], None], items: Sequence[T]) -> None:
     """Does all the work, and then raises the first error, if any.
 
     `concurrent.futures` takes no work once the main thread has returned. Plain threads may be refused too, at exit or

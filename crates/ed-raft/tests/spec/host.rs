@@ -38,7 +38,7 @@ pub(crate) struct Host {
     pub(crate) disk: Disk,
     /// While set, writes complete only through [`Host::flush_one`].
     pub(crate) stalled: bool,
-    /// What the witness says: see [`Boot::disk_incarnation`].
+    /// What the freshness marker says: see [`Boot::disk_incarnation`].
     pub(crate) disk_incarnation: u64,
     loss: Option<u64>,
     /// The source of numbers that no host has used yet.
@@ -98,7 +98,7 @@ impl Host {
         (self.process, self.stalled) = (None, false);
     }
 
-    /// Crashes, and loses the witness.
+    /// Crashes, and loses the freshness marker.
     pub(crate) fn power_off(&mut self) {
         self.crash();
         self.disk_incarnation = self.fresh();

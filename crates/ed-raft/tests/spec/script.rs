@@ -167,13 +167,13 @@ impl Group {
             "stop_clock" => |group, id| _ = group.stopped_clocks.insert(id),
             "start_clock" => |group, id| _ = group.stopped_clocks.remove(&id),
             "save" => |group, id| _ = group.saved.insert(id, group.hosts[&id].clone()),
-            // The saved disk comes back beside a later witness, which shows the loss.
+            // The saved disk comes back beside a later freshness marker, which shows the loss.
             "roll_back" => |group, id| {
                 let disk = group.saved[&id].disk.clone();
                 group.host(id).damage();
                 group.host(id).disk = disk;
             },
-            // The saved disk alone comes back, or the saved disk with its witness.
+            // The saved disk alone comes back, or the saved disk with its freshness marker.
             "restore_disk" => |group, id| {
                 group.host(id).power_off();
                 group.host(id).disk = group.saved[&id].disk.clone();

@@ -1,9 +1,9 @@
 //! Connections, as the router sees them.
 //!
-//! A node has one link for prompt calls, which it answers or refuses at once. Waiting calls use a pool, in which a
+//! A node has one link for immediate calls, which it answers or refuses at once. Waiting calls use a pool, in which a
 //! link serves one shard at a time: a shard that cannot commit then holds up no other shard's syncs.
 //!
-//! A prompt link sends each call at once, unless it is slow. Then the network may be short of room for packets, and
+//! A immediate link sends each call at once, unless it is slow. Then the network may be short of room for packets, and
 //! one for each call would make it slower still. So it *gathers* calls: for as long as they are kept waiting in queues
 //! anyway, or if it is merely far, for a small part of its round trip.
 
@@ -16,8 +16,8 @@ use edkv_secure::Credentials;
 use edkv_wire::resp::encode_request;
 use tokio::sync::Notify;
 
-use super::line::LineId;
 use super::map::NodeId;
+use super::queue::QueueId;
 use crate::Options;
 use crate::call::{Call, CallKind, Shape};
 
@@ -46,7 +46,7 @@ pub(crate) struct Dial {
     pub(crate) route: String,
     pub(crate) credentials: Credentials,
     /// How long to wait for the reply to the greeting.
-    pub(crate) patience: Duration,
+    pub(crate) time_limit: Duration,
     /// Rung when there is something to take, and when the link is no longer wanted.
     pub(crate) wakeup: Arc<Notify>,
 }
@@ -72,14 +72,14 @@ pub(super) struct Link {
     pub(super) greeted: bool,
     /// Whether it has sent an `ED.RESUME`, and so has asked that refusals stand.
     has_resumed: bool,
-    /// The lines that have asked to be taken from. One may since have gone elsewhere.
-    pub(super) due: VecDeque<LineId>,
+    /// The queues that have asked to be taken from. One may since have gone elsewhere.
+    pub(super) due: VecDeque<QueueId>,
     /// In the order of sending, which is that of the replies, and each with the time of sending.
     pub(super) awaited: VecDeque<(Awaited, Instant)>,
-    /// Whether its task has been told to leave the lines that are due for now.
-    gathering: bool,
+    /// Whether its task has been told to leave the queues that are due for now.
+    batching: bool,
     /// The least time that a reply has taken. Any more than that went in queues.
-    distance: Duration,
+    min_round_trip: Duration,
     /// The router's own questions, not yet sent.
     questions: Vec<Awaited>,
     /// When the node was last heard, or began to owe a reply if that is later.
@@ -105,35 +105,35 @@ impl Link {
     /// What the reply that has just come is the answer to.
     pub(super) fn take_answered(&mut self, now: Instant) -> Awaited {
         let (awaited, sent) = self.awaited.pop_front().expect("a reply is decoded as the answer to something");
-        self.distance = self.distance.min(now - sent);
+        self.min_round_trip = self.min_round_trip.min(now - sent);
         awaited
     }
 
-    /// Whether to leave the lines that are due. It needs no timer: the next reply, call or tick asks again.
-    pub(super) fn gathers(&mut self, now: Instant) -> bool {
+    /// Whether to leave the queues that are due. It needs no timer: the next reply, call or tick asks again.
+    pub(super) fn should_batch(&mut self, now: Instant) -> bool {
         let since = |sent: Option<&(Awaited, Instant)>| sent.map_or(Duration::ZERO, |&(_, at)| now - at);
         let (oldest, latest) = (since(self.awaited.front()), since(self.awaited.back()));
-        let is_slow = self.kind == CallKind::Prompt && oldest >= SLOW.0 && self.awaited.len() >= SLOW.1;
-        let queueing = oldest.saturating_sub(self.distance);
-        self.gathering = is_slow && latest < queueing.max(oldest / WRITES_PER_ROUND_TRIP);
-        self.gathering
+        let is_slow = self.kind == CallKind::Immediate && oldest >= SLOW.0 && self.awaited.len() >= SLOW.1;
+        let queueing = oldest.saturating_sub(self.min_round_trip);
+        self.batching = is_slow && latest < queueing.max(oldest / WRITES_PER_ROUND_TRIP);
+        self.batching
     }
 
     /// Whether it was gathering, and has now done so for long enough.
-    fn has_gathered(&mut self, now: Instant) -> bool {
-        self.gathering && !self.gathers(now)
+    fn is_batch_due(&mut self, now: Instant) -> bool {
+        self.batching && !self.should_batch(now)
     }
 
-    /// Asks who leads `shards`, or else for the lists of all nodes and shards. One survey at a time is enough.
-    pub(super) fn survey(&mut self, shards: Option<Vec<u32>>) {
-        if !self.is_surveying() {
+    /// Asks who leads `shards`, or else for the lists of all nodes and shards. One refresh at a time is enough.
+    pub(super) fn refresh(&mut self, shards: Option<Vec<u32>>) {
+        if !self.is_refreshing() {
             self.questions.extend(shards.is_none().then_some(Awaited::Nodes));
             self.questions.push(Awaited::Shards(shards.unwrap_or_default()));
             self.wakeup.notify_one();
         }
     }
 
-    fn is_surveying(&self) -> bool {
+    fn is_refreshing(&self) -> bool {
         let awaited = self.awaited.iter().map(|(awaited, _)| awaited);
         self.questions.iter().chain(awaited).any(|awaited| matches!(awaited, Awaited::Shards(_)))
     }
@@ -149,7 +149,7 @@ impl Link {
         }
     }
 
-    /// A write goes behind an `ED.RESUME` if it is the link's first, or if its line `must_resume`.
+    /// A write goes behind an `ED.RESUME` if it is the link's first, or if its queue `must_resume`.
     pub(super) fn send(&mut self, call: Call, must_resume: &mut bool, outbox: &mut Vec<u8>, now: Instant) {
         if call.writes() && (*must_resume || !self.has_resumed) {
             (*must_resume, self.has_resumed) = (false, true);
@@ -206,34 +206,34 @@ impl Links {
         std::mem::take(&mut self.dials)
     }
 
-    pub(super) fn add_due(&mut self, id: LinkId, line: LineId, now: Instant) {
-        let link = self.links.get_mut(&id).expect("a line leaves a link that closes");
-        if link.due.is_empty() || link.has_gathered(now) {
+    pub(super) fn add_due(&mut self, id: LinkId, queue: QueueId, now: Instant) {
+        let link = self.links.get_mut(&id).expect("a queue leaves a link that closes");
+        if link.due.is_empty() || link.is_batch_due(now) {
             link.wakeup.notify_one();
         }
-        link.due.push_back(line);
+        link.due.push_back(queue);
     }
 
     /// Rings a link's task, if it has gathered for long enough.
-    pub(super) fn nudge(&mut self, id: LinkId, now: Instant) {
+    pub(super) fn wake_if_batch_due(&mut self, id: LinkId, now: Instant) {
         if let Some(link) = self.links.get_mut(&id)
-            && link.has_gathered(now)
+            && link.is_batch_due(now)
         {
             link.wakeup.notify_one();
         }
     }
 
-    /// The link to `node` for a line that has none, opened if need be.
+    /// The link to `node` for a queue that has none, opened if need be.
     pub(super) fn choose(&mut self, node: NodeId, address: &str, kind: CallKind, now: Instant) -> LinkId {
         self.best(node, kind).unwrap_or_else(|| self.open(node, address, kind, now))
     }
 
-    pub(super) fn has_prompt_link(&self, node: NodeId) -> bool {
-        self.best(node, CallKind::Prompt).is_some()
+    pub(super) fn has_immediate_link(&self, node: NodeId) -> bool {
+        self.best(node, CallKind::Immediate).is_some()
     }
 
-    pub(super) fn is_surveying(&self, node: NodeId) -> bool {
-        self.best(node, CallKind::Prompt).is_some_and(|id| self.links[&id].is_surveying())
+    pub(super) fn is_refreshing(&self, node: NodeId) -> bool {
+        self.best(node, CallKind::Immediate).is_some_and(|id| self.links[&id].is_refreshing())
     }
 
     /// The open link that will do, if there is one.
@@ -241,7 +241,7 @@ impl Links {
         let of_node = self.links.range(LinkId { node, serial: 0 }..=LinkId { node, serial: u64::MAX });
         let mut of_kind = of_node.filter(|(_, link)| link.kind == kind);
         let existing = match kind {
-            CallKind::Prompt => of_kind.next(),
+            CallKind::Immediate => of_kind.next(),
             CallKind::Waiting => of_kind.clone().find(|(_, link)| link.is_free()).or_else(|| {
                 let full = of_kind.clone().count() >= MAX_WAITING_LINKS;
                 // The one that spoke last is the least likely to be stuck.
@@ -259,7 +259,7 @@ impl Links {
             address: address.to_owned(),
             route: (self.options.dial)(address),
             credentials: self.options.credentials.clone(),
-            patience: self.options.reply_timeout,
+            time_limit: self.options.reply_timeout,
             wakeup: wakeup.clone(),
         });
         self.driver.notify_one();
@@ -270,8 +270,8 @@ impl Links {
                 kind,
                 greeted: false,
                 has_resumed: false,
-                gathering: false,
-                distance: Duration::MAX,
+                batching: false,
+                min_round_trip: Duration::MAX,
                 due,
                 awaited,
                 questions,
@@ -288,26 +288,26 @@ mod tests {
     use super::*;
 
     /// When a link writes, in microseconds, if it has a question for every ten and each is answered after `round_trip`,
-    /// but for the first, which takes `distance`.
-    fn writes(distance: Duration, round_trip: Duration) -> Vec<u64> {
+    /// but for the first, which takes `min_round_trip`.
+    fn writes(min_round_trip: Duration, round_trip: Duration) -> Vec<u64> {
         let (mut links, start) = (Links::new(Options::default(), Arc::default()), Instant::now());
-        let id = links.open(NodeId(0), "a0", CallKind::Prompt, start);
+        let id = links.open(NodeId(0), "a0", CallKind::Immediate, start);
         let link = links.get_mut(id).unwrap();
         link.await_reply(Awaited::Nodes, start);
-        link.take_answered(start + distance);
+        link.take_answered(start + min_round_trip);
         let writes = (0..20_000).step_by(10).filter(|&micros| {
             let now = start + Duration::from_micros(micros);
             while link.awaited.front().is_some_and(|&(_, sent)| now - sent >= round_trip) {
                 link.take_answered(now);
             }
             link.questions.push(Awaited::Nodes);
-            (!link.gathers(now)).then(|| link.send_questions(&mut Vec::new(), now)).is_some()
+            (!link.should_batch(now)).then(|| link.send_questions(&mut Vec::new(), now)).is_some()
         });
         writes.collect()
     }
 
     #[test]
-    fn a_quick_link_never_gathers() {
+    fn a_quick_link_never_batches() {
         assert_eq!(writes(Duration::from_micros(100), Duration::from_micros(500)).len(), 2_000);
     }
 
@@ -318,7 +318,7 @@ mod tests {
     }
 
     #[test]
-    fn a_far_link_gathers_for_a_quarter_of_its_round_trip_at_most() {
+    fn a_far_link_batches_for_a_quarter_of_its_round_trip_at_most() {
         let slow = writes(Duration::from_millis(4), Duration::from_millis(4));
         assert!(slow.iter().filter(|&&micros| micros >= 12_000).count() <= 10, "{slow:?}");
         assert!(slow.windows(2).all(|pair| pair[1] - pair[0] <= 1_010), "{slow:?}");

@@ -120,7 +120,7 @@ impl Map {
     }
 
     /// The nodes that know best who leads the shard: its replicas, and whoever was last said to lead it.
-    pub(super) fn informants(&self, shard: u32) -> impl Iterator<Item = NodeId> {
+    pub(super) fn nodes_to_ask(&self, shard: u32) -> impl Iterator<Item = NodeId> {
         let shard = &self.shards[shard as usize];
         let replicas = shard.info.replicas.iter().filter_map(|name| self.by_name.get(name).copied());
         replicas.filter(|&replica| Some(replica) != shard.leader).chain(shard.leader)
@@ -134,7 +134,7 @@ impl Map {
     }
 
     /// Learns what it can from a refusal, unless the client has already turned away from that node.
-    pub(super) fn heed(&mut self, shard: u32, from: NodeId, refusal: &ErrorReply) {
+    pub(super) fn learn_from_refusal(&mut self, shard: u32, from: NodeId, refusal: &ErrorReply) {
         let leader = &mut self.shards[shard as usize].leader;
         match refusal {
             _ if *leader != Some(from) => {}
@@ -156,9 +156,9 @@ impl Map {
     pub(super) fn learn_shard(&mut self, info: ShardInfo, is_in_doubt: bool) {
         let leader = self.named_leader(&info);
         self.lacks_a_node |= info.leader.is_some() && leader.is_none();
-        let is_lead = is_in_doubt && leader.is_some_and(|leader| !self.is_suspect(leader));
+        let is_worth_trying = is_in_doubt && leader.is_some_and(|leader| !self.is_suspect(leader));
         let shard = &mut self.shards[info.shard as usize];
-        if info.epoch > shard.info.epoch || is_lead {
+        if info.epoch > shard.info.epoch || is_worth_trying {
             *shard = Shard { info, leader };
         } else if info.epoch == shard.info.epoch {
             shard.info.replicas = info.replicas;

@@ -1,14 +1,14 @@
 //! Every decision about a call, free of I/O.
 //!
-//! A call waits in a [`Line`], of which each shard has one for each [`CallKind`]. When a line has something to send, it
+//! A call waits in a [`ShardQueue`], of which each shard has one for each [`CallKind`]. When a queue has something to send, it
 //! becomes *due* on a [`Link`] to the shard's leader, and rings that link's task. The task takes the calls of all its
-//! due lines at once, which batches them without a timer. A line that cannot send is simply not due, so it is in
+//! due queues at once, which batches them without a timer. A queue that cannot send is simply not due, so it is in
 //! nobody's way. `watch` deals with all that takes time to notice.
 
 mod backoff;
-mod line;
 mod link;
 mod map;
+mod queue;
 mod watch;
 
 use std::sync::Arc;
@@ -19,11 +19,11 @@ use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, NodeInfo, ShardInfo};
 use tokio::sync::Notify;
 
 use self::backoff::Backoff;
-use self::line::{Line, LineId};
 pub(crate) use self::link::Dial;
 use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::map::Map;
 use self::map::NodeId;
+use self::queue::{QueueId, ShardQueue};
 pub(crate) use self::watch::{RETRY, TICK};
 use crate::call::{Call, CallKind, Decoded};
 use crate::connection::rows;
@@ -35,23 +35,23 @@ pub(crate) const BATCH_BYTES: usize = 256 << 10;
 pub(crate) struct Router {
     options: Options,
     map: Map,
-    lines: Vec<Line>,
+    queues: Vec<ShardQueue>,
     links: Links,
     /// Rings the driver.
     wakeup: Arc<Notify>,
     /// Whether the driver is to tick. Set by any call, and cleared by a tick that finds none.
     busy: bool,
-    /// Whether the driver is to retry the lines that are hopeful.
-    hopeful: bool,
+    /// Whether the driver is to retry the queues that are fast retry.
+    fast_retry: bool,
     life: Life,
-    fully_surveyed_at: Option<Instant>,
+    fully_refreshed_at: Option<Instant>,
     /// When it should next ask for the lists of nodes and shards, though nothing is in doubt.
-    refresh_at: Option<Instant>,
+    periodic_refresh_at: Option<Instant>,
     /// When the seeds were last asked again, and whether the driver has yet to do that.
     seeds_asked_at: Option<Instant>,
     needs_seeds: bool,
-    /// For each shard, when a survey may next ask about it.
-    survey_backoffs: Vec<Backoff>,
+    /// For each shard, when a refresh may next ask about it.
+    refresh_backoffs: Vec<Backoff>,
 }
 
 #[derive(PartialEq)]
@@ -67,17 +67,17 @@ impl Router {
     pub(crate) fn new(map: Map, options: Options) -> Self {
         let wakeup = Arc::new(Notify::new());
         Self {
-            lines: LineId::all(map.shard_count()).map(|_| Line::new()).collect(),
-            survey_backoffs: vec![Backoff::default(); map.shard_count()],
+            queues: QueueId::all(map.shard_count()).map(|_| ShardQueue::new()).collect(),
+            refresh_backoffs: vec![Backoff::default(); map.shard_count()],
             links: Links::new(options.clone(), wakeup.clone()),
             options,
             map,
             wakeup,
             busy: false,
-            hopeful: false,
+            fast_retry: false,
             life: Life::InUse,
-            fully_surveyed_at: None,
-            refresh_at: None,
+            fully_refreshed_at: None,
+            periodic_refresh_at: None,
             seeds_asked_at: None,
             needs_seeds: false,
         }
@@ -103,8 +103,8 @@ impl Router {
         self.busy
     }
 
-    pub(crate) fn is_hopeful(&self) -> bool {
-        self.hopeful
+    pub(crate) fn wants_fast_retry(&self) -> bool {
+        self.fast_retry
     }
 
     pub(crate) fn is_finished(&self) -> bool {
@@ -123,11 +123,11 @@ impl Router {
         for link in self.links.ids() {
             self.abandon(link, &Cause::Closed);
         }
-        self.lines.iter_mut().for_each(|line| line.fail_queued(|_| true, Some(Cause::Closed)));
+        self.queues.iter_mut().for_each(|queue| queue.fail_queued(|_| true, Some(Cause::Closed)));
     }
 
     pub(crate) fn submit(&mut self, call: Call, now: Instant) {
-        let (id, shard) = (LineId::of(&call), call.shard);
+        let (id, shard) = (QueueId::of(&call), call.shard);
         if call.request.bytes.len() > MAX_REQUEST_BYTES {
             // The node would close the connection, and leave the other writes on it in doubt.
             return call.finish(Err(Error::rejected(format!("a request may take at most {MAX_REQUEST_BYTES} bytes"))));
@@ -135,30 +135,30 @@ impl Router {
         if self.life == Life::Closed {
             return call.finish(Err(Error::Unavailable { shard, cause: Cause::Closed }));
         }
-        self.lines[id].join(call, self.options.backlog_bytes);
+        self.queues[id].join(call, self.options.backlog_bytes);
         self.dispatch(id, now);
         if !std::mem::replace(&mut self.busy, true) {
             self.wakeup.notify_one();
         }
     }
 
-    /// Makes a line due on a link to its leader, if it has something to send and may send it.
-    fn dispatch(&mut self, id: LineId, now: Instant) {
-        let line = &mut self.lines[id];
-        let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| line.can_send()) else { return };
-        let link = match line.link() {
-            Some(link) if link.node == leader && line.due => return self.links.nudge(link, now),
+    /// Makes a queue due on a link to its leader, if it has something to send and may send it.
+    fn dispatch(&mut self, id: QueueId, now: Instant) {
+        let queue = &mut self.queues[id];
+        let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| queue.can_send()) else { return };
+        let link = match queue.link() {
+            Some(link) if link.node == leader && queue.due => return self.links.wake_if_batch_due(link, now),
             Some(link) if link.node == leader => link,
             // The old leader's replies come first, or what it refuses would land behind what is sent now.
-            Some(_) if line.in_flight() > 0 => return,
+            Some(_) if queue.in_flight() > 0 => return,
             _ => self.links.choose(leader, self.map.address(leader), id.kind(), now),
         };
-        line.fall_due(link);
+        queue.fall_due(link);
         self.links.add_due(link, id, now);
     }
 
     fn dispatch_all(&mut self, now: Instant) {
-        LineId::all(self.map.shard_count()).for_each(|id| self.dispatch(id, now));
+        QueueId::all(self.map.shard_count()).for_each(|id| self.dispatch(id, now));
     }
 
     /// The link's node has answered its greeting.
@@ -173,27 +173,27 @@ impl Router {
     /// Fills `outbox`, if the link's task has room, with what is due. Returns whether the link is still wanted.
     pub(crate) fn take_requests(&mut self, id: LinkId, outbox: Option<&mut Vec<u8>>, now: Instant) -> bool {
         let Some(link) = self.links.get_mut(id) else { return false };
-        let Some(outbox) = outbox.filter(|_| !link.gathers(now)) else { return true };
+        let Some(outbox) = outbox.filter(|_| !link.should_batch(now)) else { return true };
         link.send_questions(outbox, now);
         while outbox.len() < BATCH_BYTES
             && let Some(due) = link.due.pop_front()
         {
-            let line = &mut self.lines[due];
-            if !line.due || line.link() != Some(id) {
+            let queue = &mut self.queues[due];
+            if !queue.due || queue.link() != Some(id) {
                 continue;
             }
-            // A bounced call can be back on the wire before any tick has seen it, round after round.
-            line.fail_queued(|call| call.deadline <= now, None);
-            // If the leader changed or fell silent since the line fell due, the next tick finds it a new link.
+            // A requeued call can be back on the wire before any tick has seen it, round after round.
+            queue.fail_queued(|call| call.deadline <= now, None);
+            // If the leader changed or fell silent since the queue fell due, the next tick finds it a new link.
             let leads = self.map.trusted_leader(due.shard()) == Some(id.node);
             while leads
                 && outbox.len() < BATCH_BYTES
-                && let Some(call) = line.next_to_send()
+                && let Some(call) = queue.next_to_send()
             {
-                link.send(call, &mut line.must_resume, outbox, now);
+                link.send(call, &mut queue.must_resume, outbox, now);
             }
-            line.due = leads && line.can_send();
-            if line.due {
+            queue.due = leads && queue.can_send();
+            if queue.due {
                 link.due.push_back(due);
             }
         }
@@ -219,10 +219,10 @@ impl Router {
         let reply = link.awaited.front().ok_or(ProtocolError::MalformedReply)?.0.shape().decode(tokens)?;
         match (link.take_answered(now), reply) {
             (Awaited::Call(call), reply) => {
-                let line = LineId::of(&call);
+                let queue = QueueId::of(&call);
                 self.conclude(call, id.node, reply);
-                self.dispatch(line, now);
-                if self.lines[line].is_hopeful() && !std::mem::replace(&mut self.hopeful, true) {
+                self.dispatch(queue, now);
+                if self.queues[queue].wants_fast_retry() && !std::mem::replace(&mut self.fast_retry, true) {
                     self.wakeup.notify_one();
                 }
             }
@@ -237,19 +237,21 @@ impl Router {
 
     /// The one place that decides whether a call that got a reply is sent again.
     fn conclude(&mut self, call: Call, node: NodeId, reply: Result<Decoded, ErrorReply>) {
-        let (line, shard) = (&mut self.lines[LineId::of(&call)], call.shard);
+        let (queue, shard) = (&mut self.queues[QueueId::of(&call)], call.shard);
         match reply {
             Ok(value) => {
                 value.receipt.inspect(|receipt| self.map.saw_epoch(shard, node, receipt.epoch));
-                line.answered(call, Ok(Response { value, node: self.map.info(node).clone() }));
+                queue.answered(call, Ok(Response { value, node: self.map.info(node).clone() }));
             }
             Err(refusal) if refusal.is_refusal() => {
-                self.map.heed(shard, node, &refusal);
-                line.bounce(call, Cause::Node(refusal));
+                self.map.learn_from_refusal(shard, node, &refusal);
+                queue.requeue(call, Cause::Node(refusal));
             }
-            Err(doubt @ (ErrorReply::Timeout(_) | ErrorReply::Unknown(_))) => line.unanswered(call, Cause::Node(doubt)),
-            Err(ErrorReply::Lost(loss)) => line.answered(call, Err(loss.into())),
-            Err(error) => line.answered(call, Err(Error::Rejected(error))),
+            Err(doubt @ (ErrorReply::Timeout(_) | ErrorReply::Unknown(_))) => {
+                queue.unanswered(call, Cause::Node(doubt))
+            }
+            Err(ErrorReply::Lost(loss)) => queue.answered(call, Err(loss.into())),
+            Err(error) => queue.answered(call, Err(Error::Rejected(error))),
         }
     }
 
@@ -267,7 +269,7 @@ impl Router {
             let shard = info.shard;
             from.inspect(|&from| self.map.note_unreached_leader(&info, from));
             self.map.learn_shard(info, self.is_in_doubt(shard, now));
-            LineId::of_shard(shard).for_each(|id| self.dispatch(id, now));
+            QueueId::of_shard(shard).for_each(|id| self.dispatch(id, now));
         }
     }
 
@@ -285,21 +287,21 @@ impl Router {
 
     fn abandon(&mut self, id: LinkId, cause: &Cause) {
         let Some(link) = self.links.remove(id) else { return };
-        // A connection that once worked is worth one new attempt. After a failed attempt, only surveys dial.
+        // A connection that once worked is worth one new attempt. After a failed attempt, only refreshes dial.
         if !link.greeted {
             self.map.note_failed_dial(id.node, cause);
         }
         for due in link.due {
-            let line = &mut self.lines[due];
-            line.due &= line.link() != Some(id);
+            let queue = &mut self.queues[due];
+            queue.due &= queue.link() != Some(id);
         }
         for (awaited, _) in link.awaited {
             if let Awaited::Call(call) = awaited {
-                self.lines[LineId::of(&call)].unanswered(call, cause.clone());
+                self.queues[QueueId::of(&call)].unanswered(call, cause.clone());
             }
         }
     }
 }
 
-/// The kinds of call, in the order of a shard's lines.
-const CALL_KINDS: [CallKind; 2] = [CallKind::Prompt, CallKind::Waiting];
+/// The kinds of call, in the order of a shard's queues.
+const CALL_KINDS: [CallKind; 2] = [CallKind::Immediate, CallKind::Waiting];

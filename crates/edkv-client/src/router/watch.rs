@@ -1,7 +1,7 @@
 //! All that takes time to notice: late calls, silent nodes, and leaders that have moved without a word.
 //!
 //! A paused or cut-off leader sends no error. So after a short silence its node becomes *suspect*: new calls stay in
-//! line, where they cannot become unknown, and a *survey* asks the shard's other replicas who leads it now.
+//! queue, where they cannot become unknown, and a *refresh* asks the shard's other replicas who leads it now.
 //! They know at first hand, well before the gossip has told any other node.
 
 use std::collections::BTreeMap;
@@ -9,55 +9,55 @@ use std::time::{Duration, Instant};
 
 use super::Router;
 use super::backoff::Backoff;
-use super::line::LineId;
 use super::link::{Link, LinkId};
 use super::map::NodeId;
+use super::queue::QueueId;
 use crate::call::CallKind;
 
 /// How often the router looks, while it has any calls. No call that can be sent waits for a tick.
 pub(crate) const TICK: Duration = Duration::from_millis(5);
-/// How soon a line tries again after its first refusals. A whole handover takes only two or three ticks.
+/// How soon a queue tries again after its first refusals. A whole handover takes only two or three ticks.
 pub(crate) const RETRY: Duration = Duration::from_millis(1);
 /// For so long, a shard with no leader is asked about at every tick. An election is due within that time.
 const FAILOVER: Duration = Duration::from_millis(300);
 /// The most nodes that one tick asks, and the most that it dials. Each is asked only about its own shards: a client
 /// that is busy reading answers takes healthy nodes for silent, and then asks all the more.
-const SURVEY_NODES: usize = 20;
-/// The lists of all nodes and shards are long, so unless a node is missing a survey asks for them at most this often.
-const FULL_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+const REFRESH_NODES: usize = 20;
+/// The lists of all nodes and shards are long, so unless a node is missing a refresh asks for them at most this often.
+const FULL_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// They are asked for this often in any case. Followers are replaced without a word to any client, and one that knew of
 /// none of the new ones would have nobody to ask when the leader died.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+const PERIODIC_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// A deposed leader is given up after this many times `suspect_after`. One that is merely slow would answer.
-const DEPOSED_PATIENCE: u32 = 4;
+const DEPOSED_TIMEOUT_FACTOR: u32 = 4;
 /// A link that has had nothing to do for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Router {
     pub(crate) fn tick(&mut self, now: Instant) {
-        for id in LineId::all(self.map.shard_count()) {
-            let line = &mut self.lines[id];
-            line.wake(self.map.trusted_leader(id.shard()), now);
-            line.fail_queued(|call| call.deadline <= now, self.map.unreached_leader(id.shard()));
+        for id in QueueId::all(self.map.shard_count()) {
+            let queue = &mut self.queues[id];
+            queue.wake(self.map.trusted_leader(id.shard()), now);
+            queue.fail_queued(|call| call.deadline <= now, self.map.unreached_leader(id.shard()));
         }
         for link in self.links.ids() {
             self.watch_link(link, now);
         }
-        for line in LineId::all(self.map.shard_count()) {
-            self.give_up_deposed_leader(line, now);
+        for queue in QueueId::all(self.map.shard_count()) {
+            self.give_up_deposed_leader(queue, now);
         }
         self.dispatch_all(now);
-        self.survey(now);
         self.refresh(now);
+        self.refresh_periodically(now);
         self.fall_back_on_seeds(now);
-        self.busy = self.lines.iter().any(|line| !line.is_empty());
+        self.busy = self.queues.iter().any(|queue| !queue.is_empty());
     }
 
     pub(crate) fn retry(&mut self, now: Instant) {
-        self.hopeful = false;
-        for id in LineId::all(self.map.shard_count()) {
-            if self.lines[id].is_hopeful() {
-                self.lines[id].resting = false;
+        self.fast_retry = false;
+        for id in QueueId::all(self.map.shard_count()) {
+            if self.queues[id].wants_fast_retry() {
+                self.queues[id].backing_off = false;
                 self.dispatch(id, now);
             }
         }
@@ -67,7 +67,7 @@ impl Router {
         let Some(link) = self.links.get(id) else { return };
         let (silence, idleness) = (link.silence(now), link.idleness(now));
         // Silence on a waiting link may only mean that its shard is slow to commit.
-        if link.kind == CallKind::Prompt && silence > self.options.suspect_after {
+        if link.kind == CallKind::Immediate && silence > self.options.suspect_after {
             self.map.set_suspect(id.node, true);
         }
         if silence > self.options.reply_timeout || idleness > IDLE_TIMEOUT {
@@ -75,12 +75,12 @@ impl Router {
         }
     }
 
-    /// The replies that a silent old leader owes keep a line from turning to the new one.
-    fn give_up_deposed_leader(&mut self, line: LineId, now: Instant) {
-        if let Some(link) = self.lines[line].link()
+    /// The replies that a silent old leader owes keep a queue from turning to the new one.
+    fn give_up_deposed_leader(&mut self, queue: QueueId, now: Instant) {
+        if let Some(link) = self.queues[queue].link()
             && self.map.is_suspect(link.node)
-            && self.map.trusted_leader(line.shard()).is_some()
-            && self.silence(link, now) > DEPOSED_PATIENCE * self.options.suspect_after
+            && self.map.trusted_leader(queue.shard()).is_some()
+            && self.silence(link, now) > DEPOSED_TIMEOUT_FACTOR * self.options.suspect_after
         {
             self.close(link, "the node fell silent, and another has taken over", now);
         }
@@ -92,74 +92,74 @@ impl Router {
 
     /// Whether the shard's calls are getting nowhere.
     pub(super) fn is_in_doubt(&self, shard: u32, now: Instant) -> bool {
-        LineId::of_shard(shard).any(|id| {
-            let line = &self.lines[id];
-            let silent = || line.link().is_some_and(|link| self.silence(link, now) > self.options.suspect_after);
-            !line.is_empty() && (line.is_troubled() || self.map.trusted_leader(shard).is_none() || silent())
+        QueueId::of_shard(shard).any(|id| {
+            let queue = &self.queues[id];
+            let silent = || queue.link().is_some_and(|link| self.silence(link, now) > self.options.suspect_after);
+            !queue.is_empty() && (queue.was_refused() || self.map.trusted_leader(shard).is_none() || silent())
         })
     }
 
-    fn survey(&mut self, now: Instant) {
-        let informants = self.informants(now);
-        let Some(&any_informant) = fastrand::choice(informants.keys()) else { return };
-        if self.map.lacks_a_node || self.fully_surveyed_at.is_none_or(|at| now - at >= FULL_SURVEY_INTERVAL) {
-            self.fully_surveyed_at = Some(now);
+    fn refresh(&mut self, now: Instant) {
+        let nodes_to_ask = self.nodes_to_ask(now);
+        let Some(&any_node) = fastrand::choice(nodes_to_ask.keys()) else { return };
+        if self.map.lacks_a_node || self.fully_refreshed_at.is_none_or(|at| now - at >= FULL_REFRESH_INTERVAL) {
+            self.fully_refreshed_at = Some(now);
             // In case the shard has left all the nodes that the client knew it to be on.
-            for node in [any_informant, self.map.random_node()] {
-                self.prompt_link(node, now).survey(None);
+            for node in [any_node, self.map.random_node()] {
+                self.immediate_link(node, now).refresh(None);
             }
         }
         // A suspect that has come back clears itself by answering a greeting, and needs no question.
-        let is_unlinked = |node| self.map.is_suspect(node) && !self.links.has_prompt_link(node);
-        let (unlinked, others): (Vec<_>, Vec<_>) = informants.into_iter().partition(|&(node, _)| is_unlinked(node));
-        for (node, shards) in fastrand::choose_multiple(unlinked, SURVEY_NODES) {
-            shards.iter().for_each(|&shard| self.survey_backoffs[shard as usize].note_attempt(now));
-            self.prompt_link(node, now);
+        let is_unlinked = |node| self.map.is_suspect(node) && !self.links.has_immediate_link(node);
+        let (unlinked, others): (Vec<_>, Vec<_>) = nodes_to_ask.into_iter().partition(|&(node, _)| is_unlinked(node));
+        for (node, shards) in fastrand::choose_multiple(unlinked, REFRESH_NODES) {
+            shards.iter().for_each(|&shard| self.refresh_backoffs[shard as usize].note_attempt(now));
+            self.immediate_link(node, now);
         }
-        let askable = others.into_iter().filter(|&(node, _)| !self.links.is_surveying(node));
-        for (node, shards) in fastrand::choose_multiple(askable, SURVEY_NODES) {
-            shards.iter().for_each(|&shard| self.survey_backoffs[shard as usize].note_attempt(now));
-            self.prompt_link(node, now).survey(Some(shards));
+        let askable = others.into_iter().filter(|&(node, _)| !self.links.is_refreshing(node));
+        for (node, shards) in fastrand::choose_multiple(askable, REFRESH_NODES) {
+            shards.iter().for_each(|&shard| self.refresh_backoffs[shard as usize].note_attempt(now));
+            self.immediate_link(node, now).refresh(Some(shards));
         }
     }
 
-    fn refresh(&mut self, now: Instant) {
-        if now >= *self.refresh_at.get_or_insert(now + REFRESH_INTERVAL)
+    fn refresh_periodically(&mut self, now: Instant) {
+        if now >= *self.periodic_refresh_at.get_or_insert(now + PERIODIC_REFRESH_INTERVAL)
             && let Some(link) = fastrand::choice(self.links.ids())
         {
-            self.refresh_at = Some(now + REFRESH_INTERVAL);
-            self.prompt_link(link.node, now).survey(None);
+            self.periodic_refresh_at = Some(now + PERIODIC_REFRESH_INTERVAL);
+            self.immediate_link(link.node, now).refresh(None);
         }
     }
 
     /// Every node that the client knows may have been replaced, or be partitioned from those that replaced the rest. A
     /// failover is over before this happens, so the seeds are spared a visit from every client then.
     fn fall_back_on_seeds(&mut self, now: Instant) {
-        let is_long_ago = |time: Instant| now - time >= FULL_SURVEY_INTERVAL;
-        let waiting = self.lines.iter_mut().filter(|line| !line.is_empty());
-        let stuck_since = waiting.map(|line| *line.stuck_since.get_or_insert(now)).min();
+        let is_long_ago = |time: Instant| now - time >= FULL_REFRESH_INTERVAL;
+        let waiting = self.queues.iter_mut().filter(|queue| !queue.is_empty());
+        let stuck_since = waiting.map(|queue| *queue.stuck_since.get_or_insert(now)).min();
         if stuck_since.is_some_and(is_long_ago) && self.seeds_asked_at.is_none_or(is_long_ago) {
             (self.seeds_asked_at, self.needs_seeds) = (Some(now), true);
         }
     }
 
     /// The nodes to ask, each with those of its shards that are in doubt and have not been asked about lately.
-    fn informants(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<u32>> {
-        let mut informants = BTreeMap::<_, Vec<_>>::new();
+    fn nodes_to_ask(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<u32>> {
+        let mut nodes_to_ask = BTreeMap::<_, Vec<_>>::new();
         for shard in 0..self.map.shard_count() as u32 {
-            let backoff = self.survey_backoffs[shard as usize];
+            let backoff = self.refresh_backoffs[shard as usize];
             if !self.is_in_doubt(shard, now) {
-                self.survey_backoffs[shard as usize] = Backoff::default();
+                self.refresh_backoffs[shard as usize] = Backoff::default();
             } else if backoff.is_over(now) || (backoff.age(now) < FAILOVER && self.map.trusted_leader(shard).is_none())
             {
-                self.map.informants(shard).for_each(|node| informants.entry(node).or_default().push(shard));
+                self.map.nodes_to_ask(shard).for_each(|node| nodes_to_ask.entry(node).or_default().push(shard));
             }
         }
-        informants
+        nodes_to_ask
     }
 
-    fn prompt_link(&mut self, node: NodeId, now: Instant) -> &mut Link {
-        let link = self.links.choose(node, self.map.address(node), CallKind::Prompt, now);
+    fn immediate_link(&mut self, node: NodeId, now: Instant) -> &mut Link {
+        let link = self.links.choose(node, self.map.address(node), CallKind::Immediate, now);
         self.links.get_mut(link).expect("it was just chosen")
     }
 }
@@ -188,7 +188,7 @@ mod tests {
         let map = Map::new((0..shards).map(node).collect(), (0..shards).map(shard).collect()).unwrap();
         let mut router = Router::new(map, Options::default());
         for shard in 0..shards {
-            let request = Request::new(&[b"ED.GET", b"key"], Shape::Value, CallKind::Prompt);
+            let request = Request::new(&[b"ED.GET", b"key"], Shape::Value, CallKind::Immediate);
             let (deadline, caller) = (now + IDLE_TIMEOUT, oneshot::channel().0);
             router.submit(Call { request, shard, deadline, caller, ticket: None }, now);
         }
@@ -238,7 +238,7 @@ mod tests {
         };
         assert_eq!(dials_in(FAILOVER), 60);
         dials_in(Duration::from_secs(1));
-        assert_eq!(dials_in(Duration::from_secs(1)), 11, "ten surveys, and one for the lists");
+        assert_eq!(dials_in(Duration::from_secs(1)), 11, "ten refreshes, and one for the lists");
     }
 
     #[test]
@@ -264,7 +264,7 @@ mod tests {
         router.receive(link, b"*2\r\n$-1\r\n$7\r\nf-0-1-1\r\n", now).unwrap();
         router.tick(now);
 
-        now += REFRESH_INTERVAL;
+        now += PERIODIC_REFRESH_INTERVAL;
         router.tick(now);
         router.take_requests(link, Some(&mut Vec::new()), now);
         replies.array(1);
@@ -272,28 +272,28 @@ mod tests {
         replies.array(1);
         ShardInfo { replicas: vec!["n0".into(), "new".into()], ..router.map.shards().remove(0) }.encode(&mut replies);
         router.receive(link, replies.as_bytes(), now).expect("it has asked for both lists");
-        assert!(router.map.informants(0).any(|node| router.map.address(node) == "new"));
+        assert!(router.map.nodes_to_ask(0).any(|node| router.map.address(node) == "new"));
     }
 
     #[test]
     fn a_client_that_has_been_idle_begins_the_next_outage_with_short_pauses() {
         let mut now = Instant::now();
         let mut router = with_a_get_for_each(1, now);
-        router.survey_backoffs[0].note_attempt(now);
+        router.refresh_backoffs[0].note_attempt(now);
         now += IDLE_TIMEOUT;
         // The get runs out of time, and then the ticks stop.
         router.tick(now);
         assert!(!router.is_busy());
-        router.survey_backoffs[0].note_attempt(now);
-        assert!(router.survey_backoffs[0].is_over(now + TICK));
+        router.refresh_backoffs[0].note_attempt(now);
+        assert!(router.refresh_backoffs[0].is_over(now + TICK));
     }
 
     #[test]
     fn a_client_finds_a_thousand_nodes_that_are_back_without_asking_each_for_every_shard() {
         let mut now = Instant::now();
         let (mut router, mut sent) = (after_losing_every_node(now), Vec::new());
-        let surveys = (SHARDS as usize).div_ceil(SURVEY_NODES);
-        for _ in 0..surveys {
+        let refreshes = (SHARDS as usize).div_ceil(REFRESH_NODES);
+        for _ in 0..refreshes {
             now += TICK;
             router.tick(now);
             for dial in router.take_dials() {
@@ -303,6 +303,6 @@ mod tests {
         }
         let count = |command| String::from_utf8_lossy(&sent).matches(command).count();
         assert_eq!(count("ED.GET"), SHARDS as usize);
-        assert!(count("ED.SHARDS") <= 2 * surveys, "{} lists of shards were asked for", count("ED.SHARDS"));
+        assert!(count("ED.SHARDS") <= 2 * refreshes, "{} lists of shards were asked for", count("ED.SHARDS"));
     }
 }

@@ -1,6 +1,6 @@
 //! Scopes: the reads and writes of one piece of work, and the sync that makes them permanent.
 
-mod ledger;
+mod state;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use edkv_wire::Receipt;
 use tokio::sync::watch;
 
-use self::ledger::Ledger;
+use self::state::ScopeState;
 use crate::call::{Outcome, Request, Shape};
 use crate::client::{self, Convert};
 use crate::{Answer, Client, Error, Fate, Put, Response};
@@ -21,27 +21,27 @@ use crate::{Answer, Client, Error, Fate, Put, Response};
 #[derive(Clone)]
 pub struct Scope {
     client: Client,
-    ledger: Arc<watch::Sender<Ledger>>,
+    state: Arc<watch::Sender<ScopeState>>,
 }
 
-/// Travels with a scope's call, and enters its outcome in the ledger.
+/// Travels with a scope's call, and enters its outcome in the state.
 pub(crate) struct Ticket {
-    ledger: Arc<watch::Sender<Ledger>>,
+    state: Arc<watch::Sender<ScopeState>>,
     number: u64,
 }
 
 impl Ticket {
-    pub(crate) fn redeem(self, request: &Request, shard: u32, outcome: &Outcome) {
-        self.ledger.send_modify(|ledger| {
-            let failure = ledger.end(self.number);
+    pub(crate) fn record_outcome(self, request: &Request, shard: u32, outcome: &Outcome) {
+        self.state.send_modify(|state| {
+            let failure = state.end(self.number);
             match outcome.as_ref().map(|response| response.value.receipt) {
-                Ok(Some(receipt)) if request.shape == Shape::Receipt => ledger.note_mark(receipt),
-                Ok(Some(receipt)) => ledger.note(Some(request.key().to_vec()), receipt),
+                Ok(Some(receipt)) if request.shape == Shape::Receipt => state.note_mark(receipt),
+                Ok(Some(receipt)) => state.note(Some(request.key().to_vec()), receipt),
                 Ok(None) => unreachable!("a scope makes only calls that earn a receipt"),
-                Err(unknown @ Error::Unknown { .. }) => ledger.spoil(unknown.clone()),
+                Err(unknown @ Error::Unknown { .. }) => state.poison(unknown.clone()),
                 Err(error) if needs_success(request) => {
                     failure.get_or_init(|| error.clone());
-                    ledger.note_failure(shard);
+                    state.note_failure(shard);
                 }
                 Err(_) => {}
             }
@@ -56,7 +56,7 @@ fn needs_success(request: &Request) -> bool {
 
 impl Scope {
     pub(crate) fn new(client: Client) -> Self {
-        Self { client, ledger: Arc::default() }
+        Self { client, state: Arc::default() }
     }
 
     /// Stores a value.
@@ -112,9 +112,9 @@ impl Scope {
     /// this cluster, every sync fails.
     pub fn adopt(&self, receipt: Receipt) {
         let exists = receipt.shard < self.client.shard_count();
-        self.ledger.send_modify(|ledger| match exists {
-            true => ledger.note(None, receipt),
-            false => ledger.spoil(Error::no_such_shard(receipt.shard)),
+        self.state.send_modify(|state| match exists {
+            true => state.note(None, receipt),
+            false => state.poison(Error::no_such_shard(receipt.shard)),
         });
     }
 
@@ -128,51 +128,51 @@ impl Scope {
     /// [`Error::Rejected`] if a write or mark that it waited for fails, and for as long as one has failed that nobody
     /// has awaited.
     pub async fn sync(&self) -> Result<(), Error> {
-        let mut changes = self.ledger.subscribe();
+        let mut changes = self.state.subscribe();
         let (begun, earlier) = {
-            let ledger = changes.borrow();
-            (ledger.now(), ledger.under_way())
+            let state = changes.borrow();
+            (state.now(), state.in_flight())
         };
-        let ended = changes.wait_for(|ledger| ledger.has_ended_all_before(begun));
+        let ended = changes.wait_for(|state| state.has_ended_all_before(begun));
         let plan = ended.await.expect("the scope holds the sender").plan(&earlier)?;
 
         let syncs: Vec<_> = plan.starts.iter().map(|&from| (from, self.client.sync(from))).collect();
         let mut result = Ok(());
         for (from, sync) in syncs {
             match sync.await {
-                Ok(next) => self.ledger.send_modify(|ledger| ledger.synced(from, plan.made_at, next.receipt)),
-                Err(Error::Lost(lost)) => self.ledger.send_modify(|ledger| ledger.cut(from, lost.losses[0])),
+                Ok(next) => self.state.send_modify(|state| state.synced(from, plan.made_at, next.receipt)),
+                Err(Error::Lost(lost)) => self.state.send_modify(|state| state.cut(from, lost.losses[0])),
                 Err(error) => result = result.and(Err(error)),
             }
         }
         self.judge_operations_after_cuts().await;
-        // The ledger has the last word: another task's sync may have met a loss in the meantime.
-        self.ledger.borrow().health()?;
-        result.inspect(|()| self.ledger.send_modify(|ledger| ledger.forget_through(plan.made_at)))
+        // The state has the last word: another task's sync may have met a loss in the meantime.
+        self.state.borrow().health()?;
+        result.inspect(|()| self.state.send_modify(|state| state.forget_through(plan.made_at)))
     }
 
     /// A sync reports only the first cut, which says nothing of the epochs after it.
     async fn judge_operations_after_cuts(&self) {
-        let undecided = self.ledger.borrow().undecided_after_cuts();
+        let undecided = self.state.borrow().undecided_after_cuts();
         let fates: Vec<_> = undecided.into_iter().map(|receipt| (receipt, self.client.fate(receipt))).collect();
         for (receipt, fate) in fates {
             if let Ok(fate) = fate.await {
-                self.ledger.send_modify(|ledger| ledger.judged(receipt, fate.value == Fate::Durable));
+                self.state.send_modify(|state| state.judged(receipt, fate.value == Fate::Durable));
             }
         }
     }
 
     fn start<T>(&self, request: Request, convert: Convert<T>) -> impl Future<Output = Result<T, Error>> + use<T> {
-        let (ledger, mut number) = (self.ledger.clone(), 0);
-        ledger.send_modify(|ledger| number = ledger.begin());
+        let (state, mut number) = (self.state.clone(), 0);
+        state.send_modify(|state| number = state.begin());
         let must_be_seen = needs_success(&request).then(|| self.client.shard_of(request.key()));
-        let pending = self.client.start(request, Some(Ticket { ledger: ledger.clone(), number }), convert);
+        let pending = self.client.start(request, Some(Ticket { state: state.clone(), number }), convert);
         async move {
             let result = pending.await;
             if let (Err(error), Some(shard)) = (&result, must_be_seen)
                 && !matches!(error, Error::Unknown { .. })
             {
-                ledger.send_modify(|ledger| ledger.failure_seen(shard));
+                state.send_modify(|state| state.failure_seen(shard));
             }
             result
         }

@@ -90,7 +90,7 @@ pub(super) fn agree<'a>(
 
 /// A group that the empty node `me` has held, and whose other nodes among `answers` are too few to rebuild it.
 ///
-/// That group is down whether or not the node joins. But to join moves the witness on, so if the node's volume is only
+/// That group is down whether or not the node joins. But to join moves the freshness marker on, so if the node's volume is only
 /// unmounted, the disk that could have saved the group would count as lost.
 pub(super) fn find_stranded_group(placement: &Placement, me: &str, answers: &[Answer]) -> Option<Shortfall> {
     let (number, heard) = (placement.node_named(me)?.number, other_members(placement, me, answers));

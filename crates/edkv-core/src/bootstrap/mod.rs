@@ -109,7 +109,7 @@ pub enum Request {
 pub trait Volume {
     /// The directory. If it is missing, this makes it only if `create`, and otherwise fails with `NotFound`.
     fn disk(&self, create: bool) -> io::Result<Arc<dyn Disk>>;
-    /// Opens the log in it, with its witness.
+    /// Opens the log in it, with its freshness marker.
     fn open_log(&self, owner: &Owner) -> edkv_log::Result<(Log, Recovered)>;
 }
 
@@ -163,7 +163,7 @@ impl fmt::Display for Stage {
     }
 }
 
-/// What the log and the witness of node `number` are marked with.
+/// What the log and the freshness marker of node `number` are marked with.
 pub fn owner(placement: &Placement, number: u32) -> Owner {
     Owner { cluster: format!("{} {}", placement.name, placement.cluster_id), node: number }
 }

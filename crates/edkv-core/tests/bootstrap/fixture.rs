@@ -8,7 +8,7 @@ use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_cluster::{ClusterFile, Placement};
 use edkv_core::bootstrap::{Answer, Init, Newcomer, Outcome, Request, Stage, Step, Volume, load_placement, owner};
 use edkv_core::replica::{Now, Shard, Start};
-use edkv_log::{Disk, Log, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_log::{Disk, FreshnessMarker, Log, MemDisk, Options, Owner, Recovered};
 use edkv_store::Store;
 
 pub(crate) fn file(shards: u32, replicas: usize, nodes: &[&str]) -> ClusterFile {
@@ -44,7 +44,7 @@ impl Volume for Directories {
     }
 
     fn open_log(&self, owner: &Owner) -> edkv_log::Result<(Log, Recovered)> {
-        edkv_log::open(self.disk(true)?, Witness::on(&self.runtime), owner, Options::default(), 1)
+        edkv_log::open(self.disk(true)?, FreshnessMarker::on(&self.runtime), owner, Options::default(), 1)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ed_raft::{Boot, Config, History, NodeId, Refusal, Time};
 use edkv_core::flow::Limits;
 use edkv_core::replica::{FirstReplica, FlushToken, Letter, Now, Output, Shard, Start, Target, create_replicas};
-use edkv_log::{Batch, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner, Recovered};
 use edkv_wire::resp::Writer;
 
 /// Nodes 0 to 2 are the first members of a shard, which 0 leads, and 3 waits to be added. Networks take no time, and nor do disks
@@ -145,7 +145,8 @@ pub(crate) fn ids(numbers: &[u32]) -> Vec<NodeId> {
 /// What an init leaves on the disk of one of `voters`.
 pub(crate) fn first_log(history: History, voters: &[u32]) -> Recovered {
     let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "test".into(), node: 0 });
-    let open = || edkv_log::open(disk.clone(), Witness::on(&MemDisk::new()), &owner, Options::default(), 1).unwrap();
+    let open =
+        || edkv_log::open(disk.clone(), FreshnessMarker::on(&MemDisk::new()), &owner, Options::default(), 1).unwrap();
     let replica = FirstReplica { shard: 0, voters: ids(voters), chunks: Vec::new() };
     create_replicas(&mut open().0, history, [replica]).unwrap();
     open().1

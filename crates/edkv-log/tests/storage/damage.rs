@@ -4,7 +4,7 @@ use edkv_log::{Disk, MemDisk, inspect};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::rig::{Rig, Step, replay, script};
+use crate::fixture::{Fixture, Step, replay, script};
 
 #[derive(Clone, Copy, Debug)]
 enum Damage {
@@ -39,7 +39,7 @@ impl Damage {
         match self {
             Damage::FlipBit(seed) => drop(disk.flip_bit(seed)),
             // With no file left, the directory would be blank, which is another case.
-            Damage::Delete(file) if files.iter().filter(|(name, _)| !name.starts_with("draft")).count() > 1 => {
+            Damage::Delete(file) if files.iter().filter(|(name, _)| !name.starts_with("incomplete")).count() > 1 => {
                 disk.remove(&file.get(&files).0).and_then(|()| disk.sync()).unwrap();
             }
             Damage::Delete(_) => {}
@@ -53,11 +53,11 @@ impl Damage {
     }
 }
 
-fn damaged(script: &[Step], damage: &[Damage]) -> Rig {
-    let rig = Rig::after(script);
-    rig.disk.crash();
-    damage.iter().for_each(|damage| damage.inflict(&rig.disk));
-    rig
+fn damaged(script: &[Step], damage: &[Damage]) -> Fixture {
+    let fixture = Fixture::after(script);
+    fixture.disk.crash();
+    damage.iter().for_each(|damage| damage.inflict(&fixture.disk));
+    fixture
 }
 
 proptest! {
@@ -67,24 +67,24 @@ proptest! {
     fn each_group_keeps_a_state_that_it_once_had_and_any_loss_is_reported(
         script in script(120),
         damage in Damage::some(),
-        witnessed: bool,
+        has_marker: bool,
         sequel in script(30),
     ) {
-        let mut rig = damaged(&script, &damage);
-        if !witnessed {
-            rig.reboot(0);
+        let mut fixture = damaged(&script, &damage);
+        if !has_marker {
+            fixture.reboot(0);
         }
-        let recovered = rig.open().unwrap();
+        let recovered = fixture.open().unwrap();
         let state = replay(&recovered);
-        prop_assert!(rig.once_had(&state));
-        prop_assert!(state == rig.flushed || recovered.loss.is_some() || !witnessed, "{}", recovered.finding);
-        prop_assert_eq!(Some(recovered.incarnation) == rig.incarnation, witnessed && recovered.loss.is_none());
+        prop_assert!(fixture.once_had(&state));
+        prop_assert!(state == fixture.flushed || recovered.loss.is_some() || !has_marker, "{}", recovered.finding);
+        prop_assert_eq!(Some(recovered.incarnation) == fixture.incarnation, has_marker && recovered.loss.is_none());
 
-        rig.adopt(&recovered);
-        rig.steps(&sequel);
-        rig.reboot(1);
-        let later = rig.open().unwrap();
-        prop_assert_eq!((replay(&later), later.loss), (rig.flushed, recovered.loss));
+        fixture.adopt(&recovered);
+        fixture.steps(&sequel);
+        fixture.reboot(1);
+        let later = fixture.open().unwrap();
+        prop_assert_eq!((replay(&later), later.loss), (fixture.flushed, recovered.loss));
     }
 }
 
@@ -93,17 +93,17 @@ proptest! {
     fn a_crash_at_any_step_of_a_repair_changes_nothing(script in script(100), damage in Damage::some(), seed: u64) {
         let undisturbed = damaged(&script, &damage).open().unwrap();
         for steps in 0.. {
-            let mut rig = damaged(&script, &damage);
-            let before = rig.disk.files();
-            rig.disk.fail_after(steps);
-            let finished = rig.open().is_ok();
-            rig.disk.power_loss(seed.wrapping_add(steps));
-            let recovered = rig.open().unwrap();
+            let mut fixture = damaged(&script, &damage);
+            let before = fixture.disk.files();
+            fixture.disk.fail_after(steps);
+            let finished = fixture.open().is_ok();
+            fixture.disk.power_loss(seed.wrapping_add(steps));
+            let recovered = fixture.open().unwrap();
             prop_assert_eq!(replay(&recovered), replay(&undisturbed));
             prop_assert_eq!(recovered.loss.is_some(), undisturbed.loss.is_some());
-            prop_assert_eq!(Some(recovered.incarnation) == rig.incarnation, recovered.loss.is_none());
+            prop_assert_eq!(Some(recovered.incarnation) == fixture.incarnation, recovered.loss.is_none());
 
-            let after = rig.disk.files();
+            let after = fixture.disk.files();
             let is_data = |name: &str| name.starts_with("segment") || name.starts_with("checkpoint");
             for (name, bytes) in before.iter().filter(|(name, _)| recovered.loss.is_some() && is_data(name)) {
                 prop_assert_eq!(after.get(name).or(after.get(&format!("aside-1-{name}"))), Some(bytes));
@@ -116,119 +116,119 @@ proptest! {
 }
 
 /// Group 0 has records in many segments. Group 7 has a checkpoint near the end, and one record after it.
-fn long_log() -> Rig {
-    let mut rig = Rig::after(&[Step::Record(7, 30)]);
-    (0..20).for_each(|_| rig.put());
-    rig.steps(&[Step::Begin(7), Step::Record(7, 30), Step::Finish(0), Step::Flush]);
-    (0..3).for_each(|_| rig.put());
-    rig
+fn long_log() -> Fixture {
+    let mut fixture = Fixture::after(&[Step::Record(7, 30)]);
+    (0..20).for_each(|_| fixture.put());
+    fixture.steps(&[Step::Begin(7), Step::Record(7, 30), Step::Finish(0), Step::Flush]);
+    (0..3).for_each(|_| fixture.put());
+    fixture
 }
 
-fn names(rig: &Rig, prefix: &str) -> Vec<String> {
-    rig.disk.files().into_keys().filter(|name| name.starts_with(prefix)).collect()
+fn names(fixture: &Fixture, prefix: &str) -> Vec<String> {
+    fixture.disk.files().into_keys().filter(|name| name.starts_with(prefix)).collect()
 }
 
 #[test]
-fn every_missing_file_is_a_known_loss_even_without_a_witness() {
+fn every_missing_file_is_a_known_loss_even_without_a_marker() {
     let report = inspect(&long_log().disk).unwrap();
     let segments = report.segments.into_iter().filter(|segment| segment.frames > 0).map(|segment| segment.name);
     for name in segments.chain(names(&long_log(), "checkpoint")).chain(["owner".to_owned()]) {
-        let mut rig = long_log();
-        rig.reboot(0);
-        rig.disk.remove(&name).unwrap();
-        assert!(rig.open().unwrap().loss.is_some(), "nobody missed {name}");
+        let mut fixture = long_log();
+        fixture.reboot(0);
+        fixture.disk.remove(&name).unwrap();
+        assert!(fixture.open().unwrap().loss.is_some(), "nobody missed {name}");
     }
 }
 
 #[test]
-fn a_log_that_is_gone_altogether_is_a_known_loss_even_without_a_witness() {
-    let mut rig = Rig::after(&[Step::Record(0, 5), Step::Flush]);
-    rig.reboot(0);
-    rig.disk.remove(&names(&rig, "segment")[0]).unwrap();
-    assert!(rig.open().unwrap().loss.is_some());
+fn a_log_that_is_gone_altogether_is_a_known_loss_even_without_a_marker() {
+    let mut fixture = Fixture::after(&[Step::Record(0, 5), Step::Flush]);
+    fixture.reboot(0);
+    fixture.disk.remove(&names(&fixture, "segment")[0]).unwrap();
+    assert!(fixture.open().unwrap().loss.is_some());
 }
 
 #[test]
-fn without_a_witness_one_bad_flush_at_the_end_is_a_torn_tail_and_two_are_damage() {
+fn without_a_marker_one_bad_flush_at_the_end_is_a_torn_tail_and_two_are_damage() {
     for bad in [1, 2] {
-        let mut rig = Rig::after(&[]);
+        let mut fixture = Fixture::after(&[]);
         let mut ends = Vec::new();
         for _ in 0..3 {
-            rig.steps(&[Step::Record(0, 5), Step::Flush]);
-            ends.push(inspect(&rig.disk).unwrap().segments[0].bytes as usize);
+            fixture.steps(&[Step::Record(0, 5), Step::Flush]);
+            ends.push(inspect(&fixture.disk).unwrap().segments[0].bytes as usize);
         }
-        rig.reboot(0);
-        let (name, mut bytes) = rig.disk.files().pop_last().unwrap();
+        fixture.reboot(0);
+        let (name, mut bytes) = fixture.disk.files().pop_last().unwrap();
         ends.iter().rev().take(bad).for_each(|end| bytes[end - 1] ^= 1);
-        rig.disk.put_file(&name, bytes);
-        let recovered = rig.open().unwrap();
+        fixture.disk.put_file(&name, bytes);
+        let recovered = fixture.open().unwrap();
         assert_eq!((replay(&recovered)[&0].len(), recovered.loss.is_some()), (3 - bad, bad == 2));
     }
 }
 
 #[test]
 fn a_segment_of_the_same_length_from_a_copy_that_went_another_way_does_not_join() {
-    let mut rig = Rig::after(&[]);
-    let fork = rig.disk.copy();
+    let mut fixture = Fixture::after(&[]);
+    let fork = fixture.disk.copy();
     let mut go_another_way = || {
-        (rig.disk, rig.tmpfs) = (fork.copy(), MemDisk::new());
-        rig.run(&[Step::Record(0, 8), Step::Flush, Step::Restart, Step::Record(0, 8), Step::Flush]).unwrap();
-        rig.disk.copy()
+        (fixture.disk, fixture.tmpfs) = (fork.copy(), MemDisk::new());
+        fixture.run(&[Step::Record(0, 8), Step::Flush, Step::Restart, Step::Record(0, 8), Step::Flush]).unwrap();
+        fixture.disk.copy()
     };
     let copies: Vec<_> = (0..8).map(|_| go_another_way()).collect();
-    let name = &names(&rig, "segment")[0];
+    let name = &names(&fixture, "segment")[0];
     for pair in copies.windows(2) {
-        (rig.disk, rig.tmpfs) = (pair[0].copy(), MemDisk::new());
-        rig.disk.put_file(name, pair[1].files()[name].clone());
-        let recovered = rig.open().unwrap();
-        assert!(recovered.loss.is_some() && rig.once_had(&replay(&recovered)));
+        (fixture.disk, fixture.tmpfs) = (pair[0].copy(), MemDisk::new());
+        fixture.disk.put_file(name, pair[1].files()[name].clone());
+        let recovered = fixture.open().unwrap();
+        assert!(recovered.loss.is_some() && fixture.once_had(&replay(&recovered)));
     }
 }
 
 #[test]
 fn a_hole_in_the_log_spares_a_group_that_has_a_later_checkpoint() {
-    let mut rig = long_log();
-    rig.disk.remove(&names(&rig, "segment")[2]).unwrap();
-    let state = replay(&rig.open().unwrap());
-    assert_eq!(state[&7], rig.flushed[&7]);
+    let mut fixture = long_log();
+    fixture.disk.remove(&names(&fixture, "segment")[2]).unwrap();
+    let state = replay(&fixture.open().unwrap());
+    assert_eq!(state[&7], fixture.flushed[&7]);
     assert!((1..20).contains(&state[&0].len()));
 }
 
 #[test]
 fn a_damaged_checkpoint_costs_only_its_own_group() {
-    let mut rig = long_log();
-    let name = names(&rig, "checkpoint").remove(0);
-    let mut bytes = rig.disk.files().remove(&name).unwrap();
+    let mut fixture = long_log();
+    let name = names(&fixture, "checkpoint").remove(0);
+    let mut bytes = fixture.disk.files().remove(&name).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
-    rig.disk.put_file(&name, bytes);
-    let recovered = rig.open().unwrap();
-    rig.flushed.remove(&7);
-    assert_eq!(replay(&recovered), rig.flushed);
+    fixture.disk.put_file(&name, bytes);
+    let recovered = fixture.open().unwrap();
+    fixture.flushed.remove(&7);
+    assert_eq!(replay(&recovered), fixture.flushed);
     assert!(recovered.finding.contains(&format!("{name} is damaged")), "{}", recovered.finding);
 }
 
 #[test]
 fn only_the_first_and_the_two_latest_sets_of_old_files_are_kept() {
-    let mut rig = long_log();
+    let mut fixture = long_log();
     for _ in 0..6 {
-        rig.disk.remove("owner").unwrap();
-        rig.open().unwrap();
+        fixture.disk.remove("owner").unwrap();
+        fixture.open().unwrap();
     }
-    let mut sets: Vec<_> = names(&rig, "aside").iter().map(|name| name[..7].to_owned()).collect();
+    let mut sets: Vec<_> = names(&fixture, "aside").iter().map(|name| name[..7].to_owned()).collect();
     sets.dedup();
     assert_eq!(sets, ["aside-1", "aside-5", "aside-6"]);
 }
 
 #[test]
 fn the_inspector_reports_damage_and_changes_nothing() {
-    let rig = long_log();
-    let healthy = inspect(&rig.disk).unwrap();
-    assert_eq!((healthy.incarnation, healthy.damage.len()), (rig.incarnation, 0));
+    let fixture = long_log();
+    let healthy = inspect(&fixture.disk).unwrap();
+    assert_eq!((healthy.incarnation, healthy.damage.len()), (fixture.incarnation, 0));
     let groups = healthy.groups.iter().map(|group| (group.group, group.checkpoint_bytes.is_some(), group.records));
     assert_eq!(groups.collect::<Vec<_>>(), [(0, false, 23), (7, true, 1)]);
 
-    rig.disk.remove(&names(&rig, "segment")[1]).unwrap();
-    let before = rig.disk.files();
-    assert_eq!(inspect(&rig.disk).unwrap().damage.len(), 1);
-    assert_eq!(rig.disk.files(), before);
+    fixture.disk.remove(&names(&fixture, "segment")[1]).unwrap();
+    let before = fixture.disk.files();
+    assert_eq!(inspect(&fixture.disk).unwrap().damage.len(), 1);
+    assert_eq!(fixture.disk.files(), before);
 }

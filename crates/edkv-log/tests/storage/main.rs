@@ -2,8 +2,8 @@
 
 mod crashes;
 mod damage;
+mod fixture;
+mod marker;
 mod real_files;
 mod reclaiming;
-mod rig;
 mod space;
-mod witness;

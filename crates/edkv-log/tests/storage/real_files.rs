@@ -1,14 +1,14 @@
-//! The same log on the machine's own file system, with its witness in `/dev/shm`.
+//! The same log on the machine's own file system, with its freshness marker in `/dev/shm`.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use edkv_log::{Batch, Error, Log, Options, Owner, RealDisk, Recovered, Result, Witness, open};
+use edkv_log::{Batch, Error, FreshnessMarker, Log, Options, Owner, RealDisk, Recovered, Result, open};
 use tempfile::TempDir;
 
-use crate::rig::{owner, replay};
+use crate::fixture::{owner, replay};
 
 struct Machine {
     disk: TempDir,
@@ -27,11 +27,11 @@ impl Machine {
         self.disk.path().join("not/yet/made")
     }
 
-    fn start_as(&mut self, owner: &Owner, witness: PathBuf) -> Result<(Log, Recovered)> {
+    fn start_as(&mut self, owner: &Owner, marker: PathBuf) -> Result<(Log, Recovered)> {
         self.entropy += 1;
         let disk = RealDisk::create(self.data())?;
-        let witness = Witness::find(witness, owner, &disk);
-        open(Arc::new(disk), witness, owner, Options::default(), self.entropy)
+        let marker = FreshnessMarker::find(marker, owner, &disk);
+        open(Arc::new(disk), marker, owner, Options::default(), self.entropy)
     }
 
     fn start(&mut self) -> Result<(Log, Recovered)> {
@@ -39,7 +39,7 @@ impl Machine {
     }
 }
 
-/// Adds one to a byte of a file that is a single envelope, and puts its checksum right.
+/// Adds one to a byte of a file that is a single file header, and puts its checksum right.
 fn forge(path: &Path, at: usize) -> Vec<u8> {
     let mut bytes = fs::read(path).unwrap();
     bytes[at] += 1;
@@ -50,7 +50,7 @@ fn forge(path: &Path, at: usize) -> Vec<u8> {
 }
 
 #[test]
-fn a_witness_from_another_boot_vouches_for_nothing() {
+fn a_marker_from_another_boot_vouches_for_nothing() {
     const IN_THE_BOOT_ID: usize = 20;
     let mut machine = Machine::new();
     let (_, first) = machine.start().unwrap();
@@ -111,8 +111,8 @@ fn a_newer_format_is_refused_and_not_taken_for_damage() {
 }
 
 #[test]
-fn a_witness_is_used_only_in_a_writable_directory_in_memory() {
-    for (directory, reason) in [("/proc/self/fdinfo", "not in memory"), ("/dev/null/witness", "cannot create")] {
+fn a_marker_is_used_only_in_a_writable_directory_in_memory() {
+    for (directory, reason) in [("/proc/self/fdinfo", "not in memory"), ("/dev/null/marker", "cannot create")] {
         let mut machine = Machine::new();
         let (_, first) = machine.start_as(&owner(), directory.into()).unwrap();
         let (_, second) = machine.start_as(&owner(), directory.into()).unwrap();
@@ -123,30 +123,30 @@ fn a_witness_is_used_only_in_a_writable_directory_in_memory() {
 }
 
 #[test]
-fn a_witness_that_another_user_could_have_planted_is_neither_written_nor_believed() {
-    type Plant = fn(directory: &Path, witness: &Path, elsewhere: &Path) -> std::io::Result<()>;
+fn a_marker_that_another_user_could_have_planted_is_neither_written_nor_believed() {
+    type Plant = fn(directory: &Path, marker: &Path, elsewhere: &Path) -> std::io::Result<()>;
     let plants: [(&str, Plant); 6] = [
-        ("symbolic link", |_, witness, other| fs::rename(witness, other).and_then(|()| symlink(other, witness))),
+        ("symbolic link", |_, marker, other| fs::rename(marker, other).and_then(|()| symlink(other, marker))),
         ("symbolic link", |dir, _, other| fs::rename(dir, other).and_then(|()| symlink(other, dir))),
-        ("is a link", |_, witness, other| fs::hard_link(witness, other)),
+        ("is a link", |_, marker, other| fs::hard_link(marker, other)),
         ("other users", |dir, _, _| fs::set_permissions(dir, Permissions::from_mode(0o1777))),
-        ("other users", |_, witness, _| fs::set_permissions(witness, Permissions::from_mode(0o666))),
+        ("other users", |_, marker, _| fs::set_permissions(marker, Permissions::from_mode(0o666))),
         ("another user", |dir, _, _| chown(dir, Some(12345), None)),
     ];
     for (reason, plant) in plants {
         let mut machine = Machine::new();
         let directory = machine.tmpfs.path().join("runtime");
         let (_, first) = machine.start_as(&owner(), directory.clone()).unwrap();
-        let witness = fs::read_dir(&directory).unwrap().next().unwrap().unwrap().path();
-        let before = fs::read(&witness).unwrap();
-        if plant(&directory, &witness, &machine.tmpfs.path().join("elsewhere")).is_err() {
+        let marker = fs::read_dir(&directory).unwrap().next().unwrap().unwrap().path();
+        let before = fs::read(&marker).unwrap();
+        if plant(&directory, &marker, &machine.tmpfs.path().join("elsewhere")).is_err() {
             assert_eq!(reason, "another user", "only giving a directory away takes a privilege");
             continue;
         }
         let (_, second) = machine.start_as(&owner(), directory.join("")).unwrap();
         assert!(second.is_warning && second.finding.contains(reason), "{}", second.finding);
         assert_ne!(second.incarnation, first.incarnation);
-        assert_eq!(fs::read(&witness).unwrap(), before);
+        assert_eq!(fs::read(&marker).unwrap(), before);
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use edkv_log::{Batch, Group, Log, MemDisk, Options, Witness, open};
+use edkv_log::{Batch, FreshnessMarker, Group, Log, MemDisk, Options, open};
 
-use crate::rig::{Rig, Step, owner};
+use crate::fixture::{Fixture, Step, owner};
 
 const STATE_BYTES: usize = 1000;
 
@@ -12,7 +12,7 @@ fn checkpoint(log: &mut Log, group: Group, id: u64) {
     let mut batch = Batch::new();
     batch.begin_checkpoint(group, id);
     log.write([&batch]).unwrap();
-    assert!(!log.in_the_way().contains(&group), "a checkpoint is under way");
+    assert!(!log.checkpoints_due().contains(&group), "a checkpoint is under way");
 
     let mut writer = log.checkpoints().create(group, id).unwrap();
     writer.write(&[0; STATE_BYTES]).unwrap();
@@ -26,18 +26,19 @@ fn under_uneven_load_the_disk_levels_off_and_an_idle_group_is_written_once() {
     const IDLE: Group = 99;
     let options = Options { segment_bytes: 10_000, min_log_bytes: 100_000 };
     let disk = MemDisk::new();
-    let (mut log, _) = open(Arc::new(disk.clone()), Witness::on(&MemDisk::new()), &owner(), options, 1).unwrap();
+    let (mut log, _) =
+        open(Arc::new(disk.clone()), FreshnessMarker::on(&MemDisk::new()), &owner(), options, 1).unwrap();
     let (mut rng, mut batch, mut asked) = (fastrand::Rng::with_seed(1), Batch::new(), Vec::new());
     batch.record(IDLE, |bytes| bytes.push(1));
     for id in 0..10_000 {
         batch.record(rng.u32(..16).min(rng.u32(..16)), |bytes| bytes.extend([7; 200]));
         log.write([&batch]).unwrap();
         batch.clear();
-        let due = log.in_the_way();
+        let due = log.checkpoints_due();
         assert!(due.len() <= 2, "a burst: {due:?}");
         due.iter().for_each(|&group| checkpoint(&mut log, group, id));
         asked.extend(due);
-        log.chores().into_iter().for_each(|chores| chores.run().unwrap());
+        log.maintenance().into_iter().for_each(|maintenance| maintenance.run().unwrap());
         assert!(log.log_bytes() < 101_000);
         assert!(disk.used() < 180_000 + log.checkpoint_bytes(), "{} bytes in use", disk.used());
     }
@@ -50,35 +51,35 @@ fn under_uneven_load_the_disk_levels_off_and_an_idle_group_is_written_once() {
 fn endless_restarts_do_not_pile_up_segments() {
     let disk = MemDisk::new();
     for run in 0..100 {
-        let witness = Witness::on(&MemDisk::new());
-        let (mut log, _) = open(Arc::new(disk.clone()), witness, &owner(), Options::default(), run).unwrap();
+        let marker = FreshnessMarker::on(&MemDisk::new());
+        let (mut log, _) = open(Arc::new(disk.clone()), marker, &owner(), Options::default(), run).unwrap();
         let mut batch = Batch::new();
         batch.record(0, |bytes| bytes.push(1));
         log.write([&batch]).unwrap();
-        log.in_the_way().into_iter().for_each(|group| checkpoint(&mut log, group, 1));
+        log.checkpoints_due().into_iter().for_each(|group| checkpoint(&mut log, group, 1));
         assert!(disk.files().len() < 45);
     }
 }
 
 #[test]
 fn checkpoints_that_are_unfinished_overtaken_or_forgotten_are_deleted() {
-    use Step::{Begin, Chores, Finish, Flush, Forget, Record, Restart};
+    use Step::{Begin, Finish, Flush, Forget, Maintenance, Record, Restart};
     let count = |script: &[Step]| {
-        let rig = Rig::after(&[&[Record(0, 5), Begin(0), Flush], script].concat());
-        rig.disk.files().keys().filter(|name| name.starts_with("checkpoint")).count()
+        let fixture = Fixture::after(&[&[Record(0, 5), Begin(0), Flush], script].concat());
+        fixture.disk.files().keys().filter(|name| name.starts_with("checkpoint")).count()
     };
-    assert_eq!(count(&[Finish(0), Flush, Chores, Restart]), 1);
+    assert_eq!(count(&[Finish(0), Flush, Maintenance, Restart]), 1);
     assert_eq!(count(&[Finish(0), Restart]), 0);
-    assert_eq!(count(&[Begin(0), Finish(0), Finish(0), Flush, Chores]), 1);
-    assert_eq!(count(&[Begin(0), Finish(1), Finish(0), Flush, Chores]), 1);
-    assert_eq!(count(&[Finish(0), Forget(0), Flush, Chores]), 0);
-    assert_eq!(count(&[Forget(0), Finish(0), Flush, Chores]), 0);
+    assert_eq!(count(&[Begin(0), Finish(0), Finish(0), Flush, Maintenance]), 1);
+    assert_eq!(count(&[Begin(0), Finish(1), Finish(0), Flush, Maintenance]), 1);
+    assert_eq!(count(&[Finish(0), Forget(0), Flush, Maintenance]), 0);
+    assert_eq!(count(&[Forget(0), Finish(0), Flush, Maintenance]), 0);
 }
 
 #[test]
 fn a_group_that_gives_up_a_checkpoint_is_asked_again() {
-    let mut rig = Rig::after(&[Step::Record(7, 5), Step::Begin(7), Step::Flush]);
-    assert_eq!(rig.log().in_the_way(), []);
-    (0..30).for_each(|_| rig.put());
-    assert!(rig.log().in_the_way().contains(&7));
+    let mut fixture = Fixture::after(&[Step::Record(7, 5), Step::Begin(7), Step::Flush]);
+    assert_eq!(fixture.log().checkpoints_due(), []);
+    (0..30).for_each(|_| fixture.put());
+    assert!(fixture.log().checkpoints_due().contains(&7));
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use edkv_log::{Batch, Disk, Error, Group, Log, MemDisk, Options, Space, StateSize, Witness, open};
+use edkv_log::{Batch, Disk, Error, FreshnessMarker, Group, Log, MemDisk, Options, Space, StateSize, open};
 use fastrand::Rng;
 
-use crate::rig::{Rig, Step, owner, replay};
+use crate::fixture::{Fixture, Step, owner, replay};
 
 /// The defaults, divided by 256.
 const SEGMENT: u64 = 64 << 10;
@@ -35,7 +35,7 @@ impl Host {
     fn new(groups: usize, capacity: Option<u64>, seed: u64) -> Host {
         let (disk, tmpfs) = (MemDisk::new(), MemDisk::new());
         disk.set_capacity(capacity);
-        let (log, _) = open(Arc::new(disk.clone()), Witness::on(&tmpfs), &owner(), OPTIONS, seed).unwrap();
+        let (log, _) = open(Arc::new(disk.clone()), FreshnessMarker::on(&tmpfs), &owner(), OPTIONS, seed).unwrap();
         let mut host =
             Host { disk, tmpfs, log, values: vec![0; groups], space: Space::default(), rng: Rng::with_seed(seed) };
         host.settle(false);
@@ -56,7 +56,7 @@ impl Host {
     /// Does one round of the background work.
     fn work(&mut self, is_idle: bool) {
         self.review(is_idle);
-        self.log.chores().into_iter().for_each(|chores| chores.run().unwrap());
+        self.log.maintenance().into_iter().for_each(|maintenance| maintenance.run().unwrap());
         self.log.write([]).unwrap();
         self.space.checkpoints_due.clone().into_iter().for_each(|group| self.checkpoint(group));
     }
@@ -101,7 +101,7 @@ impl Host {
         self.disk.power_loss(self.rng.u64(..));
         let entropy = self.rng.u64(..);
         let (log, recovered) =
-            open(Arc::new(self.disk.clone()), Witness::on(&self.tmpfs), &owner(), OPTIONS, entropy).unwrap();
+            open(Arc::new(self.disk.clone()), FreshnessMarker::on(&self.tmpfs), &owner(), OPTIONS, entropy).unwrap();
         assert_eq!(recovered.loss, None, "{}", recovered.finding);
         let state = replay(&recovered);
         for (group, &values) in self.values.iter().enumerate() {
@@ -213,21 +213,21 @@ fn a_segment_that_one_frame_has_filled_is_freed_too() {
 #[test]
 fn a_write_that_finds_no_room_is_not_confirmed_and_can_be_repeated() {
     for (free, is_crash) in (0..700).step_by(7).flat_map(|free| [(free, false), (free, true)]) {
-        let mut rig = Rig::after(&[Step::Record(0, 150), Step::Flush, Step::Chores]);
+        let mut fixture = Fixture::after(&[Step::Record(0, 150), Step::Flush, Step::Maintenance]);
         let mut batch = Batch::new();
         batch.record(7, |bytes| bytes.extend([1; 700]));
-        rig.disk.set_capacity(Some(rig.disk.used() + free));
-        (0..2).for_each(|_| assert!(rig.log().write([&batch]).unwrap_err().is_disk_full()));
-        rig.disk.set_capacity(None);
+        fixture.disk.set_capacity(Some(fixture.disk.used() + free));
+        (0..2).for_each(|_| assert!(fixture.log().write([&batch]).unwrap_err().is_disk_full()));
+        fixture.disk.set_capacity(None);
         if is_crash {
-            rig.disk.power_loss(free);
+            fixture.disk.power_loss(free);
         } else {
-            rig.log().write([&batch]).unwrap();
-            rig.flushed.insert(7, vec![vec![1; 700]]);
-            rig.written = rig.flushed.clone();
-            (0..10).for_each(|_| rig.put());
+            fixture.log().write([&batch]).unwrap();
+            fixture.flushed.insert(7, vec![vec![1; 700]]);
+            fixture.written = fixture.flushed.clone();
+            (0..10).for_each(|_| fixture.put());
         }
-        rig.steps(&[Step::Restart]);
+        fixture.steps(&[Step::Restart]);
     }
 }
 

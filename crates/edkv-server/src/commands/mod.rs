@@ -327,7 +327,7 @@ impl<'a> Session<'a> {
             Action::Data(spec) => self.data(spec, args),
             Action::Receipted(spec) => self.receipted(spec, args),
             Action::Mark => self.mark(args),
-            Action::Routed(run) | Action::Survey(run) | Action::Steer(run) | Action::Local(run) => run(self, args),
+            Action::Routed(run) | Action::AllShards(run) | Action::Steer(run) | Action::Local(run) => run(self, args),
             Action::Admin(run) => self.administer(command.name, run, args),
         }
     }

@@ -31,7 +31,7 @@ pub(super) enum Action {
     /// Is about the whole shard of its key, and so cannot be part of a `MULTI`.
     Routed(Run),
     /// Has no key, and reads every shard that this node leads.
-    Survey(Run),
+    AllShards(Run),
     /// Runs at once, even inside `MULTI`.
     Steer(Run),
     /// Has no key, and is about this node or this session.
@@ -42,7 +42,7 @@ pub(super) enum Action {
 
 /// The most used come first, because [`find`] searches in order.
 static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
-    use Action::{Admin, Local, Mark, Routed, Steer, Survey};
+    use Action::{Admin, AllShards, Local, Mark, Routed, Steer};
     let receipted = |plain: &[u8]| Action::Receipted(lookup(plain).expect("the store has it"));
     let own: [(&str, i32, Action); _] = [
         ("ed.set", -3, receipted(b"set")),
@@ -68,9 +68,9 @@ static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
         ("watch", -2, Steer(|session, args| session.watch(args))),
         ("quit", -1, Steer(|session, args| session.quit(args))),
         ("unwatch", 1, Local(|session, args| session.unwatch(args))),
-        ("scan", -2, Survey(|session, args| session.scan(args))),
-        ("keys", 2, Survey(|session, args| session.keys(args))),
-        ("dbsize", 1, Survey(|session, args| session.count_keys(args))),
+        ("scan", -2, AllShards(|session, args| session.scan(args))),
+        ("keys", 2, AllShards(|session, args| session.keys(args))),
+        ("dbsize", 1, AllShards(|session, args| session.count_keys(args))),
         ("flushall", -1, Admin(|session, args| session.flush_all(args))),
         ("flushdb", -1, Admin(|session, args| session.flush_all(args))),
         ("asking", 1, Local(|session, args| session.accept(args))),
@@ -131,7 +131,7 @@ impl Command {
             Action::Data(spec) => [spec.first_key, spec.last_key, spec.key_step],
             Action::Receipted(_) | Action::Mark | Action::Routed(_) => [1, 1, 1],
             Action::Steer(_) if self.name == "watch" => [1, -1, 1],
-            Action::Steer(_) | Action::Survey(_) | Action::Local(_) | Action::Admin(_) => [0, 0, 0],
+            Action::Steer(_) | Action::AllShards(_) | Action::Local(_) | Action::Admin(_) => [0, 0, 0],
         }
     }
 

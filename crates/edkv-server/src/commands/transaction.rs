@@ -151,7 +151,7 @@ impl Session<'_> {
             Action::Local(_) | Action::Steer(_) => {
                 return Err(bad_input(format!("a transaction may hold {MAX_KEYLESS} commands without a key at most")));
             }
-            Action::Survey(_) | Action::Admin(_) => {
+            Action::AllShards(_) | Action::Admin(_) => {
                 return Err(bad_input("a MULTI stays within one slot, and this command does not"));
             }
             Action::Receipted(_) | Action::Routed(_) => {

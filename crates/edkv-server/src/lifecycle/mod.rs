@@ -58,7 +58,7 @@ pub struct Options {
     pub node: String,
     /// Its data directory.
     pub data: PathBuf,
-    /// A directory in memory, for its witness.
+    /// A directory in memory, for its freshness marker.
     pub runtime_dir: PathBuf,
     /// Where to listen for clients, if not on the cluster file's address.
     pub listen_client: Option<String>,

@@ -96,7 +96,7 @@ impl Inbox {
         tokio::select! {
             biased;
             () = self.wakeup.notified() => {}
-            _ = alarm.rung() => {}
+            _ = alarm.fired() => {}
         }
         self.pending.lock().is_asleep = false;
     }
@@ -114,6 +114,6 @@ impl Inbox {
 
     fn set_timer(&self, pending: &mut Pending, at: Time) {
         pending.timer_at = at;
-        self.timer.ring_at(Duration::from_nanos(at.0));
+        self.timer.fire_at(Duration::from_nanos(at.0));
     }
 }

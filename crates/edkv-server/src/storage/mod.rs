@@ -1,7 +1,7 @@
 //! The two threads that touch the disk.
 //!
 //! The **log thread** takes whatever the workers have submitted since its last flush, and flushes it as one. The
-//! **checkpoint thread** does all that is slow and can wait: checkpoints, and the log's chores.
+//! **checkpoint thread** does all that is slow and can wait: checkpoints, and the log's maintenance.
 
 pub mod backup;
 pub(crate) mod space;
@@ -10,7 +10,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use edkv_core::replica::{FlushToken, Shard};
-use edkv_log::{Batch, Checkpoints, Chores, Log};
+use edkv_log::{Batch, Checkpoints, Log, Maintenance};
 use parking_lot::{Condvar, Mutex};
 
 use crate::state::node::Node;
@@ -26,7 +26,7 @@ pub(crate) struct LogQueue {
     jobs: mpsc::Sender<Job>,
     job_queue: Mutex<mpsc::Receiver<Job>>,
     /// The shards that most need a checkpoint, until the checkpoint thread takes the list.
-    in_the_way: Mutex<Vec<u32>>,
+    checkpoints_due: Mutex<Vec<u32>>,
 }
 
 /// Bounded by the [budget](edkv_core::replica::Budget): while the disk is behind, leaders hold writes and followers drop entries.
@@ -42,17 +42,17 @@ struct Pending {
     last_flush: (Duration, u64),
 }
 
-/// Few can wait. There is one `Checkpoint` at a time, and chores come only as segments fill and checkpoints finish.
+/// Few can wait. There is one `Checkpoint` at a time, and maintenance comes only as segments fill and checkpoints finish.
 enum Job {
     Checkpoint,
-    Chores(Chores),
+    Maintenance(Maintenance),
 }
 
 impl Default for LogQueue {
     fn default() -> Self {
         let (jobs, job_queue) = mpsc::channel();
-        let (pending, in_the_way) = Default::default();
-        Self { pending, changed: Condvar::new(), jobs, job_queue: Mutex::new(job_queue), in_the_way }
+        let (pending, checkpoints_due) = Default::default();
+        Self { pending, changed: Condvar::new(), jobs, job_queue: Mutex::new(job_queue), checkpoints_due }
     }
 }
 
@@ -134,13 +134,13 @@ pub(crate) fn flush_for_ever(node: &Node, mut log: Log) -> edkv_log::Result<()> 
 /// Gives the checkpoint thread whatever work has come up.
 fn maintain(node: &Node, log: &mut Log, monitor: &mut SpaceMonitor, is_blocked: bool) -> edkv_log::Result<()> {
     let due = monitor.review(node, log, is_blocked)?;
-    // Chores go first, since they free the space that checkpoints will take.
-    if let Some(chores) = log.chores() {
-        node.log.assign(Job::Chores(chores));
+    // Maintenance goes first, since it frees the space that checkpoints will take.
+    if let Some(maintenance) = log.maintenance() {
+        node.log.assign(Job::Maintenance(maintenance));
     }
     if let Some(due) = due {
         let is_wanted = !due.is_empty();
-        if std::mem::replace(&mut *node.log.in_the_way.lock(), due).is_empty() && is_wanted {
+        if std::mem::replace(&mut *node.log.checkpoints_due.lock(), due).is_empty() && is_wanted {
             node.log.assign(Job::Checkpoint);
         }
     }
@@ -158,10 +158,10 @@ pub(crate) fn checkpoint_for_ever(node: &Node, checkpoints: &Checkpoints) -> edk
     let mut last = Vec::new();
     for job in jobs.iter() {
         match job {
-            Job::Chores(chores) => chores.run()?,
+            Job::Maintenance(maintenance) => maintenance.run()?,
             Job::Checkpoint => {
                 // The list may have been drawn up before the beginnings of the last few reached the log.
-                let mut shards = std::mem::take(&mut *node.log.in_the_way.lock());
+                let mut shards = std::mem::take(&mut *node.log.checkpoints_due.lock());
                 shards.retain(|shard| !last.contains(shard));
                 for &shard in &shards {
                     if let Some(mut checkpoint) = node.with_shard(shard, Shard::begin_checkpoint).flatten() {

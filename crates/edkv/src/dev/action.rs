@@ -38,7 +38,7 @@ pub(super) enum Action {
     /// Empty the disks of nodes that are down
     Wipe(Places),
     /// Cut a node or zone off from its peers, until `heal`. Clients still reach it
-    Cut {
+    Partition {
         /// A node or zone
         place: String,
         /// Cut only the link to this node or zone
@@ -88,7 +88,7 @@ impl Action {
             Self::Slow(places) => places.each(cluster, |node| node.slow(Slowness::default())),
             Self::Resume(places) => places.each(cluster, infallible(Node::resume)),
             Self::Wipe(places) => places.each(cluster, Node::wipe_disk).map(|states| states + "\nwiped"),
-            Self::Cut { place, other, one_way } => cut(cluster, place, other.as_deref(), *one_way),
+            Self::Partition { place, other, one_way } => partition(cluster, place, other.as_deref(), *one_way),
             Self::Heal => {
                 cluster.heal();
                 Ok("every link works again".to_owned())
@@ -114,12 +114,12 @@ fn nodes_in<'a>(cluster: &'a Cluster, place: &str) -> Result<Vec<&'a Node>> {
     Ok(nodes)
 }
 
-fn cut(cluster: &Cluster, place: &str, other: Option<&str>, one_way: bool) -> Result<String> {
+fn partition(cluster: &Cluster, place: &str, other: Option<&str>, one_way: bool) -> Result<String> {
     [place].into_iter().chain(other).try_for_each(|place| nodes_in(cluster, place).map(drop))?;
     cluster.change_network(|network| match other {
-        None => network.cut_off(&[place]),
-        Some(other) if one_way => network.cut_one_way(place, other),
-        Some(other) => network.cut(place, other),
+        None => network.isolate(&[place]),
+        Some(other) if one_way => network.partition_one_way(place, other),
+        Some(other) => network.partition(place, other),
     });
     Ok(cluster.partitions().join("\n"))
 }

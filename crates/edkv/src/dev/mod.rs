@@ -85,7 +85,7 @@ fn run_cluster(args: Args) -> Result<()> {
     cluster.wait_ready()?;
     let requests = console::open(cluster.dir(), || say(welcome(&cluster)))?;
 
-    let last_request = obey(&cluster, &requests)?;
+    let last_request = serve_requests(&cluster, &requests)?;
     say("stopping the nodes".to_owned());
     cluster.heal();
     let outcome = cluster.stop_all();
@@ -119,7 +119,7 @@ Try, in another terminal:
 Break it from here, or from there with `edkv dev` in front:
     leader driver:17    which node leads that key?
     kill a0             also: stop, start, restart, pause, slow, resume, wipe
-    cut a               cut off a zone or a node, until `heal`
+    partition a         cut off a zone or a node, until `heal`
     add a               give zone a another node
     nodes, help, quit
 ",
@@ -128,7 +128,7 @@ Break it from here, or from there with `edkv dev` in front:
 }
 
 /// Carries out requests, and returns the one that says to quit.
-fn obey(cluster: &Cluster, requests: &Receiver<Request>) -> Result<Request> {
+fn serve_requests(cluster: &Cluster, requests: &Receiver<Request>) -> Result<Request> {
     loop {
         let alive: Vec<&Node> = cluster.members().into_iter().filter(|node| node.pid().is_some()).collect();
         let request = requests.recv_timeout(WATCH_INTERVAL);

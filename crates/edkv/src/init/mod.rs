@@ -18,9 +18,9 @@ use tokio::time::{sleep, timeout};
 
 use self::nodes::Nodes;
 use self::source::Backup;
+use crate::cluster_status::ClusterStatus;
 use crate::remote::{EXIT_CODES, Exit, Failure, Report, conclude, line};
 use crate::secrets::CredentialFlags;
-use crate::survey::Survey;
 
 /// The pause before the nodes are asked again starts at the first and doubles up to the second.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
@@ -128,12 +128,12 @@ async fn init(
     }
 }
 
-/// Gives up once it has gone for `patience` without getting any further.
+/// Gives up once it has gone for `time_limit` without getting any further.
 async fn take_steps(
     init: &mut Init,
     nodes: &mut Nodes,
     backup: Option<&Backup>,
-    patience: Duration,
+    time_limit: Duration,
 ) -> Result<Outcome> {
     let (mut replies, mut pause, mut waited, mut reported) = (BTreeMap::new(), PAUSE.0, Duration::ZERO, Instant::now());
     loop {
@@ -147,7 +147,7 @@ async fn take_steps(
             Step::Done(outcome) => return Ok(outcome),
             Step::Wait(missing) => {
                 let missing = some_of(missing.iter().map(|node| nodes.describe_silence(node)));
-                anyhow::ensure!(waited < patience, GaveUp(missing));
+                anyhow::ensure!(waited < time_limit, GaveUp(missing));
                 if reported.elapsed() >= REPORT_EVERY {
                     eprintln!("waiting for {missing}");
                     reported = Instant::now();
@@ -176,18 +176,21 @@ async fn create(
     nodes.send(resharder.finish()).await
 }
 
-async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, patience: Duration) -> Result<()> {
+async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, time_limit: Duration) -> Result<()> {
     let (mut pause, mut serves_since) = (PAUSE.0, None);
     let waiting = async {
         loop {
             let seeds = file.nodes.iter().take(MAX_NAMED).map(|node| &node.client);
             let options = Options { credentials: credentials.clone(), ..Options::default() };
             if let Ok(client) = Client::connect_with(seeds, options).await {
-                let survey = Survey::take(&client, patience).await;
-                let serves = (0..=survey.shards).all(|group| survey.leader(group).is_some());
+                let cluster_status = ClusterStatus::take(&client, time_limit).await;
+                let serves = (0..=cluster_status.shards).all(|group| cluster_status.leader(group).is_some());
                 let has_waited = serves && serves_since.get_or_insert_with(Instant::now).elapsed() >= READY_GRACE;
-                let is_home = |group| survey.leader(group).is_some_and(|leader| leader.state.is_home);
-                if has_waited || ((0..=survey.shards).all(is_home) && survey.nodes.iter().all(|node| node.is_ready())) {
+                let is_home = |group| cluster_status.leader(group).is_some_and(|leader| leader.state.is_home);
+                if has_waited
+                    || ((0..=cluster_status.shards).all(is_home)
+                        && cluster_status.nodes.iter().all(|node| node.is_ready()))
+                {
                     return;
                 }
             }
@@ -195,7 +198,7 @@ async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, patien
             pause = (pause + PAUSE.0).min(PAUSE.1);
         }
     };
-    timeout(patience, waiting).await.ok().or(serves_since.map(drop)).context("not every shard serves yet")
+    timeout(time_limit, waiting).await.ok().or(serves_since.map(drop)).context("not every shard serves yet")
 }
 
 fn existing(sealed: &BTreeMap<String, ClusterId>) -> String {

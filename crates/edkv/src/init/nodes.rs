@@ -15,7 +15,7 @@ use tokio::time::timeout;
 /// How many nodes are asked at once, and how many connections are kept: well within the usual limit of 1,024 open files.
 const MAX_CONNECTIONS: usize = 128;
 /// A node that takes longer than this to describe itself counts as silent.
-const DESCRIBE_PATIENCE: Duration = Duration::from_secs(2);
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Nodes {
     /// By node, as are the others.
@@ -25,17 +25,17 @@ pub(crate) struct Nodes {
     errors: BTreeMap<String, String>,
     credentials: Credentials,
     /// For a request that writes.
-    patience: Duration,
+    time_limit: Duration,
 }
 
 impl Nodes {
     pub(crate) fn new(
         addresses: impl IntoIterator<Item = (String, String)>,
         credentials: Credentials,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Self {
         let (idle, errors) = Default::default();
-        Self { addresses: addresses.into_iter().collect(), idle, errors, credentials, patience }
+        Self { addresses: addresses.into_iter().collect(), idle, errors, credentials, time_limit }
     }
 
     /// The replies of the nodes that answer. A refusal is an error, since asking again would not help.
@@ -44,10 +44,10 @@ impl Nodes {
         loop {
             for (node, request) in requests.by_ref().take(MAX_CONNECTIONS - asking.len()) {
                 let (address, credentials) = (self.addresses[&node].clone(), self.credentials.clone());
-                let patience = if matches!(request, Request::Describe) { DESCRIBE_PATIENCE } else { self.patience };
+                let time_limit = if matches!(request, Request::Describe) { DESCRIBE_TIMEOUT } else { self.time_limit };
                 let connection = self.idle.remove(&node);
                 asking.spawn(async move {
-                    let asked = timeout(patience, ask(connection, &address, &credentials, &node, &request)).await;
+                    let asked = timeout(time_limit, ask(connection, &address, &credentials, &node, &request)).await;
                     (node, asked.unwrap_or_else(|late| Err(late.into())))
                 });
             }

@@ -100,10 +100,10 @@ pub(crate) struct HomeArgs {
 
 pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Add { id, zone, addresses, watch } => watch.give(Order::Add(addresses.of(id, zone))),
-        Command::Drain(Named { id, watch }) => watch.give(Order::Drain(id)),
-        Command::Undrain(Named { id, watch }) => watch.give(Order::Undrain(id)),
-        Command::Remove(Named { id, watch }) => watch.give(Order::Remove(id)),
+        Command::Add { id, zone, addresses, watch } => watch.submit(Order::Add(addresses.of(id, zone))),
+        Command::Drain(Named { id, watch }) => watch.submit(Order::Drain(id)),
+        Command::Undrain(Named { id, watch }) => watch.submit(Order::Undrain(id)),
+        Command::Remove(Named { id, watch }) => watch.submit(Order::Remove(id)),
         Command::Replace { old, new, addresses, watch } => watch.carry_out(|client| {
             // If this order was given before, the old node may be gone already.
             let Some(known) = client.nodes().into_iter().find(|node| node.id == old || node.id == new) else {
@@ -111,17 +111,17 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             };
             Ok(Some(Order::Replace { old, new: addresses.of(new, known.zone) }))
         }),
-        Command::Pace { moves, remote } => Watch { no_wait: true, remote }.give(Order::Pace(moves)),
+        Command::Pace { moves, remote } => Watch { no_wait: true, remote }.submit(Order::Pace(moves)),
         Command::Progress(watch) => watch.carry_out(|_| Ok(None)),
     }
 }
 
 pub(crate) fn home(HomeArgs { zone, shards, watch }: HomeArgs) -> anyhow::Result<ExitCode> {
-    watch.give(Order::Home { shards: shards.into_iter().flatten().collect(), zone })
+    watch.submit(Order::Home { shards: shards.into_iter().flatten().collect(), zone })
 }
 
 impl Watch {
-    fn give(&self, order: Order) -> anyhow::Result<ExitCode> {
+    fn submit(&self, order: Order) -> anyhow::Result<ExitCode> {
         self.carry_out(|_| Ok(Some(order)))
     }
 
@@ -134,7 +134,7 @@ impl Watch {
                 cluster.check_addresses(new).await?;
             }
             match &order {
-                Some(order) => cluster.give(order).await?,
+                Some(order) => cluster.submit(order).await?,
                 None => cluster.catch_up().await?,
             }
             progress::follow(&mut cluster, order.as_ref(), !self.no_wait).await

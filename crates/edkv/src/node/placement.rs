@@ -13,42 +13,42 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::remote::{Exit, Failure};
 
 /// A node that takes longer than this to answer is passed over.
-const NODE_PATIENCE: Duration = Duration::from_secs(1);
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How many nodes are asked for the placement, however little patience there is. One that is silent could use it all up.
 const LEAST_ASKED: usize = 5;
 
 /// The latest placement that the running nodes know of, if any answers.
-pub(crate) async fn latest(client: &Client, patience: Duration) -> Option<Placement> {
-    let mut cluster = PlacementClient::new(client.clone(), patience);
+pub(crate) async fn latest(client: &Client, time_limit: Duration) -> Option<Placement> {
+    let mut cluster = PlacementClient::new(client.clone(), time_limit);
     cluster.catch_up().await.ok()?;
-    Some(cluster.look().await.ok()?.0)
+    Some(cluster.fetch().await.ok()?.0)
 }
 
 pub(crate) struct PlacementClient {
     client: Client,
-    patience: Duration,
+    time_limit: Duration,
     /// The client addresses of the nodes. The first is the one to ask.
     addresses: VecDeque<String>,
     /// A placement older than this is not believed.
     version: u64,
     /// Whether an order of its own is in force. From then on it must not report that it has failed.
-    has_given: bool,
+    has_submitted: bool,
 }
 
 impl PlacementClient {
-    pub(crate) fn new(client: Client, patience: Duration) -> Self {
+    pub(crate) fn new(client: Client, time_limit: Duration) -> Self {
         let addresses = client.nodes().into_iter().map(|node| node.address).collect();
-        Self { client, patience, addresses, version: 0, has_given: false }
+        Self { client, time_limit, addresses, version: 0, has_submitted: false }
     }
 
     /// Gives `order` to the registry's leader until it is durable. Giving it twice does no harm.
-    pub(crate) async fn give(&mut self, order: &Order) -> Result<(), Failure> {
+    pub(crate) async fn submit(&mut self, order: &Order) -> Result<(), Failure> {
         let (order, deadline) = (serde_json::to_string(order).expect("it is plain data"), self.deadline());
         while Instant::now() < deadline {
             match self.ask(async |node| node.call(&["ED.PLACE", &order]).await).await {
                 Ok(Reply::Int(version)) => {
-                    (self.version, self.has_given) = (version.unsigned_abs(), true);
+                    (self.version, self.has_submitted) = (version.unsigned_abs(), true);
                     return Ok(());
                 }
                 Ok(Reply::Error(ErrorReply::Moved { address, .. })) => {
@@ -72,7 +72,7 @@ impl PlacementClient {
     /// Learns how far the orders that others gave have taken the placement. Any one node may not have heard of the
     /// last yet, and would say that all is done. But the registry's leader has, so all its replicas are asked.
     pub(crate) async fn catch_up(&mut self) -> Result<(), Failure> {
-        let (placement, _) = self.look().await?;
+        let (placement, _) = self.fetch().await?;
         for node in placement.holders(placement.registry_number()) {
             if let Ok(theirs) = self.ask_at(&node.client, read_placement).await {
                 self.version = self.version.max(theirs.version);
@@ -82,12 +82,12 @@ impl PlacementClient {
     }
 
     /// The placement, and who leads each shard.
-    pub(crate) async fn look(&mut self) -> Result<(Placement, Vec<ShardInfo>), Failure> {
+    pub(crate) async fn fetch(&mut self) -> Result<(Placement, Vec<ShardInfo>), Failure> {
         let (deadline, mut asked) = (self.deadline(), 0);
         while asked < LEAST_ASKED || Instant::now() < deadline {
             asked += 1;
-            let look = async |node: &mut Connection| Ok((read_placement(node).await?, node.shards().await?));
-            match self.ask(look).await {
+            let fetch = async |node: &mut Connection| Ok((read_placement(node).await?, node.shards().await?));
+            match self.ask(fetch).await {
                 Ok((placement, shards)) if placement.version >= self.version => {
                     self.version = placement.version;
                     // Next time another is asked, so that one which is cut off cannot seem to hold everything up.
@@ -99,7 +99,7 @@ impl PlacementClient {
             }
             sleep(RETRY_PAUSE).await;
         }
-        Err(match self.has_given {
+        Err(match self.has_submitted {
             true => Failure::new(
                 Exit::Unknown,
                 "the order is in force, but no node answers, so how far its moves have got is unknown",
@@ -113,7 +113,7 @@ impl PlacementClient {
 
     /// Refuses new addresses for a node that is running at others: it would announce those again.
     pub(crate) async fn check_addresses(&mut self, wanted: &NodeEntry) -> Result<(), Failure> {
-        let (placement, _) = self.look().await?;
+        let (placement, _) = self.fetch().await?;
         match placement.node_named(&wanted.id) {
             Some(node)
                 if node.zone == wanted.zone && node.entry() != *wanted && self.answers_at(&node.client).await =>
@@ -134,7 +134,7 @@ impl PlacementClient {
     }
 
     fn deadline(&self) -> Instant {
-        Instant::now() + self.patience
+        Instant::now() + self.time_limit
     }
 
     async fn ask<T>(&self, question: impl AsyncFnOnce(&mut Connection) -> io::Result<T>) -> io::Result<T> {
@@ -146,7 +146,7 @@ impl PlacementClient {
         address: &str,
         question: impl AsyncFnOnce(&mut Connection) -> io::Result<T>,
     ) -> io::Result<T> {
-        timeout(NODE_PATIENCE, async { question(&mut self.client.connection_to(address).await?).await }).await?
+        timeout(NODE_TIMEOUT, async { question(&mut self.client.connection_to(address).await?).await }).await?
     }
 }
 

@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::placement::PlacementClient;
 use crate::remote::{Exit, Failure, Report, line};
 
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+const POLL_EVERY: Duration = Duration::from_millis(200);
 /// A node that was waiting to be added answers well within this time.
 const STARTING_TIME: Duration = Duration::from_secs(3);
 /// The most moves that are named in one line.
@@ -44,7 +44,7 @@ pub(super) async fn follow(
         _ => None,
     };
     loop {
-        let (placement, shards) = cluster.look().await?;
+        let (placement, shards) = cluster.fetch().await?;
         let progress = Progress::of(&placement, &shards, order);
         let summary = progress.summary();
         if progress.done || !wait {
@@ -65,7 +65,7 @@ pub(super) async fn follow(
         bar.set_length(most as u64);
         bar.set_position((most - progress.moves_left) as u64);
         bar.set_message(summary);
-        tokio::time::sleep(LOOK_EVERY).await;
+        tokio::time::sleep(POLL_EVERY).await;
     }
 }
 

@@ -15,8 +15,8 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::NodeConnection;
+use crate::cluster_status::{ClusterStatus, Replica};
 use crate::remote::{Exit, Remote, Report, line};
-use crate::survey::{Replica, Survey};
 
 /// How often the nodes are asked for a shard's leader, while it has none.
 const POLL_EVERY: Duration = Duration::from_millis(200);
@@ -35,8 +35,8 @@ pub(crate) struct Args {
 struct Backup<'a> {
     args: &'a Args,
     client: Client,
-    draft: &'a Path,
-    survey: Survey,
+    temp_dir: &'a Path,
+    cluster_status: ClusterStatus,
     bytes: u64,
 }
 
@@ -47,17 +47,21 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 async fn back_up(args: &Args, client: Client) -> Result<Report> {
     // Without any slash at the end, so that the draft is beside it.
     let directory: PathBuf = args.directory.components().collect();
-    let draft = draft_of(&directory);
+    let temp_dir = draft_of(&directory);
     ensure!(!directory.exists(), "{} exists already", directory.display());
-    ensure!(!draft.exists(), "{} is in the way; if it is left from a backup that failed, delete it", draft.display());
+    ensure!(
+        !temp_dir.exists(),
+        "{} is in the way; if it is left from a backup that failed, delete it",
+        temp_dir.display()
+    );
     ensure!(args.rate.as_u64() > 0, "the rate must be more than 0");
-    fs::create_dir(&draft).with_context(|| format!("cannot make {}", draft.display()))?;
+    fs::create_dir(&temp_dir).with_context(|| format!("cannot make {}", temp_dir.display()))?;
 
-    let survey = Survey::take(&client, args.remote.timeout).await;
-    let mut backup = Backup { args, client, draft: &draft, survey, bytes: 0 };
+    let cluster_status = ClusterStatus::take(&client, args.remote.timeout).await;
+    let mut backup = Backup { args, client, temp_dir: &temp_dir, cluster_status, bytes: 0 };
     // This deletes the draft only if it is empty. Any shards that were saved may be the last copies to be had.
-    let receipts = backup.save_all().await.inspect_err(|_| drop(fs::remove_dir(&draft)))?;
-    publish(&draft, &directory)?;
+    let receipts = backup.save_all().await.inspect_err(|_| drop(fs::remove_dir(&temp_dir)))?;
+    publish(&temp_dir, &directory)?;
     let (count, size) = (receipts.len(), HumanBytes(backup.bytes));
     let text = line(format!("Saved {count} shards ({size}) in {}.", directory.display()));
     let json = json!({ "directory": directory, "bytes": backup.bytes, "as_of": receipts });
@@ -67,7 +71,7 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
 impl Backup<'_> {
     async fn save_all(&mut self) -> Result<Vec<Receipt>> {
         let mut receipts = Vec::new();
-        for shard in ProgressBar::new(self.survey.shards.into()).wrap_iter(0..self.survey.shards) {
+        for shard in ProgressBar::new(self.cluster_status.shards.into()).wrap_iter(0..self.cluster_status.shards) {
             receipts.push(self.save(shard).await.with_context(|| format!("cannot back up shard {shard}"))?);
         }
         Ok(receipts)
@@ -75,11 +79,13 @@ impl Backup<'_> {
 
     /// Tries each replica, the leader last, and goes on trying for as long as a failover may take.
     async fn save(&mut self, shard: u32) -> Result<Receipt> {
-        let (path, timeout) = (self.draft.join(format!("shard-{shard:05}.{EXTENSION}")), self.args.remote.timeout);
+        let (path, timeout) = (self.temp_dir.join(format!("shard-{shard:05}.{EXTENSION}")), self.args.remote.timeout);
         let (mut failure, mut failing_since) = (anyhow!("nobody serves it; `edkv status` says why"), None);
         loop {
-            if let Some(leader) = self.survey.leader(shard) {
-                for source in self.survey.replicas(shard).filter(|replica| !replica.state.serving).chain([leader]) {
+            if let Some(leader) = self.cluster_status.leader(shard) {
+                for source in
+                    self.cluster_status.replicas(shard).filter(|replica| !replica.state.serving).chain([leader])
+                {
                     match self.copy(source, leader, &path).await {
                         Ok((as_of, bytes)) => {
                             self.bytes += bytes;
@@ -93,7 +99,7 @@ impl Backup<'_> {
                 return Err(failure);
             }
             sleep(POLL_EVERY).await;
-            self.survey = Survey::take(&self.client, timeout).await;
+            self.cluster_status = ClusterStatus::take(&self.client, timeout).await;
         }
     }
 
@@ -107,9 +113,10 @@ impl Backup<'_> {
         ensure!(is_same_history && as_of.index >= leader.state.commit_index, "{} is behind its leader", source.node.id);
 
         let (cluster, unix_ms) =
-            (self.survey.cluster().to_owned(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
-        let cluster_id = self.survey.cluster_id().parse()?;
-        let mut file = Writer::create(path, Label { cluster, cluster_id, shards: self.survey.shards, as_of, unix_ms })?;
+            (self.cluster_status.cluster().to_owned(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let cluster_id = self.cluster_status.cluster_id().parse()?;
+        let mut file =
+            Writer::create(path, Label { cluster, cluster_id, shards: self.cluster_status.shards, as_of, unix_ms })?;
         let (began, mut bytes) = (Instant::now(), 0);
         while let Some(chunk) = connection.call(&[b"ED.BACKUP", b"NEXT"]).await? {
             bytes += chunk.len() as u64;

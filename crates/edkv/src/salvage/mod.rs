@@ -18,13 +18,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(2);
 struct NodeConnection<'a> {
     node: &'a NodeInfo,
     connection: Connection,
-    patience: Duration,
+    time_limit: Duration,
 }
 
 impl<'a> NodeConnection<'a> {
-    async fn open(client: &Client, node: &'a NodeInfo, patience: Duration) -> Result<Self> {
-        let opened = async { anyhow::Ok(timeout(patience, client.connection_to(&node.address)).await??) };
-        Ok(Self { node, connection: opened.await.with_context(|| format!("cannot reach {}", node.id))?, patience })
+    async fn open(client: &Client, node: &'a NodeInfo, time_limit: Duration) -> Result<Self> {
+        let opened = async { anyhow::Ok(timeout(time_limit, client.connection_to(&node.address)).await??) };
+        Ok(Self { node, connection: opened.await.with_context(|| format!("cannot reach {}", node.id))?, time_limit })
     }
 
     /// Returns the reply, if that is a string.
@@ -39,7 +39,7 @@ impl<'a> NodeConnection<'a> {
                 }
             }
         };
-        let answer = timeout(self.patience, asking).await.unwrap_or_else(|late| Err(late.into()));
+        let answer = timeout(self.time_limit, asking).await.unwrap_or_else(|late| Err(late.into()));
         answer.with_context(|| format!("{} failed at {}", args[0].escape_ascii(), self.node.id))
     }
 

@@ -21,9 +21,9 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
 use crate::node::placement;
 use crate::remote::{Exit, Failure, Remote, Report, line};
-use crate::survey::{MAX_ASKING, NODE_PATIENCE};
 use crate::text::{group_names, shard_range, table};
 
 const WHAT_MAY_BE_LOST: &str = "\
@@ -106,7 +106,7 @@ async fn identify(client: &Client, addresses: &[String], placement: &Placement) 
     let mut found = BTreeMap::new();
     for address in addresses.iter().filter(|&address| placement.nodes.iter().all(|node| node.client != *address)) {
         let asking = async { client.connection_to(address).await?.status().await };
-        if let Ok(Ok(status)) = tokio::time::timeout(NODE_PATIENCE, asking).await
+        if let Ok(Ok(status)) = tokio::time::timeout(NODE_TIMEOUT, asking).await
             && status.cluster_id.is_none_or(|id| id == placement.cluster_id.to_string())
         {
             found.insert(status.node, address.clone());
@@ -138,18 +138,18 @@ impl Shell<'_> {
     where
         R: DeserializeOwned + Clone,
     {
-        let (turns, is_small) = (Arc::new(Semaphore::new(MAX_ASKING)), requests.len() <= MAX_ASKING);
+        let (permits, is_small) = (Arc::new(Semaphore::new(MAX_ASKING)), requests.len() <= MAX_ASKING);
         let (mut open, mut calls) = (std::mem::take(&mut self.connections), JoinSet::new());
         let mut replies = vec![None; requests.len()];
         for (place, (Node { id, client: address, .. }, request)) in requests.into_iter().enumerate() {
             let address = self.given.get(&id).cloned().unwrap_or(address);
-            let (client, turns, open) = (self.client.clone(), turns.clone(), open.remove(&address));
-            let patience = self.args.remote.timeout.min(NODE_PATIENCE);
+            let (client, permits, open) = (self.client.clone(), permits.clone(), open.remove(&address));
+            let time_limit = self.args.remote.timeout.min(NODE_TIMEOUT);
             let request = postcard::to_stdvec(&request).expect("plain data can be written to memory");
             calls.spawn(async move {
-                let _turn = turns.acquire().await;
+                let _permit = permits.acquire().await;
                 let (connection, reply) = tokio::time::timeout(
-                    patience,
+                    time_limit,
                     ask(&client, &address, open, [command.as_bytes(), id.as_bytes(), &request]),
                 )
                 .await

@@ -1,10 +1,10 @@
-//! What `edkv top` shows. Nodes report totals, so a rate is the difference between two surveys.
+//! What `edkv top` shows. Nodes report totals, so a rate is the difference between two cluster statuses.
 
 use std::time::Duration;
 
 use edkv_wire::status::{NodeStatus, ReplicaStatus, Timings};
 
-use crate::survey::{Node, Replica, Survey};
+use crate::cluster_status::{ClusterStatus, Node, Replica};
 
 #[derive(Default)]
 pub(super) struct Figures {
@@ -40,7 +40,7 @@ pub(super) struct NodeFigures {
     pub(super) syncs: Rate,
 }
 
-/// How often something happened between two surveys, and how long it took on average.
+/// How often something happened between two cluster statuses, and how long it took on average.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Rate {
     pub(super) per_second: f64,
@@ -48,9 +48,10 @@ pub(super) struct Rate {
 }
 
 impl Figures {
-    /// `earlier` is the survey before `now`, and how long before it was taken.
-    pub(super) fn between(earlier: Option<(Duration, &Survey)>, now: &Survey) -> Self {
-        let (seconds, earlier) = earlier.map_or((1.0, now), |(span, survey)| (span.as_secs_f64(), survey));
+    /// `earlier` is the cluster status before `now`, and how long before it was taken.
+    pub(super) fn between(earlier: Option<(Duration, &ClusterStatus)>, now: &ClusterStatus) -> Self {
+        let (seconds, earlier) =
+            earlier.map_or((1.0, now), |(span, cluster_status)| (span.as_secs_f64(), cluster_status));
         let shard = |shard| match now.leader(shard) {
             Some(leader) => ShardFigures::since(earlier, leader, seconds),
             None => ShardFigures { shard, ..ShardFigures::default() },
@@ -75,15 +76,15 @@ impl Figures {
 }
 
 impl ShardFigures {
-    fn since(earlier: &Survey, Replica { node, state }: Replica, seconds: f64) -> Self {
-        let kin = || earlier.replicas(state.shard).filter(|then| then.state.history == state.history);
+    fn since(earlier: &ClusterStatus, Replica { node, state }: Replica, seconds: f64) -> Self {
+        let same_history = || earlier.replicas(state.shard).filter(|then| then.state.history == state.history);
         let rate = |now: u64, then: Option<u64>| now.saturating_sub(then.unwrap_or(now)) as f64 / seconds;
-        let itself = kin().find(|then| then.node.id == node.id);
+        let itself = same_history().find(|then| then.node.id == node.id);
         Self {
             shard: state.shard,
             leader: Some(node.id.clone()),
             state: state.clone(),
-            writes: rate(state.commit_index, kin().map(|then| then.state.commit_index).max()),
+            writes: rate(state.commit_index, same_history().map(|then| then.state.commit_index).max()),
             backpressure: rate(state.backpressure, itself.map(|then| then.state.backpressure)),
             throttled: rate(state.throttled, itself.map(|then| then.state.throttled)),
         }
@@ -95,7 +96,7 @@ impl ShardFigures {
     }
 
     /// Orders shards from the most troubled to the least, and only by what lasts, so that rows do not jump about.
-    pub(super) fn calmness(&self) -> impl Ord + use<> {
+    pub(super) fn sort_key(&self) -> impl Ord + use<> {
         (
             self.leader.is_some(),
             self.backpressure == 0.0,
@@ -107,7 +108,7 @@ impl ShardFigures {
 }
 
 impl NodeFigures {
-    fn since(earlier: &Survey, node: &Node, seconds: f64) -> Self {
+    fn since(earlier: &ClusterStatus, node: &Node, seconds: f64) -> Self {
         let status = node.status.clone().unwrap_or_default();
         let then = earlier.nodes.iter().find(|then| then.info.id == node.info.id).and_then(|then| then.status.as_ref());
         let then = then.unwrap_or(&status);
@@ -125,7 +126,7 @@ impl NodeFigures {
 }
 
 impl Rate {
-    /// A node that has restarted counts from zero again, and has no rate until the next survey.
+    /// A node that has restarted counts from zero again, and has no rate until the next cluster status.
     fn between(then: Timings, now: Timings, seconds: f64) -> Self {
         let (count, micros) = (now.count.saturating_sub(then.count), now.micros.saturating_sub(then.micros));
         Self { per_second: count as f64 / seconds, mean_ms: micros as f64 / 1e3 / count.max(1) as f64 }

@@ -1,5 +1,5 @@
-//! `edkv top`: the cluster, live. It surveys the nodes again and again, and shows the [`figures`] of the last two
-//! surveys in a [`view`].
+//! `edkv top`: the cluster, live. It cluster statuses the nodes again and again, and shows the [`figures`] of the last two
+//! cluster statuses in a [`view`].
 
 mod figures;
 mod view;
@@ -16,8 +16,8 @@ use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 
 use self::figures::Figures;
 use self::view::View;
+use crate::cluster_status::ClusterStatus;
 use crate::remote::{Exit, Remote, Report};
-use crate::survey::Survey;
 
 /// How long the screen may take to notice new figures.
 const FRAME: Duration = Duration::from_millis(50);
@@ -35,8 +35,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     ensure!(io::stdout().is_terminal(), "`edkv top` needs a terminal; for a script, use `edkv status --json`");
     args.remote.run(async |client| {
         // The screen has a thread of its own, so that it answers keys while a node is slow to answer us.
-        let (publisher, news) = mpsc::sync_channel(1);
-        let screen = tokio::task::spawn_blocking(move || ratatui::run(|terminal| show(terminal, &news)));
+        let (publisher, updates) = mpsc::sync_channel(1);
+        let screen = tokio::task::spawn_blocking(move || ratatui::run(|terminal| show(terminal, &updates)));
         let shown = tokio::select! {
             shown = screen => shown.unwrap_or_else(|panic| Err(panic.into())),
             never = watch(&client, &args, &publisher) => never,
@@ -47,21 +47,21 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 }
 
 async fn watch(client: &Client, args: &Args, publisher: &mpsc::SyncSender<Figures>) -> io::Result<()> {
-    let mut last: Option<(Instant, Survey)> = None;
+    let mut last: Option<(Instant, ClusterStatus)> = None;
     loop {
-        let (began, survey) = (Instant::now(), Survey::take(client, args.remote.timeout).await);
-        let earlier = last.as_ref().map(|(then, survey)| (began - *then, survey));
+        let (began, cluster_status) = (Instant::now(), ClusterStatus::take(client, args.remote.timeout).await);
+        let earlier = last.as_ref().map(|(then, cluster_status)| (began - *then, cluster_status));
         // If the screen has yet to take the last figures, it can do without these.
-        let _ = publisher.try_send(Figures::between(earlier, &survey));
-        last = Some((began, survey));
+        let _ = publisher.try_send(Figures::between(earlier, &cluster_status));
+        last = Some((began, cluster_status));
         tokio::time::sleep(args.every.saturating_sub(began.elapsed())).await;
     }
 }
 
-fn show(terminal: &mut DefaultTerminal, news: &mpsc::Receiver<Figures>) -> io::Result<()> {
+fn show(terminal: &mut DefaultTerminal, updates: &mpsc::Receiver<Figures>) -> io::Result<()> {
     let mut view = View::default();
     loop {
-        news.try_iter().for_each(|figures| view.update(figures));
+        updates.try_iter().for_each(|figures| view.update(figures));
         terminal.draw(|frame| view.draw(frame))?;
         if let Some(Event::Key(key)) = event::poll(FRAME)?.then(event::read).transpose()? {
             match key.code {

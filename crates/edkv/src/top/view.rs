@@ -13,7 +13,7 @@ use ratatui::widgets::{Block, Borders, Paragraph, Row, Sparkline, Table, Wrap};
 
 use super::figures::{Figures, NodeFigures, ShardFigures};
 
-/// How many surveys the chart remembers: more than any terminal is wide.
+/// How many cluster statuses the chart remembers: more than any terminal is wide.
 const MAX_SAMPLES: usize = 512;
 const MAX_PROBLEM_LINES: usize = 6;
 const PAGE: usize = 20;
@@ -53,7 +53,7 @@ pub(super) struct View {
 
 impl View {
     pub(super) fn update(&mut self, mut figures: Figures) {
-        figures.shards.sort_by_key(ShardFigures::calmness);
+        figures.shards.sort_by_key(ShardFigures::sort_key);
         figures.nodes.sort_by_key(|node| node.is_ready);
         self.samples.push_front(figures.writes() as u64);
         self.samples.truncate(MAX_SAMPLES);
@@ -187,10 +187,10 @@ mod tests {
     use ratatui::backend::TestBackend;
 
     use super::*;
-    use crate::survey::{Node, Survey};
+    use crate::cluster_status::{ClusterStatus, Node};
 
     /// Node b0 serves shard 0 in the place of a0, which is down, and nobody serves shard 1.
-    fn survey(seconds: u64) -> Survey {
+    fn cluster_status(seconds: u64) -> ClusterStatus {
         let replica = ReplicaStatus {
             role: Role::Leader,
             serving: true,
@@ -214,7 +214,7 @@ mod tests {
             status,
             error: None,
         };
-        Survey::of(vec![node("b0", Some(status)), node("a0", None)], 2)
+        ClusterStatus::of(vec![node("b0", Some(status)), node("a0", None)], 2)
     }
 
     fn screen(view: &View, width: u16, height: u16) -> Vec<String> {
@@ -227,7 +227,7 @@ mod tests {
     #[test]
     fn it_shows_rates_with_trouble_first() {
         let mut view = View::default();
-        view.update(Figures::between(Some((Duration::from_secs(2), &survey(5))), &survey(7)));
+        view.update(Figures::between(Some((Duration::from_secs(2), &cluster_status(5))), &cluster_status(7)));
         let lines = screen(&view, 80, 24);
         assert_eq!(lines[0], "1 of 2 shards serve, 1 away from home; 1 of 2 nodes are ready");
         assert_eq!(lines[1], "1,500 writes/s, 30 syncs/s waiting 7.0 ms on average");

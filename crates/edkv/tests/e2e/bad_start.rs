@@ -16,13 +16,13 @@ const ANY_PORTS: [&str; 6] =
     ["--listen-client", "127.0.0.1:0", "--listen-peer", "127.0.0.1:0", "--listen-http", "127.0.0.1:0"];
 const NEWCOMERS: [&str; 3] = ["a1", "b1", "c1"];
 
-/// `edkv serve` with `text` for a cluster file, and with its witness in the directory of `cluster`.
+/// `edkv serve` with `text` for a cluster file, and with its freshness marker in the directory of `cluster`.
 fn serve_with(cluster: &Cluster, text: &str, node: &str, data: &Path) -> Result<Command> {
     let file = cluster.dir().join("other.toml");
     fs::write(&file, text)?;
     let mut command = Command::new(EDKV);
     command.args(["serve", "--threads", "1", "--node", node]).arg("--cluster").arg(file).arg("--data").arg(data);
-    command.arg("--runtime-dir").arg(cluster.node("a0").witness_dir().with_file_name("other"));
+    command.arg("--runtime-dir").arg(cluster.node("a0").runtime_dir().with_file_name("other"));
     Ok(command)
 }
 

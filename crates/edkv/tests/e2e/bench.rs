@@ -25,11 +25,11 @@ fn figures(printed: &str) -> HashMap<String, f64> {
 
 #[test]
 fn every_target_gets_the_same_requests_and_syncs_cross_zones() {
-    let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --target edkv,floor,redis --rtt 20ms --large 5")));
-    for target in ["edkv", "floor", "redis"] {
+    let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --target edkv,null,redis --rtt 20ms --large 5")));
+    for target in ["edkv", "null", "redis"] {
         let figure = |name| figures[&format!("{target}.{name}")];
         assert_eq!((figure("wrong"), figure("misses")), (0.0, 0.0), "{target}");
-        assert_eq!(figure("put_per_s"), figures["floor.put_per_s"], "{target}");
+        assert_eq!(figure("put_per_s"), figures["null.put_per_s"], "{target}");
         assert!(figure("large_get_per_s") > 0.0 && figure("rss_mib") > 0.0, "{target}");
     }
     assert!(figures["edkv.sync_p50_ms"] >= 20.0 && figures["redis.sync_max_ms"] >= 20.0, "{figures:?}");

@@ -154,7 +154,7 @@ fn leaders_go_to_a_new_home_and_leave_a_drained_node_that_is_alone_in_its_zone()
 fn progress_is_not_taken_from_a_node_that_has_missed_the_last_order() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     cluster.order(&Order::Pace(0))?;
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     cluster.order(&Order::Add(cluster.node("b1").entry()))?;
 
     let Output { stdout, .. } = edkv(&cluster, "node progress --no-wait")?;
@@ -214,7 +214,7 @@ fn an_added_node_with_an_empty_disk_and_the_old_cluster_file_waits_for_those_who
 
     let flags = format!("serve --node a1 --cluster cluster.toml --listen-peer {}", added.addresses().listen_peer);
     let mut serve = cluster.tool(&flags.split(' ').collect::<Vec<_>>())?;
-    added.start_stand_in(serve.arg("--data").arg(added.data_dir()).arg("--runtime-dir").arg(added.witness_dir()))?;
+    added.start_stand_in(serve.arg("--data").arg(added.data_dir()).arg("--runtime-dir").arg(added.runtime_dir()))?;
     wait_until("a1 to have asked", || Ok(added.log().contains("has no [[node]]")))?;
     cluster.nodes().iter().try_for_each(Node::start)?;
     cluster.wait_ready()
@@ -283,7 +283,7 @@ fn a_cluster_with_passwords_and_tls_outlives_all_its_founders_and_then_a_power_c
     cluster.wait_ready()?;
 
     cluster.kill_all();
-    cluster.members().into_iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
+    cluster.members().into_iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
     cluster.order(&Order::Home { shards: vec![0], zone: "b".to_owned() })?;
     cluster.wait_ready()?;
     router.check(&records)

@@ -77,7 +77,7 @@ async fn a_scope_reports_a_real_loss_and_what_survived_it() -> Result<()> {
     let (writer, reader, adopter) = (client.scope(), client.scope(), client.scope());
     client.sync(writer.put("{981}fare", "1250").await?.receipt).await?;
 
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     adopter.adopt(writer.put("{981}tip", "200").await?.receipt);
     assert_eq!(reader.get("{981}tip").await?.value, Some(b"200".to_vec()));
     cluster.node("a0").kill();
@@ -97,7 +97,7 @@ async fn a_durable_read_of_a_fare_that_a_crash_erases_is_made_again() -> Result<
     let cluster = ready_to_lose()?;
     let client = connect(&cluster).await?;
     client.sync(client.put("fare", "1250").await?.receipt).await?;
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     client.put("fare", "9900").await?;
 
     let (cluster, seen) = (&cluster, &RefCell::new(Vec::new()));
@@ -121,7 +121,7 @@ async fn after_a_cut_only_the_trips_that_were_lost_get_an_answer_of_lost() -> Re
     for trip in 0..3002 {
         if trip == 3000 {
             written.sync().await?;
-            cluster.change_network(|network| network.cut_off(&["a0"]));
+            cluster.change_network(|network| network.isolate(&["a0"]));
         }
         let key = format!("trip:{trip}");
         queue.push((written.put(&key, "1250").await?.receipt, key));
@@ -201,7 +201,7 @@ async fn billing_charges_exactly_the_trips_that_survive_a_crash() -> Result<()> 
             wait_until("trips to finish", || Ok(entries()? >= before + count))
         };
         wait_for_puts(50)?;
-        cluster.change_network(|network| network.cut_off(&["a0"]));
+        cluster.change_network(|network| network.isolate(&["a0"]));
         wait_for_puts(10)?;
         cluster.node("a0").kill();
         anyhow::Ok(cluster)

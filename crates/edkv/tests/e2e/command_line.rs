@@ -63,7 +63,7 @@ fn the_longest_time_that_can_be_written_means_for_ever() -> Result<()> {
 fn a_loss_is_explained_in_plain_words() -> Result<()> {
     let cluster = ready_to_lose()?;
     let fare = edkv(&cluster, "put {981}fare 1250 --durable", 0)?.stdout;
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     let tip = edkv(&cluster, "put {981}tip 200", 0)?.stdout;
     cluster.node("a0").kill();
 

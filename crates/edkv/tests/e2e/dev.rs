@@ -121,18 +121,18 @@ fn it_runs_without_input_and_keeps_its_data_from_one_run_to_the_next() -> Result
 }
 
 #[test]
-fn its_nodes_and_their_witnesses_go_with_it_even_when_it_is_killed() -> Result<()> {
+fn its_nodes_and_their_markers_go_with_it_even_when_it_is_killed() -> Result<()> {
     let site = Site::new()?;
     let dev = site.start(Stdio::null())?;
     let nodes = site.node_commands()?;
     let command = fs::read_to_string(&nodes[0])?;
-    let witness = Path::new(command.split('\0').find(|word| word.starts_with("/dev/shm")).context("no witness")?);
-    assert!(witness.exists());
+    let marker = Path::new(command.split('\0').find(|word| word.starts_with("/dev/shm")).context("no marker")?);
+    assert!(marker.exists());
     site.order("pause b0")?;
 
     drop(dev);
     wait_for("the nodes to die", || {
-        ensure!(!nodes.iter().any(|node| is_alive(node)) && !witness.exists(), "something is left");
+        ensure!(!nodes.iter().any(|node| is_alive(node)) && !marker.exists(), "something is left");
         Ok(())
     })
 }
@@ -144,7 +144,7 @@ fn it_takes_orders_from_its_prompt_and_from_other_terminals() -> Result<()> {
     let mut prompt = dev.0.stdin.take().context("it was asked for")?;
 
     for (fault, remedy) in
-        [("kill a0", "start a0"), ("stop a", "restart a"), ("pause a0", "resume a0"), ("cut a", "heal")]
+        [("kill a0", "start a0"), ("stop a", "restart a"), ("pause a0", "resume a0"), ("partition a", "heal")]
     {
         site.check_failover("a0", fault, remedy)?;
     }
@@ -168,7 +168,7 @@ fn it_runs_a_cluster_with_more_connections_than_one_process_may_hold() -> Result
     let _dev = run_until_ready(limited.stdin(Stdio::null()))?;
     let home =
         wait_for("the leader to be at home", || site.order("ready").and_then(|_| site.order("leader driver:17")))?;
-    site.check_failover(&home, &format!("cut {home}"), "heal")
+    site.check_failover(&home, &format!("partition {home}"), "heal")
 }
 
 #[test]

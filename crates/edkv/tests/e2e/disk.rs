@@ -69,7 +69,7 @@ fn a_damaged_log_is_never_served_and_is_rebuilt_from_peers() -> Result<()> {
         victim.kill();
         victim.damage_disk(DiskFile::Log, fraction)?;
         if is_reboot {
-            victim.forget_witness()?;
+            victim.delete_marker()?;
         }
         victim.start()?;
         cluster.wait_ready()?;

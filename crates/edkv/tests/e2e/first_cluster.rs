@@ -16,14 +16,14 @@ exec 2>&1
 set -ex
 trap 'status=$?; set +e; kill -9 $(jobs -p); [ $status = 0 ] || tail *.log; exit $status' EXIT
 edkv() {
-    if [ "$1" = serve ]; then exec "$EDKV" "$@" --runtime-dir "$WITNESS" --threads 1; fi
+    if [ "$1" = serve ]; then exec "$EDKV" "$@" --runtime-dir "$RUNTIME_DIR" --threads 1; fi
     "$EDKV" "$@" --timeout 60s
 }
 "#;
 
 #[test]
 fn every_step_succeeds() -> Result<()> {
-    let (site, witness) = (Site::new()?, TempDir::new_in("/dev/shm")?);
+    let (site, marker) = (Site::new()?, TempDir::new_in("/dev/shm")?);
     let blocks = PAGE.split("```sh").skip(1).filter_map(|rest| rest.split("```").next());
     // A long lease, so that a busy machine causes no failover.
     let mut script = blocks.collect::<String>().replace("200ms", "1500ms");
@@ -33,7 +33,7 @@ fn every_step_succeeds() -> Result<()> {
 
     let mut shell = Command::new("timeout");
     shell.args(["300", "bash", "-c", &(PRELUDE.to_owned() + &script)]).current_dir(site.dir.path());
-    let output = shell.env("EDKV", EDKV).env("WITNESS", witness.path()).stdin(Stdio::null()).output()?;
+    let output = shell.env("EDKV", EDKV).env("RUNTIME_DIR", marker.path()).stdin(Stdio::null()).output()?;
     let transcript = String::from_utf8_lossy(&output.stdout);
     ensure!(output.status.success(), "it ended with {}:\n{transcript}", output.status);
     assert!(transcript.lines().any(|line| line.starts_with("booked")), "the key did not come back:\n{transcript}");

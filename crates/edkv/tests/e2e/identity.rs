@@ -159,7 +159,7 @@ fn a_start_with_the_volumes_not_mounted_leaves_the_disks_usable() -> Result<()> 
         assert!(wait_for("it to listen", || node.status())?.problems[0].contains("is its volume mounted?"));
     }
 
-    // One is mounted under its running node. With the third still missing, only their witnesses let the two serve.
+    // One is mounted under its running node. With the third still missing, only their freshness markers let the two serve.
     let [a0, b0] = ["a0", "b0"].map(|id| cluster.node(id));
     cluster.node("c0").stop()?;
     a0.stop()?;

@@ -59,7 +59,7 @@ fn an_empty_node_creates_nothing_answers_its_probes_and_says_what_it_waits_for()
     let printed = edkv(&cluster, &["init", "--wait=1s"], 6)?;
     assert!(printed.contains("c0 at") && printed.contains("Nothing changed"), "{printed}");
     b0.stop()?;
-    assert!([a0, b0].iter().all(|node| !node.data_dir().exists() && is_empty(&node.witness_dir())));
+    assert!([a0, b0].iter().all(|node| !node.data_dir().exists() && is_empty(&node.runtime_dir())));
 
     let mut waiting = Process(cluster.init_command().stdout(Stdio::null()).spawn()?);
     cluster.nodes().iter().try_for_each(Node::start)?;
@@ -93,7 +93,7 @@ fn on_a_cluster_that_exists_it_changes_nothing_then_or_later() -> Result<()> {
     let cluster = start(small())?;
     let (mut router, c0) = (Router::new(&cluster), cluster.node("c0"));
     edkv(&cluster, &["backup", "monday"], 0)?;
-    cluster.change_network(|network| network.cut_off(&["c0"]));
+    cluster.change_network(|network| network.isolate(&["c0"]));
     wait_until("c0 to stop serving", || Ok(c0.serving()?.is_empty()))?;
     router.save(&Records::small(0..100))?;
     let marks = router.mark_all()?;

@@ -79,7 +79,7 @@ fn a_node_that_cannot_serve_a_shard_gives_an_error_and_not_a_smaller_answer() ->
     let mut a0 = cluster.node("a0").connect()?;
     let before = size(&mut a0)?;
 
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     wait_for("the lease to run out", || match a0.call(&["DBSIZE"])? {
         reply if is_refusal(&reply) => Ok(()),
         reply => {
@@ -134,7 +134,7 @@ fn a_lost_flush_is_undone_and_a_lost_key_is_never_listed() -> Result<()> {
     let (cluster, records) = (ready_to_lose()?, Records::small(0..100));
     Router::new(&cluster).save(&records)?;
     let mut a0 = cluster.node("a0").connect()?;
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     assert_eq!([a0.call(&["FLUSHALL"])?, a0.call(&["SET", "doomed", "1"])?], [ok(), ok()]);
     assert_eq!(names(&a0.call(&["KEYS", "*"])?)?, ["doomed"]);
 

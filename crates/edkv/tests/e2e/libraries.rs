@@ -197,7 +197,7 @@ fn crash(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     assert_eq!(puppet.hear()?, "charged 12.50");
     let mark = puppet.ask("ED.MARK trip:1")?;
 
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     puppet.expect("set trip:1 99.00", "OK")?;
     puppet.expect("bill trip:1", "read 99.00")?;
     cluster.node("a0").kill();

@@ -36,7 +36,7 @@ fn every_library_leaves_a_partitioned_node_that_led_some_shards_and_followed_oth
 
 fn leave_and_return(options: Options) -> Result<()> {
     with_writers(options, Workload::LIGHT, |cluster, writers| {
-        cluster.change_network(|network| network.cut_off(&["a0"]));
+        cluster.change_network(|network| network.isolate(&["a0"]));
         wait_for("a0 to give up its shards", || {
             ensure!(cluster.node("a0").shards()?.iter().all(|shard| shard.leader.is_none()));
             Ok(())
@@ -60,7 +60,7 @@ fn measure_gaps() -> Result<()> {
                 for (phase, seconds) in [(fault, 20), ("return", 15)] {
                     let began = Instant::now();
                     match (fault, phase) {
-                        (_, "partition") => cluster.change_network(|network| network.cut_off(&["a0"])),
+                        (_, "partition") => cluster.change_network(|network| network.isolate(&["a0"])),
                         (_, "kill") => cluster.node("a0").kill(),
                         ("partition", _) => cluster.heal(),
                         _ => cluster.node("a0").start()?,

@@ -35,7 +35,7 @@ fn it_comes_through_a_handover_and_reports_the_loss_in_a_crash() -> Result<()> {
                 leader.start()?;
                 cluster.wait_ready()?;
             }
-            "cut off" => cluster.change_network(|network| network.cut_off(&["a0"])),
+            "cut off" => cluster.change_network(|network| network.isolate(&["a0"])),
             "crash" => leader.kill(),
             other => bail!("the script asked for {other:?}"),
         }

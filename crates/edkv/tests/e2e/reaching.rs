@@ -40,7 +40,7 @@ fn clients_say_that_a_leader_is_up_but_out_of_their_reach() -> Result<()> {
     let cluster = with_a_fare(led_by_a0())?;
     let mut readers = readers_in_zone_b(&cluster, &address(&cluster, "b0"))?;
     all_say(&mut readers, &["1250"])?;
-    cluster.change_network(|network| network.cut("clients-b", "a0"));
+    cluster.change_network(|network| network.partition("clients-b", "a0"));
     all_say(&mut readers, &["is up, but this client cannot reach it", &address(&cluster, "a0")])?;
 
     // Now the shard has no leader, and the clients' network is not to blame.

@@ -127,7 +127,7 @@ fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set
     assert_eq!(router.call(&["GET", "fare"])?, Reply::Nil);
     let marks = router.mark_all()?;
 
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     a0.start()?;
     let verdict = wait_for("a0 to listen", || a0.connect()?.call(&["ED.FATE", "fare", &only_on_two]))?;
     assert!(matches!(&verdict, Reply::Error(error) if error.is_refusal()), "{verdict:?}");
@@ -187,7 +187,7 @@ fn a_backup_replaces_the_keys_of_a_named_shard_only_once_they_are_set_aside() ->
     c0.kill();
     wait_for("a durable put", || receipt(&router.call(&["ED.SET", &key, "the only copy", "DURABLE"])?))?;
     cluster.kill_all();
-    a0.forget_witness()?;
+    a0.delete_marker()?;
     start_listening(&[a0, b0])?;
 
     let restore = ["recover", "--yes", "--shards=0", "--from=monday"];
@@ -215,7 +215,7 @@ fn stuck_on_a0_and_b0() -> Result<Cluster> {
     cluster.node("b0").kill();
     cluster.order(&Order::Pace(3))?;
     cluster.kill_all();
-    cluster.node("a0").forget_witness()?;
+    cluster.node("a0").delete_marker()?;
     start_listening(&[cluster.node("a0"), cluster.node("b0")])?;
     Ok(cluster)
 }
@@ -225,7 +225,7 @@ fn a_recovery_that_is_interrupted_shows_as_pending_and_once_cancelled_never_take
     let cluster = stuck_on_a0_and_b0()?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
     let old_history = registry(b0)?.history;
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     let printed = edkv(&cluster, &["recover", "--yes", "--wait=0s"], "", 5)?;
     assert!(printed.contains("recovery of the registry is pending") && printed.contains("--cancel"), "{printed}");
     assert!(edkv(&cluster, &["recover", "--cancel"], "", 5)?.contains("can only be finished"));
@@ -294,7 +294,7 @@ fn a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down() -> Resu
 fn with_a_stalled_move() -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     wait_until("a0 to lead", || Ok(cluster.node("a0").serving()?.contains(&0)))?;
-    cluster.change_network(|network| network.cut("a0", "a1"));
+    cluster.change_network(|network| network.partition("a0", "a1"));
     cluster.order(&Order::Add(cluster.node("a1").entry()))?;
     let has_heard = |node: &Node| node.placement().is_ok_and(|placement| placement.shards[0].is_moving());
     let new = cluster.start_spare("a")?;
@@ -329,7 +329,7 @@ fn a_backup_is_refused_while_two_nodes_of_a_move_are_cut_off_and_the_other_two_a
     let cluster = with_a_stalled_move()?;
     edkv(&cluster, &["backup", "monday", "--timeout=60s"], "", 0)?;
     let mut router = Router::new(&cluster);
-    cluster.change_network(|network| network.cut_off(&["a1", "b0"]));
+    cluster.change_network(|network| network.isolate(&["a1", "b0"]));
     let printed = edkv(&cluster, &["recover", "--yes", "--shards=0", "--from=monday"], "", 1)?;
     assert!(printed.contains("has not lost its quorum"), "{printed}");
     wait_until("the old history to confirm a put", || Ok(cluster.nodes().iter().any(|it| confirms_a_put(it, 0))))?;
@@ -349,8 +349,8 @@ fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
     b0.kill();
     wait_for("a durable put", || receipt(&router.call(&["ED.SET", &key, "1250", "DURABLE"])?))?;
     cluster.kill_all();
-    a0.forget_witness()?;
-    cluster.change_network(|network| network.cut_off(&["a1"]));
+    a0.delete_marker()?;
+    cluster.change_network(|network| network.isolate(&["a1"]));
     start_listening(&[a0, a1, b0])?;
     edkv(&cluster, &["recover", "--yes", "--shards=6"], "", 0)?;
     let printed = edkv(&cluster, &["recover", "--yes", "--wait=0s", "--shards=0"], "", 5)?;
@@ -374,7 +374,7 @@ fn a_backup_is_refused_for_a_lone_replica_that_serves_while_it_moves() -> Result
     cluster.add_node("a")?;
     cluster.wait_ready()?;
     edkv(&cluster, &["backup", "monday"], "", 0)?;
-    cluster.change_network(|network| network.cut("a0", "a2"));
+    cluster.change_network(|network| network.partition("a0", "a2"));
     let (old, new) = (cluster.node("a0"), cluster.add_node("a")?);
     let shard = wait_for("a move to stall", || {
         let placement = old.placement()?;

@@ -17,7 +17,7 @@ fn synced_data_survives_the_death_and_then_the_reboot_of_every_node() -> Result<
         router.save(&Records::small(count - 200..count))?;
         cluster.kill_all();
         if is_reboot {
-            cluster.nodes().iter().try_for_each(Node::forget_witness)?;
+            cluster.nodes().iter().try_for_each(Node::delete_marker)?;
         }
         cluster.nodes().iter().try_for_each(Node::start)?;
         cluster.wait_ready()?;
@@ -69,7 +69,7 @@ fn a_put_that_died_with_its_leader_is_reported_and_never_returns() -> Result<()>
     let (mut router, key, leader) = (Router::new(&cluster), &key_for_shard(0, 6), cluster.home_node(0));
     let kept = receipt(&router.call(&["ED.SET", key, "kept", "DURABLE"])?)?;
 
-    cluster.change_network(|network| network.cut_off(&[leader.id()]));
+    cluster.change_network(|network| network.isolate(&[leader.id()]));
     let doomed = receipt(&leader.connect()?.call(&["ED.SET", key, "doomed"])?)?;
     // By the time that it gives up, the leader has had ample time to put the doomed entry on its disk.
     assert!(matches!(leader.connect()?.call(&["ED.SYNC", key, &doomed, "TIMEOUT", "300"])?, Reply::Error(_)));
@@ -119,7 +119,7 @@ fn a_leader_that_wakes_after_its_lease_gives_no_stale_answer() -> Result<()> {
     receipt(&sleeper.call(&["ED.SET", key, "old", "DURABLE"])?)?;
 
     leader.pause();
-    cluster.change_network(|network| network.cut_off(&[leader.id()]));
+    cluster.change_network(|network| network.isolate(&[leader.id()]));
     assert_eq!(router.call(&["SET", key, "new"])?, ok());
     sleeper.send(&["GET", key])?;
     leader.resume();

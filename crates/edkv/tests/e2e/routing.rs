@@ -59,10 +59,10 @@ fn redirections_end_even_if_every_node_is_alone_and_two_have_led() -> Result<()>
         other => bail!("{} answers {other:?}", node.id()),
     };
     let first = cluster.node("a0");
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     wait_until("a0 to send clients on", || Ok(next_after(first)?.is_some()))?;
     let second = cluster.wait_for_leader(0)?;
-    cluster.change_network(|network| network.cut_off(&[second.id()]));
+    cluster.change_network(|network| network.isolate(&[second.id()]));
     let third = wait_for("the second leader to send clients on", || next_after(second)?.context("it does not"))?;
     assert!(![first.id(), second.id()].contains(&third.id()));
     assert!(next_after(third)?.is_none());

@@ -46,7 +46,7 @@ fn a_backup_holds_no_speculation() -> Result<()> {
     let cluster = ready_to_lose()?;
     let mut client = cluster.node("a0").connect()?;
     let put = receipt(&client.call(&["ED.SET", "fare", "settled", "DURABLE"])?)?;
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     assert_eq!(client.call(&["SET", "fare", "doubtful"])?, ok());
 
     let shard = put.split('-').nth(1).context("a receipt names its shard")?;

@@ -108,7 +108,7 @@ fn nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under
     receipt(&client.call(&["ED.SET", key, "old", "DURABLE"])?)?;
 
     let followers: Vec<&Node> = cluster.replicas(1).filter(|node| node.id() != leader.id()).collect();
-    cluster.change_network(|network| network.cut_off(&[leader.id()]));
+    cluster.change_network(|network| network.isolate(&[leader.id()]));
     let short = Duration::from_millis(1500);
     cluster.order(&edkv_cluster::Order::Set { name: "timing.lease".into(), value: "1500ms".into() })?;
     wait_for_lease(followers.iter().copied(), short)?;
@@ -157,7 +157,7 @@ fn restart_with(cluster: &Cluster, node: &Node, entries: &[NodeEntry]) -> Result
     fs::write(&file, ClusterFile { nodes: entries.to_vec(), ..cluster.file().clone() }.to_toml())?;
     let mut command = Command::new(EDKV);
     command.args(["serve", "--threads", "1", "--node", node.id(), "--cluster"]).arg(file);
-    node.start_stand_in(command.arg("--data").arg(node.data_dir()).arg("--runtime-dir").arg(node.witness_dir()))
+    node.start_stand_in(command.arg("--data").arg(node.data_dir()).arg("--runtime-dir").arg(node.runtime_dir()))
 }
 
 /// The entry of `node`, with the addresses that the lab has set aside for `other`.
@@ -199,7 +199,7 @@ fn a_copy_of_a_running_node_does_not_start_at_other_addresses() -> Result<()> {
     fs::write(&file, ClusterFile { nodes, ..cluster.file().clone() }.to_toml())?;
     let mut copy = Command::new(EDKV);
     copy.args(["serve", "--node", "c0", "--cluster"]).arg(file);
-    copy.arg("--data").arg(spare.data_dir()).arg("--runtime-dir").arg(spare.witness_dir());
+    copy.arg("--data").arg(spare.data_dir()).arg("--runtime-dir").arg(spare.runtime_dir());
     // The first start seals its directory, so the second is that of a copied disk.
     for _ in 0..2 {
         assert!(complaint(&mut copy)?.contains("node c0 of this cluster is running at"));

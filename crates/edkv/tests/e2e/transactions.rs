@@ -37,7 +37,7 @@ fn a_watch_notices_a_write_under_another_leader_and_a_transaction_is_lost_whole(
     cluster.wait_ready()?;
 
     let mut writer = a0.connect()?;
-    cluster.change_network(|network| network.cut_off(&["a0"]));
+    cluster.change_network(|network| network.isolate(&["a0"]));
     let reply = exec(&mut writer, &["ED.MARK {trip}", "INCR {trip}fare", "PING", "ED.SET {trip}state paid"])?;
     let Some([mark, Reply::Int(14), _, put]) = reply.as_array() else { panic!("EXEC got {reply:?}") };
     assert_eq!(receipt(mark)?, receipt(put)?, "they are one entry");

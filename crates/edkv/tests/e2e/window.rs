@@ -28,7 +28,7 @@ fn fill_window(cluster: &Cluster, value: &str) -> Result<(Connection, Vec<Span>)
     let mut client = leader.connect()?;
     receipt(&client.call(&["ED.SET", &key, "", "DURABLE"])?)?;
     for follower in cluster.replicas(0).filter(|node| node.id() != leader.id()) {
-        cluster.change_network(|network| network.cut(leader.id(), follower.id()));
+        cluster.change_network(|network| network.partition(leader.id(), follower.id()));
     }
     let mut acknowledged = Vec::new();
     loop {

@@ -5,9 +5,9 @@
 
 mod client;
 mod connection;
+mod node_pool;
 mod plain;
 mod pool;
-mod switchboard;
 
 use std::borrow::Cow;
 use std::time::Instant;

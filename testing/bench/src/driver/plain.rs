@@ -31,7 +31,7 @@ impl Plain {
     pub(super) async fn connect(load: &Load) -> Self {
         let majority = match load.target {
             Target::Redis => Majority::Wait(load.layout.shards[0].replicas / 2),
-            Target::Edkv | Target::Floor => Majority::Receipts,
+            Target::Edkv | Target::Null | Target::Floor => Majority::Receipts,
         };
         Self { writers: Pool::open(load).await, billing: Pool::open(load).await, majority }
     }

@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::connection::Command;
-use super::switchboard::Switchboard;
+use super::node_pool::NodePool;
 use super::{Done, Miss};
 use crate::layout::Layout;
 use crate::load::Load;
@@ -47,8 +47,8 @@ pub(super) struct Pool {
     /// calls that had only just been sent, and an overloaded server would be measured on accepting connections.
     patience: Duration,
     /// One for each node that has been heard of.
-    switchboards: RefCell<Vec<Rc<Switchboard>>>,
-    /// For each shard, the position in `switchboards` of the node to ask.
+    node_pools: RefCell<Vec<Rc<NodePool>>>,
+    /// For each shard, the position in `node_pools` of the node to ask.
     routes: Vec<Cell<usize>>,
 }
 
@@ -63,16 +63,16 @@ impl Pool {
             layout: layout.clone(),
             connections_per_node: clients.connections.div_ceil(load.generators() * leaders.len()).max(1),
             patience: workload.timeout,
-            switchboards: RefCell::default(),
+            node_pools: RefCell::default(),
             routes: vec![Cell::default(); layout.shards.len()],
         });
         for (route, shard) in pool.routes.iter().zip(&layout.shards) {
             route.set(pool.find_or_add(&shard.address));
         }
         for address in leaders {
-            let switchboard = pool.switchboard(pool.find_or_add(address));
+            let node_pool = pool.node_pool(pool.find_or_add(address));
             for _ in 0..pool.connections_per_node {
-                switchboard.open_spare().await;
+                node_pool.open_spare().await;
             }
         }
         pool
@@ -85,30 +85,30 @@ impl Pool {
     }
 
     fn route(&self, call: Call) {
-        self.switchboard(self.routes[usize::from(call.shard)].get()).accept(call);
+        self.node_pool(self.routes[usize::from(call.shard)].get()).accept(call);
     }
 
-    fn switchboard(&self, position: usize) -> Rc<Switchboard> {
-        self.switchboards.borrow()[position].clone()
+    fn node_pool(&self, position: usize) -> Rc<NodePool> {
+        self.node_pools.borrow()[position].clone()
     }
 
     fn find_or_add(self: &Rc<Self>, address: &str) -> usize {
-        let (mut all, address) = (self.switchboards.borrow_mut(), self.layout.way_to(address));
+        let (mut all, address) = (self.node_pools.borrow_mut(), self.layout.way_to(address));
         all.iter().position(|known| known.address == address).unwrap_or_else(|| {
             for _ in 0..self.connections_per_node {
                 spawn_local(self.clone().caller(all.len()));
             }
-            all.push(Rc::new(Switchboard::new(address, self.layout.credentials.clone())));
+            all.push(Rc::new(NodePool::new(address, self.layout.credentials.clone())));
             all.len() - 1
         })
     }
 
     /// Makes calls to the node at `position`, for ever.
     async fn caller(self: Rc<Self>, position: usize) {
-        let switchboard = self.switchboard(position);
+        let node_pool = self.node_pool(position);
         let mut deadline = pin!(sleep(self.patience));
         loop {
-            let call = switchboard.next_call().await;
+            let call = node_pool.next_call().await;
             let now = Instant::now();
             if now - call.started > self.patience {
                 (call.done)(call.started, Err(Miss::refused("no free connection")));
@@ -119,7 +119,7 @@ impl Pool {
                 deadline.as_mut().reset((now + self.patience).into());
                 let replies = tokio::select! {
                     biased;
-                    replies = switchboard.exchange(&call) => replies,
+                    replies = node_pool.exchange(&call) => replies,
                     () = &mut deadline => Err(Miss::unknown("timed out")),
                 };
                 self.conclude(position, call, replies);
@@ -154,7 +154,7 @@ impl Pool {
 
     /// Sends a failed node's shards to the next node, which will say who leads them.
     fn abandon(&self, failed: usize) {
-        let next = (failed + 1) % self.switchboards.borrow().len();
+        let next = (failed + 1) % self.node_pools.borrow().len();
         for route in self.routes.iter().filter(|route| route.get() == failed) {
             route.set(next);
         }

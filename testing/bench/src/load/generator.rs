@@ -12,11 +12,11 @@ use tokio::time::sleep;
 
 use super::Load;
 use super::keys::Key;
-use super::value::Stamp;
+use super::value::ValueHeader;
 use super::versions::{OpenGet, OpenPut, Wrong};
 use super::workload::Op;
 use crate::driver::{Driver, Miss};
-use crate::report::Tally;
+use crate::report::Stats;
 
 /// How many puts one thread keeps in flight while it writes every key once.
 const PRELOAD_IN_FLIGHT: usize = 256;
@@ -104,7 +104,7 @@ impl Generator {
     /// Enters a put among its key's versions, and makes its value.
     pub(super) fn begin_put(&self, key: &Key) -> (OpenPut, Vec<u8>) {
         let put = key.versions.lock().begin_put();
-        (put, Stamp { run: self.load.run, key: key.number, version: put.version }.encode(key.large))
+        (put, ValueHeader { run: self.load.run, key: key.number, version: put.version }.encode(key.large))
     }
 
     pub(super) fn end_put(key: &Key, put: OpenPut, outcome: Result<(), Miss>) -> Result<(), Miss> {
@@ -125,28 +125,28 @@ impl Generator {
     pub(super) fn end_get(&self, key: &Key, get: OpenGet, value: Option<Vec<u8>>) {
         match self.judge(key, get, value) {
             Ok(()) => {}
-            Err(Wrong::Stale { .. }) if self.load.expect_losses => self.tally().lock().rolled_back += 1,
+            Err(Wrong::Stale { .. }) if self.load.expect_losses => self.stats().lock().rolled_back += 1,
             Err(wrong) => self.report(key, wrong),
         }
     }
 
     fn report(&self, key: &Key, wrong: Wrong) {
-        self.tally().lock().wrong_answer(format!("a get of {} {wrong}", key.name().escape_ascii()));
+        self.stats().lock().wrong_answer(format!("a get of {} {wrong}", key.name().escape_ascii()));
     }
 
     fn judge(&self, key: &Key, get: OpenGet, value: Option<Vec<u8>>) -> Result<(), Wrong> {
         if !self.load.target.keeps_data() {
             return Ok(());
         }
-        let stamp = Stamp::decode(&value.ok_or(Wrong::Unwritten)?, key.large);
-        match stamp.filter(|stamp| stamp.key == key.number) {
-            Some(stamp) if stamp.run == self.load.run => key.versions.lock().judge(get, stamp.version),
+        let header = ValueHeader::decode(&value.ok_or(Wrong::Unwritten)?, key.large);
+        match header.filter(|header| header.key == key.number) {
+            Some(header) if header.run == self.load.run => key.versions.lock().judge(get, header.version),
             Some(_) => Err(Wrong::Unwritten),
             None => Err(Wrong::Foreign),
         }
     }
 
-    pub(super) fn tally(&self) -> &Mutex<Tally> {
-        &self.load.tallies[self.index]
+    pub(super) fn stats(&self) -> &Mutex<Stats> {
+        &self.load.stats[self.index]
     }
 }

@@ -6,10 +6,10 @@
 mod arrivals;
 mod gaps;
 mod generator;
+mod immediate;
 mod keys;
 mod open_loop;
 mod pacer;
-mod prompt;
 mod queues;
 mod schedule;
 pub(crate) mod value;
@@ -33,14 +33,14 @@ pub use self::workload::{Hot, Op, Workload};
 use crate::cores::{avoid_the_disk, confine_to};
 use crate::driver::DriverKind;
 use crate::layout::Layout;
-use crate::report::Tally;
+use crate::report::Stats;
 use crate::{Event, Options, Target};
 
 /// Who sends the workload, and from where.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Clients")]
 pub struct Clients {
-    /// How to talk to edkv and the floor. Redis always gets plain connections
+    /// How to talk to edkv and the null server. Redis always gets plain connections
     #[arg(long, value_enum, default_value = "client")]
     pub driver: DriverKind,
     /// Plain connections for puts and gets. Billing gets as many again
@@ -108,7 +108,7 @@ pub(crate) struct Load {
     /// One for each shard.
     gaps: Vec<Gap>,
     /// One for each generator: what it has seen since [`Load::collect`] last looked.
-    tallies: Vec<Mutex<Tally>>,
+    stats: Vec<Mutex<Stats>>,
 }
 
 impl Load {
@@ -130,13 +130,13 @@ impl Load {
             expect_losses: clients.expect_losses || options.event_for(target).is_some_and(|event| event.loses_puts()),
             cores: cores.to_vec(),
             gaps: layout.shards.iter().map(|_| Gap::default()).collect(),
-            tallies: (0..generators).map(|_| Mutex::default()).collect(),
+            stats: (0..generators).map(|_| Mutex::default()).collect(),
             layout,
         }))
     }
 
     pub(crate) fn generators(&self) -> usize {
-        self.tallies.len()
+        self.stats.len()
     }
 
     /// Differs between any two generators of a run, on this machine or another, since no two share a first key.
@@ -175,9 +175,9 @@ impl Load {
     }
 
     /// Moves what the generators have seen so far into `total`.
-    pub(crate) fn collect(&self, total: &mut Tally) {
-        for tally in &self.tallies {
-            let fresh = std::mem::take(&mut *tally.lock());
+    pub(crate) fn collect(&self, total: &mut Stats) {
+        for stats in &self.stats {
+            let fresh = std::mem::take(&mut *stats.lock());
             total.add(&fresh);
         }
     }

@@ -15,8 +15,8 @@ use tokio::task::coop::unconstrained;
 use tokio::task::spawn_local;
 
 use super::generator::Generator;
+use super::immediate::Immediate;
 use super::pacer::Pacer;
-use super::prompt::Prompt;
 use super::queues::Queues;
 use super::schedule::{Request, Schedule};
 use super::{Load, Op};
@@ -36,7 +36,7 @@ const CLOSING_TURN: Duration = Duration::from_millis(20);
 struct Sent {
     request: Request,
     started_at: Duration,
-    prompt: Prompt,
+    immediate: Immediate,
 }
 
 struct Ended {
@@ -49,7 +49,7 @@ struct OpenLoop {
     generator: Rc<Generator>,
     /// When the warm-up begins.
     start: Instant,
-    /// The prompt calls in flight, in a queue for each shard.
+    /// The immediate calls in flight, in a queue for each shard.
     queues: Queues<Sent>,
 }
 
@@ -90,8 +90,8 @@ impl OpenLoop {
     fn collect_answers(&mut self, context: &mut Context) {
         // No answer can come during a sweep, since this is the thread that would read it.
         let (generator, now) = (&self.generator, self.start.elapsed());
-        self.queues.sweep(|&mut Sent { request, started_at, ref mut prompt }| {
-            let outcome = prompt.poll(generator, &generator.load.keys.all[request.key], context);
+        self.queues.sweep(|&mut Sent { request, started_at, ref mut immediate }| {
+            let outcome = immediate.poll(generator, &generator.load.keys.all[request.key], context);
             outcome.map(|outcome| record(generator, Ended { request, started_at, outcome }, now))
         });
     }
@@ -106,8 +106,8 @@ impl OpenLoop {
             refuse("the generator fell behind");
         } else if self.in_flight() >= MAX_IN_FLIGHT {
             refuse("too many in flight");
-        } else if let Some(prompt) = Prompt::send(generator, request.op, key) {
-            self.queues.push(key.shard.into(), Sent { request, started_at: now, prompt });
+        } else if let Some(immediate) = Immediate::send(generator, request.op, key) {
+            self.queues.push(key.shard.into(), Sent { request, started_at: now, immediate });
         } else if let Driver::Plain(plain) = &generator.driver
             && !matches!(request.op, Op::Sync | Op::BurstSync)
         {
@@ -147,7 +147,7 @@ async fn perform(generator: Rc<Generator>, request: Request, start: Instant) {
     let now = start.elapsed();
     if let Some(got_at) = got_at.get().filter(|_| request.op == Op::Sync && request.due >= workload.warm_up_time()) {
         let latency = if outcome.is_ok() { Latency::from(now - got_at) } else { Latency::Missed };
-        generator.tally().lock().sync_alone.record(latency, 1);
+        generator.stats().lock().sync_alone.record(latency, 1);
     }
     record(&generator, Ended { request, started_at, outcome }, now);
 }
@@ -160,11 +160,11 @@ fn record(generator: &Generator, Ended { request, started_at, outcome }: Ended, 
         gaps[usize::from(key.shard)].answered(now.saturating_sub(workload.warm_up_time()));
     }
     let second_of = |time: Duration| (time.as_secs() as u32).checked_sub(workload.warm_up);
-    let mut tally = generator.tally().lock();
+    let mut stats = generator.stats().lock();
     if latency.is_ok() && request.op == Op::Put && second_of(now).is_some_and(|second| second < workload.duration) {
-        tally.puts_answered += 1;
+        stats.puts_answered += 1;
     }
     if let Some(second) = second_of(request.due) {
-        tally.record(request.op, key.class, second, lateness, latency.map_err(|miss| miss.reason));
+        stats.record(request.op, key.class, second, lateness, latency.map_err(|miss| miss.reason));
     }
 }

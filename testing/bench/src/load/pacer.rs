@@ -24,8 +24,8 @@ impl Pacer {
         let wait = due.saturating_duration_since(Instant::now());
         if self.sleeps && !wait.is_zero() {
             self.alarm.forget();
-            self.timer.ring_after(wait);
-            return self.alarm.rung().await;
+            self.timer.fire_after(wait);
+            return self.alarm.fired().await;
         }
         loop {
             yield_now().await;

@@ -1,6 +1,6 @@
 //! Values that describe themselves, so that a get can be checked without remembering what was put.
 //!
-//! A value is a [`Stamp`] followed by noise. The stamp fixes the length and every byte of the noise, so no two puts
+//! A value is a [`ValueHeader`] followed by noise. The header fixes the length and every byte of the noise, so no two puts
 //! carry the same data, nothing compresses, and a value that was cut short, spliced or misfiled does not decode.
 
 use bytes::Buf;
@@ -14,13 +14,13 @@ pub(crate) const MEAN_BYTES: usize = 164;
 
 /// Which put of which key in which run wrote a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Stamp {
+pub(crate) struct ValueHeader {
     pub(crate) run: u32,
     pub(crate) key: u32,
     pub(crate) version: u32,
 }
 
-impl Stamp {
+impl ValueHeader {
     pub(crate) fn encode(self, large: bool) -> Vec<u8> {
         let mut noise = self.noise();
         let length = length(&mut noise, large);
@@ -33,16 +33,16 @@ impl Stamp {
         value
     }
 
-    /// The stamp of a value, if every byte is what [`Stamp::encode`] would have written.
+    /// The header of a value, if every byte is what [`ValueHeader::encode`] would have written.
     pub(crate) fn decode(value: &[u8], large: bool) -> Option<Self> {
         let (mut head, rest) = value.split_at_checked(STAMP_BYTES)?;
-        let stamp = Self { run: head.get_u32_le(), key: head.get_u32_le(), version: head.get_u32_le() };
-        let mut noise = stamp.noise();
+        let header = Self { run: head.get_u32_le(), key: head.get_u32_le(), version: head.get_u32_le() };
+        let mut noise = header.noise();
         let (words, tail) = rest.as_chunks();
         let whole = value.len() == length(&mut noise, large)
             && words.iter().all(|&got| got == word(&mut noise))
             && word(&mut noise).starts_with(tail);
-        whole.then_some(stamp)
+        whole.then_some(header)
     }
 
     fn noise(self) -> fastrand::Rng {
@@ -71,20 +71,21 @@ mod tests {
 
     #[test]
     fn a_value_decodes_only_if_every_byte_is_intact() {
-        let stamp = Stamp { run: 1, key: 2, version: 3 };
-        let value = stamp.encode(false);
-        assert_eq!(Stamp::decode(&value, false), Some(stamp));
+        let header = ValueHeader { run: 1, key: 2, version: 3 };
+        let value = header.encode(false);
+        assert_eq!(ValueHeader::decode(&value, false), Some(header));
         for at in 0..value.len() {
             let mut damaged = value.clone();
             damaged[at] ^= 1;
-            assert_eq!(Stamp::decode(&damaged, false), None, "byte {at} changed");
-            assert_eq!(Stamp::decode(&value[..at], false), None, "cut at byte {at}");
+            assert_eq!(ValueHeader::decode(&damaged, false), None, "byte {at} changed");
+            assert_eq!(ValueHeader::decode(&value[..at], false), None, "cut at byte {at}");
         }
     }
 
     #[test]
     fn the_stated_mean_length_is_true() {
-        let total: usize = (0..100_000).map(|version| Stamp { run: 1, key: 2, version }.encode(false).len()).sum();
+        let total: usize =
+            (0..100_000).map(|version| ValueHeader { run: 1, key: 2, version }.encode(false).len()).sum();
         assert!((total / 100_000).abs_diff(MEAN_BYTES) <= 2, "the mean is {}", total / 100_000);
     }
 }

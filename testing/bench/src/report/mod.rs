@@ -1,7 +1,7 @@
 //! The result of a run: everything that was measured, and the few figures that sum it up.
 
 mod latencies;
-mod tally;
+mod stats;
 mod text;
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
 pub use self::latencies::{Latencies, Latency};
-pub use self::tally::{Class, Row, Series, Tally};
+pub use self::stats::{Class, Row, Series, Stats};
 pub use self::text::{comparison, result_line};
 use crate::load::Load;
 use crate::{DriverKind, Event, FloodReport, Options, Target, Workload};
@@ -48,7 +48,8 @@ pub struct Report {
     /// For each shard, the longest time that it answered nothing.
     pub longest_gaps: BTreeMap<u16, Duration>,
     /// What the clients saw.
-    pub tally: Tally,
+    #[serde(rename = "tally")]
+    pub stats: Stats,
 }
 
 /// What all the servers together have used at one moment.
@@ -86,7 +87,7 @@ impl Report {
             stolen_cores: 0.0,
             usage: Vec::new(),
             longest_gaps: BTreeMap::new(),
-            tally: Tally::default(),
+            stats: Stats::default(),
         }
     }
 
@@ -111,7 +112,7 @@ impl Report {
         for (&shard, &gap) in &other.longest_gaps {
             self.longest_gaps.entry(shard).and_modify(|ours| *ours = gap.max(*ours)).or_insert(gap);
         }
-        self.tally.add(&other.tally);
+        self.stats.add(&other.stats);
         Ok(())
     }
 
@@ -134,7 +135,7 @@ impl Report {
 
     /// The run in a few dozen numbers.
     pub fn figures(&self) -> Figures {
-        let rows = self.tally.rows();
+        let rows = self.stats.rows();
         let mut figures = Figures::new();
         for row in &rows {
             let name = row.name();
@@ -145,14 +146,14 @@ impl Report {
             figures.push((format!("{name}_worst_second_p99_ms"), row.worst_second.0.millis()));
         }
         let misses: u64 = rows.iter().map(|row| row.latencies.misses()).sum();
-        let sync_alone = &self.tally.sync_alone;
+        let sync_alone = &self.stats.sync_alone;
         let rest = [
             ("misses", Some(misses as f64)),
-            ("wrong", Some(self.tally.wrong as f64)),
-            ("rolled_back", Some(self.tally.rolled_back as f64)),
+            ("wrong", Some(self.stats.wrong as f64)),
+            ("rolled_back", Some(self.stats.rolled_back as f64)),
             ("longest_gap_ms", self.gaps_millis().last().copied()),
             ("sync_alone_p99_ms", (sync_alone.count() > 0).then(|| sync_alone.quantile(0.99).millis())),
-            ("lateness_p99_ms", Some(self.tally.lateness.quantile(0.99).millis())),
+            ("lateness_p99_ms", Some(self.stats.lateness.quantile(0.99).millis())),
             ("bench_cores", Some(self.bench_cores)),
             ("stolen_cores", Some(self.stolen_cores)),
         ];
@@ -176,7 +177,7 @@ impl Report {
             figures.push(("repaired_after_s", (end - self.event_time()).as_secs_f64()));
         }
         let (first, last) = (start.as_secs() as u32, end.as_secs() as u32);
-        if let Some(seconds) = self.tally.puts().filter(|_| last < self.workload.duration) {
+        if let Some(seconds) = self.stats.puts().filter(|_| last < self.workload.duration) {
             let mut puts = Latencies::default();
             seconds.range(first..=last).for_each(|(_, latencies)| puts.add(latencies));
             figures.push(("event_put_p99_ms", puts.quantile(0.99).millis()));
@@ -190,7 +191,7 @@ impl Report {
 
     /// Each shard's longest gap, shortest first. With no load there are none to speak of.
     fn gaps_millis(&self) -> Vec<f64> {
-        let mut gaps: Vec<_> = self.longest_gaps.values().filter(|_| self.tally.lateness.count() > 0).collect();
+        let mut gaps: Vec<_> = self.longest_gaps.values().filter(|_| self.stats.lateness.count() > 0).collect();
         gaps.sort_unstable();
         gaps.into_iter().map(|gap| gap.as_secs_f64() * 1000.0).collect()
     }
@@ -199,7 +200,7 @@ impl Report {
     fn cost(&self) -> Figures {
         let [first, .., last] = self.usage.as_slice() else { return Figures::new() };
         let cores = (last.cpu_seconds - first.cpu_seconds) / (last.at - first.at);
-        let rate: f64 = self.tally.rows().iter().map(|row| self.answers_per_second(row)).sum();
+        let rate: f64 = self.stats.rows().iter().map(|row| self.answers_per_second(row)).sum();
         let rate = rate + self.flood.as_ref().map_or(0.0, |flood| flood.carried_per_second);
         let mut figures = vec![("cores", cores), ("cores_per_node", cores / first.processes as f64)];
         figures.extend((rate > 0.0).then(|| ("cpu_us_per_request", cores / rate * 1e6)));

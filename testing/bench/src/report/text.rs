@@ -30,12 +30,12 @@ impl Report {
         write!(f, "  {:<22}{:>10}{:>9}", "in ms", "answers/s", "misses")?;
         PERCENTILES.iter().try_for_each(|(name, _)| write!(f, "{name:>10}"))?;
         writeln!(f, "   worst second's p99")?;
-        for row in self.tally.rows() {
+        for row in self.stats.rows() {
             write!(f, "  {:<22}{:>10.0}{:>9}", row.name(), self.answers_per_second(&row), row.latencies.misses())?;
             PERCENTILES.iter().try_for_each(|&(_, fraction)| write!(f, "{:>10}", row.latencies.quantile(fraction)))?;
             writeln!(f, "{:>10} at {} s", row.worst_second.0, row.worst_second.1)?;
         }
-        let parts = [("of which sent late", &self.tally.lateness), ("a sync without its get", &self.tally.sync_alone)];
+        let parts = [("of which sent late", &self.stats.lateness), ("a sync without its get", &self.stats.sync_alone)];
         for (name, latencies) in parts.into_iter().filter(|(_, latencies)| latencies.count() > 0) {
             write!(f, "  {name:<41}")?;
             PERCENTILES.iter().try_for_each(|&(_, fraction)| write!(f, "{:>10}", latencies.quantile(fraction)))?;
@@ -46,14 +46,14 @@ impl Report {
     }
 
     fn write_answers(&self, f: &mut Formatter) -> fmt::Result {
-        for (reason, count) in &self.tally.miss_reasons {
+        for (reason, count) in &self.stats.miss_reasons {
             writeln!(f, "  missed: {count} x {reason}")?;
         }
-        if let Some(example) = &self.tally.first_wrong {
-            writeln!(f, "  WRONG ANSWERS: {}. For one, {example}", self.tally.wrong)?;
+        if let Some(example) = &self.stats.first_wrong {
+            writeln!(f, "  WRONG ANSWERS: {}. For one, {example}", self.stats.wrong)?;
         }
-        if self.tally.rolled_back > 0 {
-            writeln!(f, "  rolled back: {} gets returned a value from before an erased put", self.tally.rolled_back)?;
+        if self.stats.rolled_back > 0 {
+            writeln!(f, "  rolled back: {} gets returned a value from before an erased put", self.stats.rolled_back)?;
         }
         let gaps = self.gaps_millis();
         if let (Some(median), Some(worst)) = (gaps.get(gaps.len() / 2), gaps.last()) {

@@ -71,7 +71,7 @@ impl Event {
                 Ok(None)
             }
             Event::Cut => {
-                cluster.change_network(|network| network.cut_off(&[leader.id()]));
+                cluster.change_network(|network| network.isolate(&[leader.id()]));
                 Ok(None)
             }
             Event::Handover => {

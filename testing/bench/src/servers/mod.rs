@@ -45,7 +45,7 @@ pub struct Setup {
     /// edkv's lease. One that is shorter than the default is set online. A longer one has eight heartbeats to it
     #[arg(long, value_parser = edkv_cluster::parse_duration)]
     pub lease: Option<Duration>,
-    /// Threads in each node of edkv and of the floor [default: for the floor, by the rate; for edkv, its own choice if a
+    /// Threads in each node of edkv and of the null server [default: for the null server, by the rate; for edkv, its own choice if a
     /// zone has one node, and otherwise the nodes share half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
@@ -85,7 +85,7 @@ impl Servers {
     pub(crate) fn start(options: edkv_lab::Options, target: Target, setup: &Setup) -> anyhow::Result<Self> {
         let cluster = match target {
             Target::Edkv => start_edkv(options, setup.lease)?,
-            Target::Floor => start_floor(options)?,
+            Target::Null | Target::Floor => start_null_server(options)?,
             Target::Redis => return redis::start(options, setup.redis_masters),
         };
         let first = cluster.nodes()[0].addresses().client.to_string();
@@ -102,8 +102,8 @@ impl Servers {
 }
 
 impl Setup {
-    /// The cluster for `target`. If that is the floor, its leading nodes have `floor_threads` between them.
-    pub(crate) fn lab_options(&self, target: Target, floor_threads: usize) -> anyhow::Result<edkv_lab::Options> {
+    /// The cluster for `target`. If that is the null server, its leading nodes have `null_server_threads` between them.
+    pub(crate) fn lab_options(&self, target: Target, null_server_threads: usize) -> anyhow::Result<edkv_lab::Options> {
         let has_own_cores = target == Target::Edkv && (self.nodes_per_zone == 1 || self.node_cores.is_some());
         let default_threads = if has_own_cores { Threads::NodesChoice } else { Threads::FairShare };
         let long_lease = self.lease.filter(|&lease| lease >= Timing::default().lease);
@@ -133,10 +133,12 @@ impl Setup {
             options.leader_zones = options.zones();
             options.leader_zones.truncate(self.replicas.saturating_sub(follower_zones));
         }
-        if let (Target::Floor, None, Some(fair_share)) = (target, self.threads, options.threads_per_node()) {
+        if let (Target::Null | Target::Floor, None, Some(fair_share)) =
+            (target, self.threads, options.threads_per_node())
+        {
             // Each thread polls, and more than are needed would only crowd the machine.
             let leaders = (options.leader_zones.len() * self.nodes_per_zone).max(1);
-            options.threads = Threads::Each(floor_threads.div_ceil(leaders).clamp(1, fair_share));
+            options.threads = Threads::Each(null_server_threads.div_ceil(leaders).clamp(1, fair_share));
         }
         if let Some(parent) = &self.data {
             fs::create_dir_all(parent).with_context(|| format!("cannot create {}", parent.display()))?;
@@ -164,14 +166,15 @@ fn start_edkv(options: edkv_lab::Options, lease: Option<Duration>) -> anyhow::Re
     Ok(cluster)
 }
 
-fn start_floor(options: edkv_lab::Options) -> anyhow::Result<Cluster> {
-    let threads = options.threads_per_node().context("the floor must be told how many threads to run")?.to_string();
+fn start_null_server(options: edkv_lab::Options) -> anyhow::Result<Cluster> {
+    let threads =
+        options.threads_per_node().context("the null server must be told how many threads to run")?.to_string();
     let cluster = Cluster::prepare(options)?;
     for node in cluster.nodes() {
         let mut command = node.command(env::current_exe()?);
-        command.args(["bench", "floor", "--node", node.id(), "--threads", &threads, "--cluster"]);
+        command.args(["bench", "null-server", "--node", node.id(), "--threads", &threads, "--cluster"]);
         node.start_stand_in(command.arg(cluster.file_path()))?;
     }
-    cluster.nodes().iter().try_for_each(|node| wait_for("the floor to listen", || node.connect()).map(drop))?;
+    cluster.nodes().iter().try_for_each(|node| wait_for("the null server to listen", || node.connect()).map(drop))?;
     Ok(cluster)
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use edkv_log::{Batch, Error, Group, Log, MemDisk, Options, Owner, Recovered, Result, Witness, open};
+use edkv_log::{Batch, Error, Group, Log, MemDisk, Options, Owner, Recovered, Result, FreshnessMarker, open};
 
 type State = BTreeMap<Group, Vec<Vec<u8>>>;
 
@@ -31,7 +31,7 @@ static HEALTHY: LazyLock<(MemDisk, MemDisk, State)> = LazyLock::new(|| {
             batch.forget(9);
         }
         log.write([&batch]).unwrap();
-        log.chores().into_iter().for_each(|chores| chores.run().unwrap());
+        log.maintenance().into_iter().for_each(|maintenance| maintenance.run().unwrap());
     }
     (disk, tmpfs, state)
 });
@@ -66,15 +66,15 @@ pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
     batch.record(0, |bytes| bytes.push(0xff));
     state.entry(0).or_default().push(vec![0xff]);
     log.write([&batch]).unwrap();
-    log.in_the_way();
-    log.chores().into_iter().for_each(|chores| chores.run().unwrap());
+    log.checkpoints_due();
+    log.maintenance().into_iter().for_each(|maintenance| maintenance.run().unwrap());
     disk.power_loss(0);
     let (_, second) = start(&disk, &tmpfs, 3).unwrap();
     assert_eq!((replay(&second), second.incarnation), (state, first.incarnation), "{}", second.finding);
 }
 
-/// Puts right the checksum of the envelope that starts `file`, and returns where it ends.
-pub fn forge_envelope(file: &mut [u8]) -> Option<usize> {
+/// Puts right the checksum of the file header that starts `file`, and returns where it ends.
+pub fn forge_file_header(file: &mut [u8]) -> Option<usize> {
     let end = 16 + read_u32(file, 12)?;
     let checksum = crc32fast::hash(file.get(..end)?);
     file.get_mut(end..end + 4)?.copy_from_slice(&checksum.to_le_bytes());
@@ -88,7 +88,7 @@ pub fn read_u32(file: &[u8], at: usize) -> Option<usize> {
 fn start(disk: &MemDisk, tmpfs: &MemDisk, entropy: u64) -> Result<(Log, Recovered)> {
     let (owner, options) =
         (Owner { cluster: "fuzz".into(), node: 0 }, Options { segment_bytes: 300, min_log_bytes: 900 });
-    open(Arc::new(disk.clone()), Witness::on(tmpfs), &owner, options, entropy)
+    open(Arc::new(disk.clone()), FreshnessMarker::on(tmpfs), &owner, options, entropy)
 }
 
 fn replay(recovered: &Recovered) -> State {

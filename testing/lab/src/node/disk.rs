@@ -52,10 +52,10 @@ impl Node {
         replace_tree(&self.data_dir(), &self.saved_dir())
     }
 
-    /// Deletes its witness, as a reboot would.
-    pub fn forget_witness(&self) -> Result<()> {
+    /// Deletes its freshness marker, as a reboot would.
+    pub fn delete_marker(&self) -> Result<()> {
         self.ensure_down()?;
-        Ok(remove_tree(&self.witness_dir())?)
+        Ok(remove_tree(&self.runtime_dir())?)
     }
 
     /// Inverts a byte that a restart needs, `fraction` of the way through the newest segment or each checkpoint.
@@ -105,7 +105,7 @@ impl Node {
     }
 
     fn saved_dir(&self) -> PathBuf {
-        self.rig.dir.join(format!("{}.saved", self.id))
+        self.fixture.dir.join(format!("{}.saved", self.id))
     }
 
     fn ensure_down(&self) -> Result<()> {

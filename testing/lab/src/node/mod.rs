@@ -27,7 +27,7 @@ pub use self::observe::Usage;
 pub use self::preload::Flushes;
 pub use self::slow::Slowness;
 use self::slow::Throttle;
-use crate::rig::Rig;
+use crate::fixture::Fixture;
 use crate::{Addresses, wait_for};
 
 /// A write past the limit on file size must fail as on a full disk, and not kill the node with a signal.
@@ -37,7 +37,7 @@ const SECRET_VARIABLES: [&str; 2] = ["EDKV_PASSWORD", "EDKV_PASSWORD_FILE"];
 
 /// An `edkv serve` process, its disk and its log. It can be started and stopped any number of times.
 pub struct Node {
-    rig: Arc<Rig>,
+    fixture: Arc<Fixture>,
     id: String,
     zone: String,
     addresses: Addresses,
@@ -108,8 +108,8 @@ impl Process {
 }
 
 impl Node {
-    pub(crate) fn new(rig: Arc<Rig>, entry: &NodeEntry, addresses: Addresses) -> Self {
-        Self { rig, id: entry.id.clone(), zone: entry.zone.clone(), addresses, process: Mutex::new(None) }
+    pub(crate) fn new(fixture: Arc<Fixture>, entry: &NodeEntry, addresses: Addresses) -> Self {
+        Self { fixture, id: entry.id.clone(), zone: entry.zone.clone(), addresses, process: Mutex::new(None) }
     }
 
     /// Its id, such as `a0`.
@@ -134,17 +134,17 @@ impl Node {
 
     /// Its `--data`.
     pub fn data_dir(&self) -> PathBuf {
-        self.rig.dir.join(&self.id)
+        self.fixture.dir.join(&self.id)
     }
 
     /// Its `--runtime-dir`.
-    pub fn witness_dir(&self) -> PathBuf {
-        self.rig.witness_dir.join(&self.id)
+    pub fn runtime_dir(&self) -> PathBuf {
+        self.fixture.runtime_dir.join(&self.id)
     }
 
     /// The file that collects what all its runs have printed.
     pub fn log_path(&self) -> PathBuf {
-        self.rig.dir.join(format!("{}.log", self.id))
+        self.fixture.dir.join(format!("{}.log", self.id))
     }
 
     /// What its process is doing.
@@ -174,7 +174,8 @@ impl Node {
 
     /// A command for `program` that runs on the node's own cores, if it has any.
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
-        let own = self.rig.addresses.nodes.iter().zip(&self.rig.options.cores).find(|it| *it.0 == self.addresses);
+        let own =
+            self.fixture.addresses.nodes.iter().zip(&self.fixture.options.cores).find(|it| *it.0 == self.addresses);
         let Some((_, cores)) = own else { return Command::new(program) };
         let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
         let mut command = Command::new("taskset");
@@ -227,7 +228,7 @@ impl Node {
         let mut process = self.process.lock();
         let process = process.as_mut().context("it has not been started")?;
         let pid = process.pid().with_context(|| format!("{} is not running", self.id))?;
-        process.throttle = Some(Throttle::start(pid, &self.id, slowness, Arc::clone(&self.rig))?);
+        process.throttle = Some(Throttle::start(pid, &self.id, slowness, Arc::clone(&self.fixture))?);
         Ok(())
     }
 
@@ -266,9 +267,9 @@ impl Node {
     }
 
     fn serve_command(&self) -> Result<Command> {
-        let options = &self.rig.options;
-        let paths = [("--data", self.data_dir()), ("--runtime-dir", self.witness_dir())];
-        let (founders, spares) = self.rig.addresses.nodes.split_at(options.founders());
+        let options = &self.fixture.options;
+        let paths = [("--data", self.data_dir()), ("--runtime-dir", self.runtime_dir())];
+        let (founders, spares) = self.fixture.addresses.nodes.split_at(options.founders());
 
         let mut command = self.command("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]);
@@ -281,7 +282,7 @@ impl Node {
             command.arg(flag).arg(path);
         }
         if founders.contains(&self.addresses) {
-            command.arg("--cluster").arg(&self.rig.cluster_path);
+            command.arg("--cluster").arg(&self.fixture.cluster_path);
         } else {
             let others = founders.iter().chain(spares).filter(|other| **other != self.addresses);
             command.args(others.map(|other| format!("--join={}", other.peer)));
@@ -294,7 +295,7 @@ impl Node {
         for variable in SECRET_VARIABLES {
             command.env_remove(variable);
         }
-        if let Some(secrets) = &self.rig.secrets {
+        if let Some(secrets) = &self.fixture.secrets {
             command.envs(secrets.enrol(&options.name, &self.id)?);
         }
         Ok(command)
@@ -302,7 +303,7 @@ impl Node {
 
     fn spawn(&self, command: &mut Command) -> Result<Child> {
         let log = File::options().create(true).append(true).open(self.log_path())?;
-        command.envs(self.rig.options.env.iter().cloned()).process_group(self.rig.reaper.group());
+        command.envs(self.fixture.options.env.iter().cloned()).process_group(self.fixture.reaper.group());
         Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?)
     }
 }

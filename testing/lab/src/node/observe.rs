@@ -49,7 +49,7 @@ impl Usage {
 impl Node {
     /// Opens a client connection, which no delay or cut affects.
     pub fn connect(&self) -> Result<Connection> {
-        Connection::open_as(self.addresses.client, PATIENCE, &self.rig.credentials())
+        Connection::open_as(self.addresses.client, PATIENCE, &self.fixture.credentials())
     }
 
     /// Its answer to `ED.STATUS`.
@@ -137,7 +137,7 @@ impl Node {
 
     pub(crate) fn ask(&self, command: &[&str]) -> Result<Reply> {
         self.ensure_can_answer()?;
-        let admin = self.rig.secrets.as_ref().map(|secrets| secrets.admin.clone()).unwrap_or_default();
+        let admin = self.fixture.secrets.as_ref().map(|secrets| secrets.admin.clone()).unwrap_or_default();
         Connection::open_as(self.addresses.client, PROBE_TIMEOUT, &admin)?.call(command)
     }
 

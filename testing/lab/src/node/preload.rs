@@ -84,6 +84,6 @@ impl Node {
     }
 
     fn faults_dir(&self) -> PathBuf {
-        self.rig.witness_dir.join(format!("{}.faults", self.id))
+        self.fixture.runtime_dir.join(format!("{}.faults", self.id))
     }
 }

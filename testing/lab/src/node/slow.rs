@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use crate::Congestion;
-use crate::rig::Rig;
+use crate::fixture::Fixture;
 
 /// How slow a slow node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,19 +41,19 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    pub(super) fn start(pid: Pid, host: &str, slowness: Slowness, rig: Arc<Rig>) -> io::Result<Self> {
+    pub(super) fn start(pid: Pid, host: &str, slowness: Slowness, fixture: Arc<Fixture>) -> io::Result<Self> {
         // Unlike its number, a pidfd can never come to mean another process.
         let process = pidfd_open(pid, PidfdFlags::empty())?;
         let (keep_going, dropped) = mpsc::sync_channel(0);
         let host = host.to_owned();
-        rig.relay.change(|network| network.congest(&host, slowness.congestion));
+        fixture.relay.change(|network| network.congest(&host, slowness.congestion));
         let thread = thread::Builder::new().name("throttle".to_owned()).spawn(move || {
             let hold = |signal, duration| {
                 pidfd_send_signal(&process, signal).is_ok()
                     && dropped.recv_timeout(duration) == Err(RecvTimeoutError::Timeout)
             };
             while hold(Signal::STOP, slowness.frozen_for) && hold(Signal::CONT, slowness.running_for) {}
-            rig.relay.change(|network| network.congest(&host, Congestion::default()));
+            fixture.relay.change(|network| network.congest(&host, Congestion::default()));
         })?;
         Ok(Self { running: Some((keep_going, thread)) })
     }

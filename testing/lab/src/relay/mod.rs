@@ -104,7 +104,7 @@ impl Relay {
         self.network.read()
     }
 
-    /// Changes the network, as in `relay.change(|network| network.cut_off(&["a"]))`. Once this returns, every
+    /// Changes the network, as in `relay.change(|network| network.isolate(&["a"]))`. Once this returns, every
     /// connection obeys.
     pub fn change(&self, change: impl FnOnce(&mut Network)) {
         change(&mut self.network.write());

@@ -125,7 +125,7 @@ impl Worker {
             return Some(Duration::ZERO);
         }
         if self.timer_set_for.replace(at) != Some(at) {
-            self.timer.ring_after(left);
+            self.timer.fire_after(left);
         }
         None
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ed_raft::{Ledger, NodeId, Replica, Term};
 
 use super::{Rule, Violations};
-use crate::world::Words;
+use crate::world::Traced;
 
 #[derive(Default)]
 pub(crate) struct Invariants {
@@ -49,7 +49,7 @@ impl Invariants {
         let is_ahead = ledger.last() > self.durable.last();
         let (earlier, later) = if is_ahead { (&self.durable, ledger) } else { (ledger, &self.durable) };
         violations.require(is_prefix(earlier, later), Rule::Durable, || {
-            let (ours, theirs) = (Words(&ledger.last()), Words(&self.durable.last()));
+            let (ours, theirs) = (Traced(&ledger.last()), Traced(&self.durable.last()));
             format!("n{} committed {ours}, in a log that parts from the one committed to {theirs}", replica.id())
         });
         if is_ahead {

@@ -11,8 +11,8 @@ use ed_raft::{Cut, Ending, Entry, Index, Ledger, Receipt, Term, Time, Window};
 use super::{Rule, Violations};
 use crate::model::{Keys, Reply, Request, Step};
 use crate::scenario::Scenario;
-use crate::world::Words;
-use crate::{Count, Tally};
+use crate::world::Traced;
+use crate::{Count, Stats};
 
 /// A request that reached a host.
 pub(crate) struct Call {
@@ -56,7 +56,7 @@ struct Checker<'a> {
     /// How early a key may expire, for clock errors that no message can show.
     allowance_ms: u64,
     violations: &'a mut Violations,
-    tally: &'a mut Tally,
+    stats: &'a mut Stats,
 }
 
 /// One history of one shard, as it is known when the run is over.
@@ -76,7 +76,7 @@ pub(crate) fn check_promises(
     Transcript { calls, answers, origin, truth, wild_terms }: Transcript,
     scenario: &Scenario,
     violations: &mut Violations,
-    tally: &mut Tally,
+    stats: &mut Stats,
 ) {
     let has_wrong_wall_clocks = !scenario.wrong_wall_clocks.is_empty();
     // Two clocks can be compared only to within a round trip, which may take a lease, and a deadline rests on two readings.
@@ -88,7 +88,7 @@ pub(crate) fn check_promises(
         wild_terms,
         allowance_ms,
         violations,
-        tally,
+        stats,
     };
     let mut epochs: BTreeMap<Term, Vec<Ran>> = BTreeMap::new();
     // For each number of answers, the latest epoch to have run anything in so many.
@@ -110,7 +110,7 @@ pub(crate) fn check_promises(
     }
     epochs.values().fold(origin, |inherited, epoch| checker.check_epoch(inherited, epoch));
     for ending in truth.epochs().iter().filter_map(|epoch| epoch.ending) {
-        checker.tally.count(if ending == Ending::Cut { Count::Cuts } else { Count::Wholes });
+        checker.stats.count(if ending == Ending::Cut { Count::Cuts } else { Count::Wholes });
     }
 }
 
@@ -128,14 +128,14 @@ impl Checker<'_> {
                 excused &= !(u8::from(matches!(step, Step::Expire(..))) << step.key());
             }
             let expected = keys.run_expiring(steps, receipt.index, call.now_ms, expired);
-            let said = || format!("request {}, {steps:?}, got {results:?} with {}", answer.call, Words(&receipt));
+            let said = || format!("request {}, {steps:?}, got {results:?} with {}", answer.call, Traced(&receipt));
             self.violations.require(expected.allows(results), Rule::History, || {
                 format!("{}, but the history says {:?}", said(), expected.results)
             });
             self.violations.require(receipt.index >= expected.rests_on, Rule::Fate, || {
                 format!("{}, but it rests on entry {}", said(), expected.rests_on)
             });
-            self.tally.count(if expected.wrote { Count::Puts } else { Count::Gets });
+            self.stats.count(if expected.wrote { Count::Puts } else { Count::Gets });
             if !expected.wrote {
                 continue;
             }
@@ -144,13 +144,13 @@ impl Checker<'_> {
             });
             last_write = receipt.index;
             if steps[0].padding() > 0 {
-                self.tally.count(Count::LargePuts);
+                self.stats.count(Count::LargePuts);
             }
             if self.survived(receipt) {
                 surviving = keys;
             } else {
                 lost.push(ran);
-                self.tally.count(Count::PutsLost);
+                self.stats.count(Count::PutsLost);
             }
         }
         self.check_window(&lost);
@@ -175,7 +175,7 @@ impl Checker<'_> {
             format!("request {}, {steps:?}, got {results:?}: key {key} expired before its deadline", answer.call)
         });
         if self.has_wrong_wall_clocks && !explains(&due) && expired & !due == 0 {
-            self.tally.count(Count::LateExpiries);
+            self.stats.count(Count::LateExpiries);
         }
         expired
     }
@@ -185,7 +185,7 @@ impl Checker<'_> {
         let reappeared =
             receipt.epoch < latest && matches!(steps, [Step::Get(_) | Step::CountAndScan]) && !self.survived(receipt);
         self.violations.require(!reappeared, Rule::History, || {
-            format!("request {call} read a lost put, with {}, after epoch {latest} had answered", Words(&receipt))
+            format!("request {call} read a lost put, with {}, after epoch {latest} had answered", Traced(&receipt))
         });
     }
 
@@ -199,26 +199,26 @@ impl Checker<'_> {
         let bytes = (tail + 1) * Entry::OVERHEAD + lost.iter().map(|ran| ran.steps[0].padding() as u64).sum::<u64>();
         let fits = tail < window.entries && (tail == 0 || bytes <= window.bytes) && age < window.age;
         self.violations.require(fits, Rule::Window, || {
-            format!("{} to {} were lost, acknowledged over {age:?}, despite {window:?}", Words(&first), Words(&last))
+            format!("{} to {} were lost, acknowledged over {age:?}, despite {window:?}", Traced(&first), Traced(&last))
         });
     }
 
     fn check_sync(&mut self, from: Option<Receipt>, answer: &Answer, earlier: &[Answer]) {
         let from = from.map_or(Term(0), |receipt| receipt.epoch);
         if !matches!(answer.reply, Reply::Synced(_)) {
-            self.tally.count(Count::SyncsLost);
+            self.stats.count(Count::SyncsLost);
             let first_cut =
                 self.truth.epochs().iter().find_map(|epoch| self.cut_of(epoch.term).filter(|_| epoch.term >= from));
             return self.require_verdict(answer, first_cut.map(Reply::Lost));
         }
-        self.tally.count(Count::Syncs);
+        self.stats.count(Count::Syncs);
         let mut covered = earlier.iter().chain([answer]).filter_map(|earlier| match earlier.reply {
             Reply::Ran(_, receipt) | Reply::Synced(receipt) if receipt.epoch >= from => Some(receipt),
             _ => None,
         });
         if let Some(receipt) = covered.find(|&receipt| !self.survived(receipt) || receipt.index > answer.committed) {
             let state = if self.survived(receipt) { "was not durable yet" } else { "is lost" };
-            let (call, receipt) = (answer.call, Words(&receipt));
+            let (call, receipt) = (answer.call, Traced(&receipt));
             self.violations.report(Rule::Sync, || {
                 format!("request {call}, a sync from epoch {from}, succeeded over {receipt}, which {state}")
             });
@@ -227,10 +227,10 @@ impl Checker<'_> {
 
     fn check_fate(&mut self, receipt: Receipt, answer: &Answer) {
         if self.survived(receipt) {
-            self.tally.count(Count::FatesDurable);
+            self.stats.count(Count::FatesDurable);
             self.require_verdict(answer, (receipt.index <= answer.committed).then_some(Reply::Durable));
         } else {
-            self.tally.count(Count::FatesLost);
+            self.stats.count(Count::FatesLost);
             self.require_verdict(answer, self.cut_of(receipt.epoch).map(Reply::Lost));
         }
     }

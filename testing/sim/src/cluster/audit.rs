@@ -129,7 +129,7 @@ impl Cluster {
         let id = placement.cluster_id;
         let Some(restored) = self.claims.insert(id, None).flatten() else { return };
         self.trace(format_args!("cluster {id} exists"));
-        self.tally.count(if restored.is_empty() { Count::Inits } else { Count::Restores });
+        self.stats.count(if restored.is_empty() { Count::Inits } else { Count::Restores });
         self.give_up_the_cluster();
         // A disk that was lost before the first seal may have had its replicas already.
         let is_lost = |machine: &mut Machine| {
@@ -172,14 +172,14 @@ impl Cluster {
             if placed.revision == version {
                 self.trace(format_args!("version {version}, group {group}: {placed:?}"));
                 if !placed.is_moving() && placement.generation() == 0 {
-                    self.tally.count(Count::Moves);
+                    self.stats.count(Count::Moves);
                 }
             }
         }
         for node in &placement.nodes {
             if node.revision == version && node.duty == Duty::Dead {
                 self.trace(format_args!("version {version}: {} is taken for dead", node.id));
-                self.tally.count(Count::Repairs);
+                self.stats.count(Count::Repairs);
             }
             if self.machine_named(&node.id).is_none() {
                 self.machines.push(Machine::new(&node.id));
@@ -240,7 +240,7 @@ impl Cluster {
         }
         self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= is_pending);
         if is_pending {
-            self.tally.count(Count::PendingRecoveries);
+            self.stats.count(Count::PendingRecoveries);
         }
     }
 
@@ -253,7 +253,7 @@ impl Cluster {
         let ended = audit.recoveries.iter().filter(|it| self.runs.iter().all(|run| !Rc::ptr_eq(it, &run.record)));
         let histories = ended.flat_map(|record| record.borrow().histories.clone());
         audit.groups[group as usize].cancelled.extend(histories.filter(|history| !complete.contains(history)));
-        self.tally.count(Count::Cancellations);
+        self.stats.count(Count::Cancellations);
     }
 
     /// Looks at every replica, whether or not a client would ask it.
@@ -310,7 +310,7 @@ impl Cluster {
         served.push(history);
         *expected = keys.unwrap_or_default();
         if history != audit.id.0 {
-            self.tally.count(Count::Recoveries);
+            self.stats.count(Count::Recoveries);
         }
         self.trace(format_args!(
             "{} is the first to serve history {history:x} of group {group}",

@@ -8,8 +8,8 @@ use edkv_wire::resp::Writer;
 use super::audit::shard_of_key;
 use super::process::Node;
 use super::{Cluster, MachineId};
-use crate::dice::Dice;
 use crate::host::call;
+use crate::rng::RngExt;
 use crate::{Count, Rule};
 
 impl Cluster {
@@ -20,7 +20,7 @@ impl Cluster {
             && let Some((id, _, receipt)) = self.run(shard_of_key(key, shards), &format!("incrby k{key} 1"))
             && let Some(audit) = &mut self.audit
         {
-            self.tally.count(Count::Puts);
+            self.stats.count(Count::Puts);
             audit.syncing.push((id, key, receipt, Wait::new(DurabilityQuery::Sync(Some(receipt)))));
         }
         self.await_syncs();
@@ -40,7 +40,7 @@ impl Cluster {
             match (answer, &mut self.audit) {
                 (Some(Ok(None)), Some(audit)) => audit.syncing.push((id, key, receipt, wait)),
                 (Some(Ok(Some(DurabilityResult::Durable(_)))), Some(audit)) => {
-                    self.tally.count(Count::Syncs);
+                    self.stats.count(Count::Syncs);
                     audit.note_sync(receipt, key);
                 }
                 _ => {}
@@ -50,7 +50,7 @@ impl Cluster {
 
     fn read_back(&mut self, shard: u32, key: u64) {
         if let Some((id, value, _)) = self.run(shard, &format!("get k{key}")) {
-            self.tally.count(Count::Gets);
+            self.stats.count(Count::Gets);
             let lacks = || format!("{} lacks k{key} of shard {shard}", self.machines[id].name);
             self.violations.require(value.is_some(), Rule::Sync, lacks);
         }

@@ -18,7 +18,7 @@ use fastrand::Rng;
 use super::audit::Held;
 use super::{Cluster, MachineId, TICK};
 use crate::Count;
-use crate::dice::Dice;
+use crate::rng::RngExt;
 
 /// How long a command waits for a reply, for a step to be taken, and for a history to serve.
 const TIMEOUT: Duration = Duration::from_millis(200);
@@ -237,7 +237,7 @@ impl Cluster {
     pub(super) fn kill_a_command(&mut self) {
         if let Some(run) = self.runs.pop() {
             self.trace(format_args!("FAULT KillCommand"));
-            self.tally.count(Count::KilledCommands);
+            self.stats.count(Count::KilledCommands);
             self.note_ending(&run.record, None);
         }
     }

@@ -14,7 +14,7 @@ use fastrand::Rng;
 use super::machine::State;
 use super::{Cluster, MachineId};
 use crate::Count;
-use crate::dice::Dice;
+use crate::rng::RngExt;
 
 /// The longest that a machine stays down, paused or cut off, in leases.
 const LONGEST_FAULT: u32 = 16;
@@ -73,7 +73,7 @@ impl Cluster {
     pub(super) fn strike(&mut self) {
         let (fault, id) = (self.rng.weighted(&self.faults).expect("some have a weight"), self.pick_victim());
         if self.placement().is_some_and(|latest| latest.groups().any(|(_, placed)| placed.is_moving())) {
-            self.tally.count(Count::FaultsAmidMoves);
+            self.stats.count(Count::FaultsAmidMoves);
         }
         self.note_whole_machines();
         self.keep_a_copy();
@@ -132,14 +132,14 @@ impl Cluster {
             Fault::Relocation => {
                 machine.disks.tmpfs.swap(&machine.disks.other_host);
                 if machine.loss.is_some() {
-                    // The host that it leaves may have the lost disk's witness, which would show that loss again.
+                    // The host that it leaves may have the lost disk's freshness marker, which would show that loss again.
                     machine.disks.other_host.take();
                 }
                 Count::Relocations
             }
             Fault::Unmount if machine.unmounted.is_none() => {
                 machine.unmounted = Some((std::mem::take(&mut machine.disks.data), until));
-                return self.tally.count(Count::Unmounts);
+                return self.stats.count(Count::Unmounts);
             }
             Fault::EmptyDisk => {
                 self.wipe(id);
@@ -147,13 +147,13 @@ impl Cluster {
             }
             _ => Count::Crashes,
         };
-        self.tally.count(count);
+        self.stats.count(count);
         self.machines[id].idle_until = self.machines[id].idle_until.max(until);
     }
 
     fn partition(&mut self, victim: MachineId) {
         let (side, until, company) = (self.rng.u32(..), self.end_of_fault(), self.rng.pick(&[0, 0, 30, 50]));
-        self.tally.count(Count::Partitions);
+        self.stats.count(Count::Partitions);
         let (is_operator_inside, is_operator_cut) = (self.rng.bool(), self.rng.percent(70));
         for id in 0..self.machines.len() {
             let is_inside = id == victim || self.rng.percent(company);
@@ -171,7 +171,7 @@ impl Cluster {
     fn disaster(&mut self) {
         let Some(latest) = self.placement() else { return };
         let (group, share) = (self.rng.u32(..=latest.registry_number()), self.rng.pick(&[50, 70, 100]));
-        self.tally.count(Count::Disasters);
+        self.stats.count(Count::Disasters);
         for id in latest.holders(group).filter_map(|node| self.machine_named(&node.id)).collect::<Vec<_>>() {
             if self.rng.percent(share) {
                 self.inflict(Fault::EmptyDisk, id);
@@ -217,7 +217,7 @@ impl Cluster {
     fn swap_disk(&mut self, id: MachineId, data: MemDisk, loss: Loss) {
         let machine = self.kill(id);
         (machine.disks.data, machine.unmounted, machine.has_left) = (data, None, false);
-        // A witness of the other disk would show a loss again, however much later it was met.
+        // A freshness marker of the other disk would show a loss again, however much later it was met.
         machine.disks.other_host.take();
         self.note_loss(id, loss);
     }
@@ -233,12 +233,12 @@ impl Cluster {
             }
             self.kill(id).disks.data = data;
         } else if self.node(id).is_some() {
-            self.swap_beside_the_witness(id, data);
+            self.swap_beside_the_marker(id, data);
         }
     }
 
-    /// The node starts at once, so that no reboot can take away the witness that shows the loss.
-    fn swap_beside_the_witness(&mut self, id: MachineId, data: MemDisk) {
+    /// The node starts at once, so that no reboot can take away the freshness marker that shows the loss.
+    fn swap_beside_the_marker(&mut self, id: MachineId, data: MemDisk) {
         self.swap_disk(id, data, Loss::Evident);
         self.start(id);
     }
@@ -266,14 +266,14 @@ impl Cluster {
             return;
         }
         self.trace(format_args!("FAULT OldDisk of {}, from {cluster}, hidden {is_hidden}", self.machines[id].name));
-        self.tally.count(if is_ours { Count::OldDisks } else { Count::OtherClusterDisks });
+        self.stats.count(if is_ours { Count::OldDisks } else { Count::OtherClusterDisks });
         if is_hidden {
             self.swap_disk(id, data, Loss::Hidden);
             self.machines[id].disks.tmpfs.take();
             // The node cannot tell this from a reboot, so it must keep a promise that it finds until that is cancelled.
             self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= has_fence);
         } else {
-            self.swap_beside_the_witness(id, data);
+            self.swap_beside_the_marker(id, data);
         }
     }
 

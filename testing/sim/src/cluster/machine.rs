@@ -9,12 +9,12 @@ use ed_raft::Time;
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::{self, Answer, Newcomer, Request, Stage, Volume};
 use edkv_core::rebalance::Host;
-use edkv_log::{Disk, Log, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_log::{Disk, FreshnessMarker, Log, MemDisk, Options, Owner, Recovered};
 
 use super::faults::Loss;
 use super::process::Process;
 use super::{Cluster, MachineId};
-use crate::dice::Dice;
+use crate::rng::RngExt;
 use crate::{Count, Rule};
 
 const LOG: Options = Options { segment_bytes: 64 << 10, min_log_bytes: 128 << 10 };
@@ -36,7 +36,7 @@ pub(super) struct Machine {
     pub(super) loss: Option<Loss>,
     /// Its real data directory while an empty one stands in, and when it will be mounted again.
     pub(super) unmounted: Option<(MemDisk, Time)>,
-    /// Whether an init has written to the directory that stood in, whose witness then shows a loss in the real one.
+    /// Whether an init has written to the directory that stood in, whose freshness marker then shows a loss in the real one.
     pub(super) was_created_twice: bool,
     /// Copies of its data directory from earlier, in this cluster or another, and whether each may hold a fence.
     pub(super) old_disks: Vec<(ClusterId, MemDisk, bool)>,
@@ -50,7 +50,7 @@ pub(super) enum State {
     Running(Box<Process>),
 }
 
-/// A host's runtime directory, which has a witness for each cluster that its node has been in.
+/// A host's runtime directory, which has a freshness marker for each cluster that its node has been in.
 pub(super) type Tmpfs = RefCell<BTreeMap<String, MemDisk>>;
 
 #[derive(Default)]
@@ -68,8 +68,8 @@ impl Volume for Disks {
     }
 
     fn open_log(&self, owner: &Owner) -> edkv_log::Result<(Log, Recovered)> {
-        let witness = Witness::on(self.tmpfs.borrow_mut().entry(owner.to_string()).or_default());
-        edkv_log::open(Arc::new(self.data.clone()), witness, owner, LOG, self.entropy.get())
+        let marker = FreshnessMarker::on(self.tmpfs.borrow_mut().entry(owner.to_string()).or_default());
+        edkv_log::open(Arc::new(self.data.clone()), marker, owner, LOG, self.entropy.get())
     }
 }
 
@@ -149,7 +149,7 @@ impl Cluster {
         self.trace(format_args!("{name} has been removed, and ends"));
         let is_false = self.audit.as_ref().is_some_and(|audit| audit.id == cluster && !audit.has_removed(name));
         self.violations.require(!is_false, Rule::Identity, || format!("{name} ends, but was never removed"));
-        self.tally.count(Count::Removals);
+        self.stats.count(Count::Removals);
         self.kill(id).has_left = true;
     }
 
@@ -178,7 +178,7 @@ impl Cluster {
             self.violations.require(2 * heard > joined.copies() - 1, Rule::Identity, || {
                 format!("{name} takes the id {} on the word of {heard} nodes", joined.cluster_id)
             });
-            self.tally.count(Count::Joins);
+            self.stats.count(Count::Joins);
         }
     }
 
@@ -229,7 +229,7 @@ impl Cluster {
         }
         if self.rng.percent(20) {
             (0..process.reconcile(&disks.data, self.rng.percent(10)))
-                .for_each(|_| self.tally.count(Count::Supersessions));
+                .for_each(|_| self.stats.count(Count::Supersessions));
         }
         if self.rng.percent(20) {
             process.plan();

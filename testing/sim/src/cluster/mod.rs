@@ -36,8 +36,8 @@ use self::machine::Machine;
 use self::network::Connection;
 use self::process::Node;
 use crate::check::Violations;
-use crate::dice::Dice;
-use crate::{Count, Tally, Violation};
+use crate::rng::RngExt;
+use crate::{Count, Stats, Violation};
 
 const TICK: Duration = Duration::from_millis(10);
 /// For how many ticks there are orders and faults.
@@ -71,19 +71,19 @@ struct Cluster {
     audit: Option<Audit>,
     is_healed: bool,
     violations: Violations,
-    tally: Tally,
+    stats: Stats,
 }
 
-pub(crate) fn run(seed: u64, is_traced: bool) -> (Vec<Violation>, Tally) {
+pub(crate) fn run(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
     let mut cluster = Cluster::new(Rng::with_seed(seed), is_traced);
     if seed % 2 == 1 {
         cluster.enable_repair();
     }
-    cluster.tally.count(Count::Seeds);
+    cluster.stats.count(Count::Seeds);
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| cluster.play())) {
         cluster.violations.report_panic(&*panic);
     }
-    (cluster.violations.0, cluster.tally)
+    (cluster.violations.0, cluster.stats)
 }
 
 fn entry(zone: &str, serial: usize) -> NodeEntry {
@@ -125,7 +125,7 @@ impl Cluster {
             audit: None,
             is_healed: false,
             violations: Violations::default(),
-            tally: Tally::default(),
+            stats: Stats::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use edkv_core::rebalance::{Briefing, Host, neighbours};
 use super::process::Node;
 use super::{Cluster, MachineId, TICK};
 use crate::Count;
-use crate::dice::Dice;
+use crate::rng::RngExt;
 
 pub(super) struct Connection {
     /// The number that the sender gave when it called.
@@ -70,7 +70,7 @@ impl Cluster {
             Admission::Removed if listener.placement().version > caller.placement().version => {
                 self.leave(from, caller.cluster_id);
             }
-            Admission::OtherCluster => self.tally.count(Count::OtherClusterCalls),
+            Admission::OtherCluster => self.stats.count(Count::OtherClusterCalls),
             Admission::Removed | Admission::Unknown | Admission::Impostor => {}
         }
         None

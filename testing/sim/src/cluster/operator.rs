@@ -12,8 +12,8 @@ use edkv_wire::status::ReplicaStatus;
 use super::commands::Backup;
 use super::{Cluster, entry};
 use crate::Count;
-use crate::dice::Dice;
 use crate::host::chunks_of;
+use crate::rng::RngExt;
 
 pub(super) const ZONES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 const SETTINGS: [(&str, &[&str]); 3] = [
@@ -120,7 +120,7 @@ impl Cluster {
         let chunks = (0..placement.registry_number()).map(copy).collect::<Option<Vec<_>>>();
         if let Some((chunks, audit)) = chunks.zip(self.audit.as_ref()) {
             self.backup = Some(Backup { chunks: Rc::new(chunks), keys: Rc::new(audit.all_keys().collect()) });
-            self.tally.count(Count::Backups);
+            self.stats.count(Count::Backups);
         }
     }
 
@@ -155,7 +155,7 @@ impl Cluster {
             match outcome {
                 Outcome::Pending => continue,
                 Outcome::InForce(_) => {
-                    self.tally.count(if is_setting { Count::SettingsChanged } else { Count::Orders })
+                    self.stats.count(if is_setting { Count::SettingsChanged } else { Count::Orders })
                 }
                 Outcome::Refused(why) => self.trace(format_args!("refused: {why}")),
             }

@@ -11,7 +11,7 @@ use edkv_core::bootstrap::save_placement;
 use edkv_core::flow::Limits;
 use edkv_core::rebalance::{self, Detector, Host, Leaders, Planning, Reign};
 use edkv_core::replica::{FlushToken, Now, Output, Shard};
-use edkv_log::{Batch, Chores, Log, MemDisk, Recovered};
+use edkv_log::{Batch, Log, Maintenance, MemDisk, Recovered};
 use fastrand::Rng;
 
 pub(super) struct Process {
@@ -105,7 +105,7 @@ impl Process {
         if !self.batch.is_empty() {
             self.log
                 .write([&self.batch])
-                .and_then(|()| self.log.chores().map_or(Ok(()), Chores::run))
+                .and_then(|()| self.log.maintenance().map_or(Ok(()), Maintenance::run))
                 .expect("it works");
             self.batch.clear();
         }

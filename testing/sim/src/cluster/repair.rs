@@ -9,7 +9,7 @@ use edkv_cluster::{Duty, Node, Order, Placement};
 
 use super::faults::Fault;
 use super::{Cluster, MachineId};
-use crate::dice::Dice;
+use crate::rng::RngExt;
 use crate::{Count, Rule};
 
 const REPAIR_AFTER: Duration = Duration::from_secs(2);
@@ -126,7 +126,7 @@ impl Cluster {
         self.pass(REPAIR_AFTER * 3);
         let has_moved = self.placement().is_some_and(|latest| latest.group(shard) != before.group(shard));
         self.violations.require(!has_moved, Rule::Storm, || format!("shard {shard} is moved, though it has no leader"));
-        self.tally.count(Count::RestraintTrials);
+        self.stats.count(Count::RestraintTrials);
     }
 
     fn expect_repair(&mut self, Trial { before, victim, .. }: &Trial) {
@@ -149,7 +149,7 @@ impl Cluster {
         let is_new = |node: &&Node| before.node(node.number).is_some_and(|old| old.duty != node.duty);
         let dead: Vec<_> = after.nodes.iter().filter(is_new).map(|node| &node.id).collect();
         self.violations.require(dead == [&name], Rule::Storm, || format!("{name} died, but {dead:?} are drained"));
-        self.tally.count(Count::RepairTrials);
+        self.stats.count(Count::RepairTrials);
     }
 
     /// Waits for `repair_after`, and then requires that no replica has moved since the trial began.
@@ -158,7 +158,7 @@ impl Cluster {
         let Some(after) = self.placement() else { return };
         let moved = after.groups().find(|&(group, placed)| placed != before.group(group)).map(|(group, _)| group);
         self.violations.require(moved.is_none(), Rule::Storm, || format!("group {moved:?} is moved {when}"));
-        self.tally.count(Count::RestraintTrials);
+        self.stats.count(Count::RestraintTrials);
     }
 
     fn await_rest(&mut self, dead: &[MachineId]) {

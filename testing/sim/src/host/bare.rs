@@ -12,10 +12,10 @@ use fastrand::Rng;
 use super::bare_disk::{BareDisk, Record};
 use super::{Host, Io, Ticket, entry_bytes};
 use crate::Count;
-use crate::dice::Dice;
 use crate::model::{Keys, Reply, Request, Step};
+use crate::rng::RngExt;
 use crate::scenario::Scenario;
-use crate::world::Words;
+use crate::world::Traced;
 
 pub(crate) struct Bare {
     replica: Replica,
@@ -85,7 +85,7 @@ impl Host for Bare {
                 let (offer, keys) = *snapshot;
                 if self.replica.install(io.now, offer) {
                     (self.committed, self.installed) = (keys, Some(keys));
-                    io.tally.count(Count::Snapshots);
+                    io.stats.count(Count::Snapshots);
                 }
             }
         }
@@ -95,7 +95,7 @@ impl Host for Bare {
         if let Request::Run(steps) = request {
             match self.run(steps, io) {
                 Ok(reply) => io.replies.push((ticket, reply)),
-                Err(Refusal::WindowFull) => io.tally.count(Count::WindowRefusals),
+                Err(Refusal::WindowFull) => io.stats.count(Count::WindowRefusals),
                 Err(_) => {}
             }
         } else if let Ok(barrier) = self.replica.barrier() {
@@ -140,7 +140,7 @@ impl Host for Bare {
         }
         if self.has_writes() && io.rng.percent(2) {
             self.unflushed.push(Record::Checkpoint(self.replica.image(), self.committed));
-            io.tally.count(Count::Checkpoints);
+            io.stats.count(Count::Checkpoints);
         }
         self.send_snapshots(io);
         self.answer_waiting(io);
@@ -165,7 +165,7 @@ impl Host for Bare {
 
     fn flush(&mut self, disk: &mut BareDisk, _: &mut Io<Packet>) {
         self.unflushed.drain(..self.flushing.0).for_each(|record| disk.store(record));
-        disk.raise_witness();
+        disk.update_marker();
         self.on_disk = self.flushing.1;
     }
 
@@ -272,8 +272,8 @@ impl super::Packet for Packet {
 impl fmt::Display for Packet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Message(message) => Words(message).fmt(f),
-            Self::Snapshot(snapshot) => write!(f, "snapshot at {}", Words(&snapshot.0.ledger.last())),
+            Self::Message(message) => Traced(message).fmt(f),
+            Self::Snapshot(snapshot) => write!(f, "snapshot at {}", Traced(&snapshot.0.ledger.last())),
         }
     }
 }

@@ -1,11 +1,11 @@
-//! The bare host's disk and witness: what `edkv-log` promises, without its files.
+//! The bare host's disk and freshness marker: what `edkv-log` promises, without its files.
 
 use ed_raft::{Boot, Entry, Stored, Write};
 use fastrand::Rng;
 
 use super::Disk;
-use crate::dice::Dice;
 use crate::model::Keys;
+use crate::rng::RngExt;
 
 /// One thing to store, whole or not at all.
 pub(super) enum Record {
@@ -24,7 +24,7 @@ impl Record {
 #[derive(Clone, Default)]
 pub(crate) struct BareDisk {
     contents: Option<Contents>,
-    witness: Option<Extent>,
+    marker: Option<Extent>,
 }
 
 #[derive(Clone)]
@@ -45,10 +45,10 @@ struct Extent {
 }
 
 impl BareDisk {
-    /// Judges the disk against its witness. A blank disk holds `blank`.
+    /// Judges the disk against its freshness marker. A blank disk holds `blank`.
     pub(super) fn open(&mut self, blank: Stored, rng: &mut Rng) -> (Stored, Keys, Boot) {
         let fresh = Boot { disk_incarnation: rng.u64(..), loss: None, seed: rng.u64(..) };
-        let witness = self.witness.filter(|_| self.contents.is_some());
+        let marker = self.marker.filter(|_| self.contents.is_some());
         let disk = self.contents.get_or_insert_with(|| Contents {
             stored: blank,
             keys: Keys::default(),
@@ -57,14 +57,14 @@ impl BareDisk {
             is_damaged: false,
         });
         let is_behind =
-            witness.is_some_and(|seen| seen.start != disk.extent.start || seen.records > disk.extent.records);
-        disk.boot = match witness {
+            marker.is_some_and(|seen| seen.start != disk.extent.start || seen.records > disk.extent.records);
+        disk.boot = match marker {
             _ if is_behind || disk.is_damaged => Boot { loss: Some(rng.u64(..)), ..fresh },
             Some(_) => Boot { seed: fresh.seed, ..disk.boot },
             None => Boot { loss: disk.boot.loss, ..fresh },
         };
         (disk.extent.start, disk.is_damaged) = (rng.u64(..), false);
-        self.witness = Some(disk.extent);
+        self.marker = Some(disk.extent);
         (disk.stored.clone(), disk.keys, disk.boot)
     }
 
@@ -80,14 +80,14 @@ impl BareDisk {
         }
     }
 
-    pub(super) fn raise_witness(&mut self) {
-        self.witness = self.contents.as_ref().map(|disk| disk.extent);
+    pub(super) fn update_marker(&mut self) {
+        self.marker = self.contents.as_ref().map(|disk| disk.extent);
     }
 }
 
 impl Disk for BareDisk {
     fn copy(&self) -> Self {
-        Self { contents: self.contents.clone(), witness: None }
+        Self { contents: self.contents.clone(), marker: None }
     }
 
     fn swap_for(&mut self, other: Self) {
@@ -107,6 +107,6 @@ impl Disk for BareDisk {
     }
 
     fn lose_power(&mut self, _: &mut Rng) {
-        self.witness = None;
+        self.marker = None;
     }
 }

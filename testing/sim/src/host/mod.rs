@@ -15,7 +15,7 @@ use edkv_core::replica::{Now, Target};
 use fastrand::Rng;
 pub(crate) use node::Node;
 
-use crate::Tally;
+use crate::Stats;
 use crate::model::{Reply, Request};
 use crate::scenario::Scenario;
 
@@ -107,22 +107,22 @@ pub(crate) enum Exit {
     MayHaveLost,
 }
 
-/// A machine's disk together with its witness. The default is a new machine's.
+/// A machine's disk together with its freshness marker. The default is a new machine's.
 pub(crate) trait Disk: Default {
-    /// A copy of the disk. No copy holds the witness.
+    /// A copy of the disk. No copy holds the freshness marker.
     fn copy(&self) -> Self;
-    /// Swaps the disk for an old copy or a blank one. The witness stays.
+    /// Swaps the disk for an old copy or a blank one. The freshness marker stays.
     fn swap_for(&mut self, other: Self);
     /// Spoils some of the disk. Unless `must_show`, it may come to look like an older one.
     fn damage(&mut self, must_show: bool, rng: &mut Rng);
-    /// Loses the witness, and whatever was not flushed.
+    /// Loses the freshness marker, and whatever was not flushed.
     fn lose_power(&mut self, rng: &mut Rng);
     /// Leaves it so much free space, or with `None` any amount.
     fn set_free_space(&mut self, _bytes: Option<u64>) {}
     /// Takes the space that its reserve holds, as a file system that copies on write may.
     fn take_reserve(&mut self) {}
-    /// Takes the disk to another host, perhaps one that it has been on, and leaves the witness behind. Returns whether
-    /// the witness there shows a loss, which it does only if `may_show_loss`.
+    /// Takes the disk to another host, perhaps one that it has been on, and leaves the freshness marker behind. Returns whether
+    /// the freshness marker there shows a loss, which it does only if `may_show_loss`.
     fn relocate(&mut self, _may_show_loss: bool, rng: &mut Rng) -> bool {
         self.lose_power(rng);
         false
@@ -145,7 +145,7 @@ pub(crate) struct Io<P> {
     /// With a packet, how many bytes of entries and keys have come from its sender, whole or in part.
     pub(crate) received: u64,
     pub(crate) rng: Rng,
-    pub(crate) tally: Tally,
+    pub(crate) stats: Stats,
     pub(crate) packets: Vec<(NodeId, P)>,
     pub(crate) replies: Vec<(Ticket, Reply)>,
 }

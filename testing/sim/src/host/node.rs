@@ -1,4 +1,4 @@
-//! The node's own shards, store, log and witness, with several shards sharing one log on a disk in memory.
+//! The node's own shards, store, log and freshness marker, with several shards sharing one log on a disk in memory.
 //!
 //! This file stands in for the node's threads and sockets, and nothing more.
 
@@ -15,17 +15,17 @@ use edkv_core::replica::{
     Shortage, Start, Target, Throttled, Wait,
 };
 use edkv_core::stopping::Stopping;
-use edkv_log::{Batch, Chores, Log, Options, Space};
+use edkv_log::{Batch, Log, Maintenance, Options, Space};
 use fastrand::Rng;
 
 use super::commands::{self, Connection};
 use super::node_disk::NodeDisk;
 use super::{Exit, Host, Io, Ticket, entry_bytes};
 use crate::Count;
-use crate::dice::Dice;
 use crate::model::{Reply, Request, Step};
+use crate::rng::RngExt;
 use crate::scenario::Scenario;
-use crate::world::Words;
+use crate::world::Traced;
 
 /// A client gives up waiting for a verdict after this many leases.
 const PATIENCE: u32 = 10;
@@ -50,7 +50,7 @@ pub(crate) struct Node {
     flushing_since: Option<Time>,
     /// What the node's background thread has yet to do.
     checkpoint: Option<(usize, Checkpoint)>,
-    chores: Vec<Chores>,
+    maintenance: Vec<Maintenance>,
     /// What the last review of the space found.
     space: Space,
     waiting: Vec<Waiter>,
@@ -120,7 +120,7 @@ impl Host for Node {
             batch_since: None,
             flushing_since: None,
             checkpoint: None,
-            chores: Vec::new(),
+            maintenance: Vec::new(),
             space: Space { growth_bytes: 1, credit_bytes: u64::MAX, in_flight_bytes: u64::MAX, ..Space::default() },
             waiting: Vec::new(),
             deadline: io.now,
@@ -134,7 +134,7 @@ impl Host for Node {
     fn die(mut self, disk: &mut NodeDisk, rng: &mut Rng) {
         disk.crash_during(rng, || {
             self.log.write([&self.flushing, &self.batch])?;
-            self.chores.drain(..).try_for_each(Chores::run)?;
+            self.maintenance.drain(..).try_for_each(Maintenance::run)?;
             self.checkpoint.map_or(Ok(()), |(_, mut checkpoint)| checkpoint.write(&self.log.checkpoints()))
         });
     }
@@ -150,7 +150,7 @@ impl Host for Node {
         shard.note_received(io.received);
         shard.receive(io.clocks(), from, letter);
         if is_part && shard.replica().ledger().last() > committed {
-            io.tally.count(Count::Snapshots);
+            io.stats.count(Count::Snapshots);
         }
     }
 
@@ -164,10 +164,10 @@ impl Host for Node {
                     true => shard.admit(io.clocks(), &mut self.write_rate, run),
                     false => Ok(run(shard)),
                 };
-                let Ok::<_, Throttled>(outcome) = admitted else { return io.tally.count(Count::ThrottledWrites) };
+                let Ok::<_, Throttled>(outcome) = admitted else { return io.stats.count(Count::ThrottledWrites) };
                 return match outcome {
                     Ok((results, receipt)) => io.replies.push((ticket, Reply::Ran(results, from_wire(receipt)))),
-                    Err(Refusal::WindowFull) => io.tally.count(Count::WindowRefusals),
+                    Err(Refusal::WindowFull) => io.stats.count(Count::WindowRefusals),
                     Err(_) => {}
                 };
             }
@@ -217,7 +217,7 @@ impl Host for Node {
             shard.remains();
             shard.give_way(io.clocks());
             *connection = Connection::default();
-            io.tally.count(Count::Supersessions);
+            io.stats.count(Count::Supersessions);
         }
         if shard.is_gone() && target.members.iter().chain(&target.leaving).any(|&id| id == node) {
             let boot = Boot { seed: io.rng.u64(..), ..self.boot };
@@ -351,7 +351,7 @@ impl Node {
             .snapshots_to_abandon
             .iter()
             .for_each(|&group| self.shards[group as usize].0.abandon_incoming_snapshot());
-        self.chores.extend(self.log.chores());
+        self.maintenance.extend(self.log.maintenance());
     }
 
     /// While writes are refused or paused, no flush may come to set off the background work.
@@ -373,14 +373,14 @@ impl Node {
         }
     }
 
-    /// Does the log's chores, and one step of a checkpoint.
+    /// Does the log's maintenance, and one step of a checkpoint.
     fn work_in_the_background(&mut self, io: &mut Io<Packet>) {
-        io.rng.shuffle(&mut self.chores);
-        self.chores.drain(..).try_for_each(Chores::run).expect("the disk works");
+        io.rng.shuffle(&mut self.maintenance);
+        self.maintenance.drain(..).try_for_each(Maintenance::run).expect("the disk works");
         if let Some((number, mut checkpoint)) = self.checkpoint.take() {
             found_room(checkpoint.write(&self.log.checkpoints()), io);
             self.shards[number].0.finish_checkpoint(&checkpoint);
-            io.tally.count(Count::Checkpoints);
+            io.stats.count(Count::Checkpoints);
         } else if let Some(number) = self.space.checkpoints_due.first().map(|&group| group as usize) {
             self.checkpoint = self.shards[number].0.begin_checkpoint().map(|checkpoint| (number, checkpoint));
         }
@@ -391,7 +391,7 @@ impl Node {
 fn found_room(outcome: edkv_log::Result<()>, io: &mut Io<Packet>) -> bool {
     let Err(error) = outcome else { return true };
     assert!(error.is_disk_full(), "the disk works, but: {error}");
-    io.tally.count(Count::WritesWithoutRoom);
+    io.stats.count(Count::WritesWithoutRoom);
     false
 }
 
@@ -442,9 +442,9 @@ impl fmt::Display for Packet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "shard {}, ", self.0)?;
         match &self.1 {
-            Letter::Raft(message, _) => Words(message).fmt(f),
+            Letter::Raft(message, _) => Traced(message).fmt(f),
             Letter::Part { number, .. } => write!(f, "part {number} of a snapshot"),
-            Letter::ShortHanded(message) => write!(f, "short-handed: {}", Words(message)),
+            Letter::ShortHanded(message) => write!(f, "short-handed: {}", Traced(message)),
             Letter::HistoryQuery(_) => write!(f, "asks about histories"),
             Letter::HistoryInfo(info) => write!(f, "{info:?}"),
             Letter::Stored { parts, .. } => write!(f, "has stored {parts} parts of a snapshot"),

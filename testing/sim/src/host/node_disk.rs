@@ -1,22 +1,22 @@
-//! A node's data directory and its witness, each on a [`MemDisk`].
+//! A node's data directory and its freshness marker, each on a [`MemDisk`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ed_raft::{History, NodeId};
 use edkv_core::replica::{FirstReplica, create_replicas};
-use edkv_log::{Log, MemDisk, Options, Owner, Recovered, Witness};
+use edkv_log::{FreshnessMarker, Log, MemDisk, Options, Owner, Recovered};
 use fastrand::Rng;
 
 use super::Disk;
-use crate::dice::Dice;
+use crate::rng::RngExt;
 
 #[derive(Default)]
 pub(crate) struct NodeDisk {
     data: MemDisk,
     truth: Truth,
     tmpfs: MemDisk,
-    /// The witnesses that it has left on other hosts.
+    /// The freshness markers that it has left on other hosts.
     elsewhere: Vec<MemDisk>,
     /// Whether a process has opened it, and lives.
     is_open: bool,
@@ -25,7 +25,7 @@ pub(crate) struct NodeDisk {
 /// What the simulator knows of a data directory, to check each start's verdict with. It goes with every copy.
 #[derive(Clone, Default)]
 struct Truth {
-    /// The witness as it was whenever a process died or a copy was taken. The directory has all that those saw.
+    /// The freshness marker as it was whenever a process died or a copy was taken. The directory has all that those saw.
     reached: BTreeSet<Vec<u8>>,
     /// Those that it had reached when it was last damaged. A replaced machine may bring one back.
     doubtful: BTreeSet<Vec<u8>>,
@@ -39,7 +39,7 @@ impl Truth {
     }
 
     fn lacks_what_was_seen_by(&self, tmpfs: &MemDisk) -> bool {
-        tmpfs.files().values().any(|witness| !self.reached.contains(witness))
+        tmpfs.files().values().any(|marker| !self.reached.contains(marker))
     }
 }
 
@@ -49,8 +49,9 @@ impl NodeDisk {
         let owner = Owner { cluster: "simulated".into(), node: id.0 };
         let (data, tmpfs) = (self.data.clone(), self.tmpfs.clone());
         let is_behind = !self.truth.reached.is_empty() && self.truth.lacks_what_was_seen_by(&tmpfs);
-        let is_doubtful = tmpfs.files().values().any(|witness| self.truth.doubtful.contains(witness));
-        let open = |entropy| edkv_log::open(Arc::new(data.clone()), Witness::on(&tmpfs), &owner, options, entropy);
+        let is_doubtful = tmpfs.files().values().any(|marker| self.truth.doubtful.contains(marker));
+        let open =
+            |entropy| edkv_log::open(Arc::new(data.clone()), FreshnessMarker::on(&tmpfs), &owner, options, entropy);
         while rng.percent(20) {
             let entropy = rng.u64(..);
             self.crash_during(rng, || open(entropy).map(drop));
@@ -64,7 +65,7 @@ impl NodeDisk {
         let (log, recovered) = opened.expect("a data directory can always be opened");
         let is_loss = recovered.loss != self.truth.loss;
         let is_excused = self.truth.is_damaged || (is_loss && is_doubtful);
-        assert!(is_excused || is_loss == is_behind, "n{id} misjudges its witness: {}", recovered.finding);
+        assert!(is_excused || is_loss == is_behind, "n{id} misjudges its freshness marker: {}", recovered.finding);
         (self.truth.loss, self.truth.is_damaged, self.is_open) = (recovered.loss, false, true);
         (log, recovered)
     }
@@ -101,7 +102,7 @@ impl Disk for NodeDisk {
 
     fn swap_for(&mut self, other: Self) {
         (self.data, self.truth) = (other.data, other.truth);
-        // An old copy beside its own old witness is a replaced machine come back, which is a fault of its own.
+        // An old copy beside its own old freshness marker is a replaced machine come back, which is a fault of its own.
         self.elsewhere.retain(|tmpfs| self.truth.lacks_what_was_seen_by(tmpfs));
     }
 
@@ -126,7 +127,7 @@ impl Disk for NodeDisk {
     }
 
     fn damage(&mut self, must_show: bool, rng: &mut Rng) {
-        // Nobody can say which earlier witnesses a damaged directory will still satisfy.
+        // Nobody can say which earlier freshness markers a damaged directory will still satisfy.
         self.elsewhere.clear();
         (self.truth.is_damaged, self.truth.doubtful) = (true, self.truth.reached.clone());
         // A flipped bit may fall in garbage, or in the last frame, where it looks like a torn write.

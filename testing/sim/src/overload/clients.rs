@@ -15,7 +15,7 @@ pub(super) const TICK: Duration = Duration::from_millis(1);
 /// A call that could not be sent for this long is given up.
 const TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(5);
-const SURVEY_INTERVAL: Duration = Duration::from_millis(15);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(15);
 const SUSPECT_AFTER: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const MAX_IN_FLIGHT: usize = 4096;
@@ -26,7 +26,7 @@ pub(super) enum Kind {
     Put,
     Sync,
     /// Asks who leads.
-    Survey,
+    Refresh,
 }
 
 #[derive(Clone, Copy)]
@@ -38,7 +38,7 @@ pub(super) struct Call {
 
 /// A client's calls to one shard.
 #[derive(Default)]
-struct Line {
+struct ShardQueue {
     leader: usize,
     /// When each call was made.
     queue: VecDeque<Time>,
@@ -49,7 +49,7 @@ struct Line {
     /// Since when its calls have got nowhere.
     stuck_since: Option<Time>,
     retry_at: Time,
-    survey_at: Time,
+    refresh_at: Time,
 }
 
 /// A client's connection to one node.
@@ -57,14 +57,14 @@ struct Line {
 struct Link {
     /// When each unanswered call was sent.
     awaited: VecDeque<Time>,
-    is_surveying: bool,
+    is_refreshing: bool,
 }
 
 pub(super) struct Client {
     number: usize,
     workload: Workload,
     made: u64,
-    lines: Vec<Line>,
+    queues: Vec<ShardQueue>,
     links: Vec<Link>,
 }
 
@@ -78,9 +78,13 @@ impl Link {
 
 impl Client {
     pub(super) fn new(number: usize, workload: Workload, plan: &Plan) -> Self {
-        let line = |shard| Line { leader: plan.replicas(shard)[0], most_in_flight: MAX_IN_FLIGHT, ..Line::default() };
-        let (lines, links) = ((0..plan.shards).map(line).collect(), vec![Link::default(); plan.nodes()]);
-        Self { number, workload, made: 0, lines, links }
+        let queue = |shard| ShardQueue {
+            leader: plan.replicas(shard)[0],
+            most_in_flight: MAX_IN_FLIGHT,
+            ..ShardQueue::default()
+        };
+        let (queues, links) = ((0..plan.shards).map(queue).collect(), vec![Link::default(); plan.nodes()]);
+        Self { number, workload, made: 0, queues, links }
     }
 
     pub(super) fn tick(&mut self, now: Time, plan: &Plan, rng: &mut Rng, network: &mut Network, outcome: &mut Outcome) {
@@ -88,32 +92,32 @@ impl Client {
         let due = (now - Plan::LOAD_BEGINS).as_micros() as u64 * per_second / 1_000_000;
         for _ in std::mem::replace(&mut self.made, due)..due {
             let shard = plan.draw_shard(rng);
-            self.lines[shard as usize].queue.push_back(now);
+            self.queues[shard as usize].queue.push_back(now);
             outcome.note_made(Call { kind, shard, made_at: now });
         }
         let gathers: Vec<bool> = self.links.iter().map(|link| kind == Kind::Put && link.gathers(now)).collect();
-        let was_surveying: Vec<bool> = self.links.iter().map(|link| link.is_surveying).collect();
+        let was_refreshing: Vec<bool> = self.links.iter().map(|link| link.is_refreshing).collect();
         let bytes = CALL_BYTES + if kind == Kind::Put { plan.value_bytes } else { 0 };
         let route = |to| Route { from: self.number, to, is_control: false };
-        for (shard, line) in (0..).zip(&mut self.lines) {
-            while let Some(made_at) = line.queue.pop_front_if(|made_at| now - *made_at > TIMEOUT) {
+        for (shard, queue) in (0..).zip(&mut self.queues) {
+            while let Some(made_at) = queue.queue.pop_front_if(|made_at| now - *made_at > TIMEOUT) {
                 outcome.note_latency(Call { kind, shard, made_at }, now, self.workload.is_quiet);
             }
-            if line.refused.is_empty() && now >= line.retry_at && !gathers[line.leader] {
-                while let Some(made_at) = line.queue.pop_front_if(|_| line.in_flight < line.most_in_flight) {
-                    line.in_flight += 1;
-                    line.stuck_since.get_or_insert(now);
-                    self.links[line.leader].awaited.push_back(now);
-                    network.write(route(line.leader), bytes, Frame::Call(Call { kind, shard, made_at }));
+            if queue.refused.is_empty() && now >= queue.retry_at && !gathers[queue.leader] {
+                while let Some(made_at) = queue.queue.pop_front_if(|_| queue.in_flight < queue.most_in_flight) {
+                    queue.in_flight += 1;
+                    queue.stuck_since.get_or_insert(now);
+                    self.links[queue.leader].awaited.push_back(now);
+                    network.write(route(queue.leader), bytes, Frame::Call(Call { kind, shard, made_at }));
                 }
             }
-            if line.stuck_since.is_some_and(|since| now - since > SUSPECT_AFTER) && now >= line.survey_at {
-                line.survey_at = now + line.pause(now, SURVEY_INTERVAL, plan);
+            if queue.stuck_since.is_some_and(|since| now - since > SUSPECT_AFTER) && now >= queue.refresh_at {
+                queue.refresh_at = now + queue.pause(now, REFRESH_INTERVAL, plan);
                 for node in plan.replicas(shard) {
-                    let call = Call { kind: Kind::Survey, shard, made_at: now };
-                    if !was_surveying[node] {
+                    let call = Call { kind: Kind::Refresh, shard, made_at: now };
+                    if !was_refreshing[node] {
                         network.write(route(node), CALL_BYTES, Frame::Call(call));
-                        self.links[node].is_surveying = true;
+                        self.links[node].is_refreshing = true;
                     }
                 }
             }
@@ -122,39 +126,39 @@ impl Client {
 
     pub(super) fn hear(&mut self, now: Time, plan: &Plan, node: usize, frame: &Frame, outcome: &mut Outcome) {
         let &Frame::Reply(call, has_succeeded, leader) = frame else { return };
-        let line = &mut self.lines[call.shard as usize];
-        if call.kind == Kind::Survey {
-            self.links[node].is_surveying = false;
+        let queue = &mut self.queues[call.shard as usize];
+        if call.kind == Kind::Refresh {
+            self.links[node].is_refreshing = false;
         } else {
             self.links[node].awaited.pop_front();
             outcome.note_reply(call, has_succeeded, now, self.workload.is_quiet);
-            line.in_flight = line.in_flight.saturating_sub(usize::from(node == line.leader));
+            queue.in_flight = queue.in_flight.saturating_sub(usize::from(node == queue.leader));
             if has_succeeded {
-                line.most_in_flight = MAX_IN_FLIGHT.min(line.most_in_flight + 16);
-                line.stuck_since = (line.in_flight > 0).then_some(now);
+                queue.most_in_flight = MAX_IN_FLIGHT.min(queue.most_in_flight + 16);
+                queue.stuck_since = (queue.in_flight > 0).then_some(now);
             } else {
-                line.refused.push(call.made_at);
-                (line.retry_at, line.most_in_flight) = (now + line.pause(now, RETRY, plan), 1);
+                queue.refused.push(call.made_at);
+                (queue.retry_at, queue.most_in_flight) = (now + queue.pause(now, RETRY, plan), 1);
             }
         }
-        if let Some(leader) = leader.map(|NodeId(id)| id as usize).filter(|&it| it != line.leader)
-            && (leader == node || node == line.leader)
+        if let Some(leader) = leader.map(|NodeId(id)| id as usize).filter(|&it| it != queue.leader)
+            && (leader == node || node == queue.leader)
         {
-            (line.leader, line.in_flight, line.retry_at) = (leader, 0, now);
+            (queue.leader, queue.in_flight, queue.retry_at) = (leader, 0, now);
         }
-        if line.in_flight == 0 {
-            line.refused.drain(..).rev().for_each(|made_at| line.queue.push_front(made_at));
+        if queue.in_flight == 0 {
+            queue.refused.drain(..).rev().for_each(|made_at| queue.queue.push_front(made_at));
         }
     }
 
     /// Forgets what it awaited from a node that was cut off.
     pub(super) fn reconnect(&mut self, node: usize) {
         self.links[node] = Link::default();
-        self.lines.iter_mut().filter(|line| line.leader == node).for_each(|line| line.in_flight = 0);
+        self.queues.iter_mut().filter(|queue| queue.leader == node).for_each(|queue| queue.in_flight = 0);
     }
 }
 
-impl Line {
+impl ShardQueue {
     fn pause(&self, now: Time, least: Duration, plan: &Plan) -> Duration {
         let stuck_for = self.stuck_since.filter(|_| plan.clients_back_off).map_or(Duration::ZERO, |since| now - since);
         (stuck_for / 8).clamp(least, LONGEST_PAUSE)

@@ -27,7 +27,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_micros(7_300);
 /// A replica is behind if it lacks an entry that committed this long ago.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
 
-type Agenda = crate::world::Agenda<Event>;
+type EventQueue = crate::world::EventQueue<Event>;
 
 enum Event {
     /// A packet has reached its machine.
@@ -44,7 +44,7 @@ enum Event {
 /// All that lies outside a node.
 struct Io {
     plan: Plan,
-    agenda: Agenda,
+    event_queue: EventQueue,
     network: Network,
     rng: Rng,
     outcome: Outcome,
@@ -86,17 +86,17 @@ fn at(milliseconds: u64) -> Time {
 
 impl World {
     fn new(plan: Plan, seed: u64) -> Self {
-        let (mut rng, mut agenda) = (Rng::with_seed(seed), Agenda::new());
+        let (mut rng, mut event_queue) = (Rng::with_seed(seed), EventQueue::new());
         let nodes = (0..plan.nodes()).map(|number| Node::start(number, 1, &plan, Time::ZERO, rng.u64(..))).collect();
         let clients = (plan.nodes()..).zip(&plan.clients).map(|(number, &it)| Client::new(number, it, &plan)).collect();
-        plan.changes.iter().for_each(|&(ms, zone, change)| agenda.plan(at(ms), Event::Change(zone, change)));
+        plan.changes.iter().for_each(|&(ms, zone, change)| event_queue.plan(at(ms), Event::Change(zone, change)));
         for client in 0..plan.clients.len() {
-            agenda.plan(Plan::LOAD_BEGINS + Duration::from_micros(rng.u64(..1000)), Event::Tick(client));
+            event_queue.plan(Plan::LOAD_BEGINS + Duration::from_micros(rng.u64(..1000)), Event::Tick(client));
         }
-        agenda.plan(Time::ZERO, Event::Sample);
+        event_queue.plan(Time::ZERO, Event::Sample);
         let outcome = Outcome { shards: vec![Default::default(); plan.shards as usize], ..Outcome::default() };
         let (network, value) = (Network::new(plan.zones, plan.nodes_per_machine), vec![0; plan.value_bytes as usize]);
-        let io = Io { plan, agenda, network, rng, outcome, value, padded_until: BTreeMap::new() };
+        let io = Io { plan, event_queue, network, rng, outcome, value, padded_until: BTreeMap::new() };
         let mut world =
             Self { io, nodes, clients, owed: BTreeMap::new(), returned_at: Time::ZERO, last_behind: Time::ZERO };
         world.nodes.iter_mut().for_each(|node| node.go_on(&mut world.io));
@@ -104,19 +104,19 @@ impl World {
     }
 
     fn run_until(&mut self, end: Time) {
-        while let Some(event) = self.io.agenda.next_until(end) {
+        while let Some(event) = self.io.event_queue.next_until(end) {
             if let Some(node) = self.handle(event) {
                 self.nodes[node].go_on(&mut self.io);
             }
-            self.io.network.send(&mut self.io.agenda);
+            self.io.network.send(&mut self.io.event_queue);
         }
     }
 
     /// Returns the node that the event was for.
     fn handle(&mut self, event: Event) -> Option<usize> {
-        let (now, io) = (self.io.agenda.now, &mut self.io);
+        let (now, io) = (self.io.event_queue.now, &mut self.io);
         match event {
-            Event::Arrived(packet) => io.network.arrive(packet, &mut io.agenda),
+            Event::Arrived(packet) => io.network.arrive(packet, &mut io.event_queue),
             Event::Delivered(packet) => {
                 let (Route { from, to, .. }, frames) = (packet.route, io.network.deliver(&packet));
                 let Some(client) = to.checked_sub(self.nodes.len()) else {
@@ -134,7 +134,7 @@ impl World {
             }
             Event::Tick(client) => {
                 self.clients[client].tick(now, &io.plan, &mut io.rng, &mut io.network, &mut io.outcome);
-                io.agenda.plan(now + clients::TICK, Event::Tick(client));
+                io.event_queue.plan(now + clients::TICK, Event::Tick(client));
             }
             Event::Change(zone, change) => self.change(zone, change),
             Event::Sample => self.sample(),
@@ -143,11 +143,11 @@ impl World {
     }
 
     fn change(&mut self, zone: usize, change: Change) {
-        let (now, io) = (self.io.agenda.now, &mut self.io);
+        let (now, io) = (self.io.event_queue.now, &mut self.io);
         let (machine, nodes) =
             (&mut io.network.machines[zone], zone * io.plan.nodes_per_machine..(zone + 1) * io.plan.nodes_per_machine);
         match change {
-            Change::CutOff => io.network.cut(zone),
+            Change::Isolate => io.network.partition(zone),
             Change::Return => {
                 (machine.is_cut_off, self.returned_at) = (false, now);
                 nodes.for_each(|node| self.clients.iter_mut().for_each(|client| client.reconnect(node)));
@@ -169,25 +169,25 @@ impl World {
     }
 
     fn sample(&mut self) {
-        let Io { plan, agenda, network, outcome, .. } = &mut self.io;
-        let queues = network.machines.iter().map(|it| it.sending.empty_at.max(it.receiving.empty_at) - agenda.now);
+        let Io { plan, event_queue, network, outcome, .. } = &mut self.io;
+        let queues = network.machines.iter().map(|it| it.sending.empty_at.max(it.receiving.empty_at) - event_queue.now);
         outcome.longest_queue = queues.fold(outcome.longest_queue, Duration::max);
         for shard in 0..plan.shards {
             let (nodes, replica) = (plan.replicas(shard), |node: &usize| self.nodes[*node].shards[&shard].0.replica());
             let latest = nodes.iter().map(replica).max_by_key(|it| (it.leading(), it.ledger().last()));
             let latest = latest.expect("a shard has replicas");
-            if let Some(tail) = latest.tail(agenda.now) {
+            if let Some(tail) = latest.tail(event_queue.now) {
                 outcome.tails = (outcome.tails.0 + tail.entries, outcome.tails.1 + tail.age, outcome.tails.2 + 1);
             }
             for node in &nodes {
                 let (index, since) = self.owed.entry((*node, shard)).or_default();
                 if replica(node).ledger().last().index >= *index {
-                    (*index, *since) = (latest.ledger().last().index, agenda.now);
-                } else if agenda.now - *since > BEHIND_AFTER {
-                    self.last_behind = agenda.now;
+                    (*index, *since) = (latest.ledger().last().index, event_queue.now);
+                } else if event_queue.now - *since > BEHIND_AFTER {
+                    self.last_behind = event_queue.now;
                 }
             }
         }
-        agenda.plan(agenda.now + SAMPLE_INTERVAL, Event::Sample);
+        event_queue.plan(event_queue.now + SAMPLE_INTERVAL, Event::Sample);
     }
 }

@@ -9,7 +9,7 @@ use ed_raft::{NodeId, Time};
 use edkv_core::replica::Letter;
 
 use super::clients::Call;
-use super::{Agenda, Event};
+use super::{Event, EventQueue};
 
 /// The most that one connection has in the network, as TCP's window. The rest waits at the sender.
 const WINDOW_BYTES: u64 = 256 << 10;
@@ -109,7 +109,7 @@ impl Network {
         }
     }
 
-    pub(super) fn send(&mut self, agenda: &mut Agenda) {
+    pub(super) fn send(&mut self, event_queue: &mut EventQueue) {
         for route in std::mem::take(&mut self.unsent) {
             let (from, to) = (self.machine_of(route.from), self.machine_of(route.to));
             let is_between_peers = from.max(to) < self.machines.len() - 1;
@@ -118,17 +118,18 @@ impl Network {
                 let bytes = PACKET_BYTES.min(connection.written - connection.sent);
                 connection.sent += bytes;
                 self.peer_packets += u64::from(is_between_peers);
-                let left_at = self.machines[from].sending.pass(agenda.now, bytes);
+                let left_at = self.machines[from].sending.pass(event_queue.now, bytes);
                 let delay = if is_between_peers { BETWEEN_ZONES } else { TO_A_CLIENT };
-                agenda.plan(left_at + delay, Event::Arrived(Packet { route, bytes, end: connection.sent }));
+                event_queue.plan(left_at + delay, Event::Arrived(Packet { route, bytes, end: connection.sent }));
             }
         }
     }
 
     /// Queues a packet that has reached its machine.
-    pub(super) fn arrive(&mut self, packet: Packet, agenda: &mut Agenda) {
+    pub(super) fn arrive(&mut self, packet: Packet, event_queue: &mut EventQueue) {
         let machine = self.machine_of(packet.route.to);
-        agenda.plan(self.machines[machine].receiving.pass(agenda.now, packet.bytes), Event::Delivered(packet));
+        event_queue
+            .plan(self.machines[machine].receiving.pass(event_queue.now, packet.bytes), Event::Delivered(packet));
     }
 
     /// The frames that `packet` completes.
@@ -145,7 +146,7 @@ impl Network {
     }
 
     /// Cuts a machine off, and loses all that is on its way to it or from it.
-    pub(super) fn cut(&mut self, machine: usize) {
+    pub(super) fn partition(&mut self, machine: usize) {
         self.machines[machine].is_cut_off = true;
         let nodes = machine * self.nodes_per_machine..(machine + 1) * self.nodes_per_machine;
         for (_, it) in self.connections.iter_mut().filter(|(it, _)| nodes.contains(&it.from) || nodes.contains(&it.to))

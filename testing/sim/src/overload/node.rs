@@ -13,7 +13,7 @@ use edkv_core::replica::{
     Awaited, DurabilityQuery, FirstReplica, FlushToken, Letter, Now, Output, Shard, Start, Throttled, Wait,
     create_replicas,
 };
-use edkv_log::{Batch, MemDisk, Options, Owner, Witness};
+use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
 use edkv_wire::resp::Writer;
 
 use super::clients::{CALL_BYTES, Call, Kind};
@@ -91,7 +91,7 @@ impl Node {
         let id = |node: usize| NodeId(node as u32);
         let held = || (0..plan.shards).filter(|&shard| plan.replicas(shard).contains(&number));
         let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "overload".into(), node: 0 });
-        let open = || edkv_log::open(disk.clone(), Witness::on(&MemDisk::new()), &owner, Options::default(), 1);
+        let open = || edkv_log::open(disk.clone(), FreshnessMarker::on(&MemDisk::new()), &owner, Options::default(), 1);
         let first = |shard| FirstReplica {
             shard,
             voters: plan.replicas(shard).into_iter().map(id).collect(),
@@ -133,7 +133,7 @@ impl Node {
     }
 
     pub(super) fn receive(&mut self, from: usize, frames: Vec<Frame>, io: &mut Io) {
-        let (now, received) = (io.agenda.now, io.network.received(from, self.number));
+        let (now, received) = (io.event_queue.now, io.network.received(from, self.number));
         for frame in frames {
             match frame {
                 Frame::Letter(number, letter) => {
@@ -154,7 +154,7 @@ impl Node {
 
     /// Runs a connection's calls until one is held.
     fn serve(&mut self, client: usize, io: &mut Io) {
-        let (Some(mut session), now) = (self.sessions.remove(&client), io.agenda.now) else { return };
+        let (Some(mut session), now) = (self.sessions.remove(&client), io.event_queue.now) else { return };
         while !session.is_held && session.batch.len() + session.unread.len() > 0 {
             if session.batch.is_empty() {
                 (session.batch, session.began, session.refusing) =
@@ -164,7 +164,7 @@ impl Node {
             match call.kind {
                 Kind::Put => self.put(client, call, &mut session, io),
                 Kind::Sync => self.sync(client, call, Wait::new(DurabilityQuery::Sync(None)), io),
-                Kind::Survey => self.reply(client, call, true, io),
+                Kind::Refresh => self.reply(client, call, true, io),
             }
             session.batch.pop_front_if(|_| !session.is_held);
         }
@@ -175,7 +175,7 @@ impl Node {
         if session.refusing.contains(&call.shard) {
             return self.reply(client, call, false, io);
         }
-        let (now, until) = (clocks(io.agenda.now), session.began + LONGEST_THROTTLE);
+        let (now, until) = (clocks(io.event_queue.now), session.began + LONGEST_THROTTLE);
         let (set, key) = (edkv_store::lookup(b"set").expect("a command"), io.rng.u32(..io.plan.keys).to_le_bytes());
         let arguments = [b"set".as_slice(), &key, &io.value];
         let run =
@@ -192,7 +192,7 @@ impl Node {
     }
 
     fn sync(&mut self, client: usize, call: Call, mut wait: Wait, io: &mut Io) {
-        let (now, until) = (io.agenda.now, call.made_at + SYNC_TIMEOUT);
+        let (now, until) = (io.event_queue.now, call.made_at + SYNC_TIMEOUT);
         match self.visit(call.shard, now, |shard| shard.ask(clocks(now), &mut wait)) {
             Ok(None) if now < until => {
                 self.wait(client, call.shard, Awaited::Durability(wait), until, Some((call, wait)), now)
@@ -222,7 +222,7 @@ impl Node {
 
     /// Collects from every shard that is due.
     pub(super) fn round(&mut self, io: &mut Io) {
-        let (now, mut output) = (io.agenda.now, Output::default());
+        let (now, mut output) = (io.event_queue.now, Output::default());
         let load = Load::new(Duration::ZERO, self.disk.last_flush.0, self.disk.last_flush.1);
         let mut transfers = self.shards.values().filter(|(shard, _)| shard.is_transferring()).count();
         for (&number, (shard, due)) in self.shards.iter_mut().filter(|(_, (_, due))| *due <= now) {
@@ -259,18 +259,18 @@ impl Node {
                 self.serve(client, io);
             }
         }
-        let (disk, now) = (&mut self.disk, io.agenda.now);
+        let (disk, now) = (&mut self.disk, io.event_queue.now);
         if disk.flushing.is_empty() && !disk.tokens.is_empty() {
             let bytes = std::mem::take(&mut disk.batch).len() as u64;
             let writing = Duration::from_nanos(bytes * 1_000_000_000 / disk.bytes_per_second);
             let end = disk.stalled_until.max(now) + disk.latency + writing;
             (disk.flush, disk.flushing) = ((end - now, bytes), std::mem::take(&mut disk.tokens));
-            io.agenda.plan(end, Event::Flushed(self.number));
+            io.event_queue.plan(end, Event::Flushed(self.number));
         }
         let due = self.shards.values().map(|&(_, due)| due.max(now)).fold(Time::NEVER, Time::min);
         if due < self.round_at {
             self.round_at = due;
-            io.agenda.plan(due, Event::Round(self.number));
+            io.event_queue.plan(due, Event::Round(self.number));
         }
     }
 }
@@ -279,8 +279,8 @@ fn send(from: usize, to: NodeId, shard: u32, letter: Letter, io: &mut Io) {
     let (route, config) = (Route { from, to: to.0 as usize, is_control: letter.is_control() }, Config::default());
     let mut bytes = FRAME_BYTES + postcard::experimental::serialized_size(&letter).expect("it can be encoded") as u64;
     // The probes of one lease share their padding.
-    if letter.is_probe() && io.padded_until.get(&route).is_none_or(|&until| io.agenda.now >= until) {
-        io.padded_until.insert(route, io.agenda.now + config.lease);
+    if letter.is_probe() && io.padded_until.get(&route).is_none_or(|&until| io.event_queue.now >= until) {
+        io.padded_until.insert(route, io.event_queue.now + config.lease);
         bytes += config.probe_bytes();
     }
     io.network.write(route, bytes, Frame::Letter(shard, Box::new(letter)));

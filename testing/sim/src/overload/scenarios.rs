@@ -56,7 +56,7 @@ pub(super) struct Workload {
 
 #[derive(Clone, Copy)]
 pub(super) enum Change {
-    CutOff,
+    Isolate,
     Return,
     /// Its nodes start again with empty disks.
     Wipe,
@@ -162,7 +162,7 @@ impl Scenario {
         let tunnel = Rate { packets: 38_000, ..megabytes(1000) };
         let slowed = |at, packets| [Sending, Receiving].map(|queue| (at, 1, queue(Rate { packets, ..tunnel })));
         let zone_return = |change| {
-            let changes = vec![(2000, 2, CutOff), (5000, 2, change), (5000, 2, Return)];
+            let changes = vec![(2000, 2, Isolate), (5000, 2, change), (5000, 2, Return)];
             Plan { keys: 4000, ..Plan::crowded(megabytes(33), (5000, 20_000), changes) }
         };
         let narrow = |at, rate| [1, 2].map(|zone| (at, zone, Receiving(megabytes(rate)))).to_vec();
@@ -172,7 +172,7 @@ impl Scenario {
         };
         let catch_up = |link, change| {
             let changes =
-                vec![(0, 0, Sending(megabytes(link))), (3000, 2, CutOff), (4000, 2, change), (4000, 2, Return)];
+                vec![(0, 0, Sending(megabytes(link))), (3000, 2, Isolate), (4000, 2, change), (4000, 2, Return)];
             Plan::one_leader(20_000, (4000, 24_000), changes)
         };
         let overload_ends = |link, measured| {
@@ -181,11 +181,11 @@ impl Scenario {
         };
         match self {
             Self::Stall => {
-                let changes = [&[(2000, 2, CutOff)][..], &slowed(2500, 7_000), &slowed(4500, tunnel.packets)].concat();
+                let changes = [&[(2000, 2, Isolate)][..], &slowed(2500, 7_000), &slowed(4500, tunnel.packets)].concat();
                 Plan { clients_back_off: false, ..Plan::crowded(tunnel, (2000, 7000), changes) }
             }
             Self::ZoneLoss => {
-                let changes = [[(2000, 2, CutOff), (5000, 2, Return)], slowed(2000, 12_000)].concat();
+                let changes = [[(2000, 2, Isolate), (5000, 2, Return)], slowed(2000, 12_000)].concat();
                 Plan::crowded(tunnel, (2000, 20_000), changes)
             }
             Self::ZoneReturn => zone_return(Return),

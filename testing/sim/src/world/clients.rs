@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use ed_raft::{NodeId, Receipt, Term, Time};
 
 use super::inputs::Input;
-use super::{Event, Moment, Words, World, trace};
+use super::{Event, Moment, Traced, World, trace};
 use crate::check::{Answer, Call, Invariants, Rule};
-use crate::dice::Dice;
 use crate::host::{Host, Ticket};
 use crate::model::{FIRST_HASH, KEYS, Reply, Request, Step};
+use crate::rng::RngExt;
 
 /// All that has been seen of one shard.
 #[derive(Default)]
@@ -39,8 +39,8 @@ impl<H: Host> World<H> {
             self.feed(id, Input::Request(shard, request));
         }
         if !self.is_healed {
-            let next = self.agenda.now + self.io.rng.up_to(self.scenario.request_gap);
-            self.agenda.plan(next, Event::Client);
+            let next = self.event_queue.now + self.io.rng.up_to(self.scenario.request_gap);
+            self.event_queue.plan(next, Event::Client);
         }
     }
 
@@ -104,11 +104,11 @@ impl<H: Host> World<H> {
         let now_ms = self.time_of_day();
         let ShardRecord { calls, answers, .. } = &mut self.shards[shard];
         let number = calls.len();
-        trace!(self, "n{id} gets request {number} for shard {shard}: {}", Words(&request));
+        trace!(self, "n{id} gets request {number} for shard {shard}: {}", Traced(&request));
         calls.push(Call {
             request,
             now_ms,
-            arrived: self.agenda.now,
+            arrived: self.event_queue.now,
             clock: self.io.now,
             answers_before: answers.len(),
         });
@@ -118,7 +118,7 @@ impl<H: Host> World<H> {
     pub(super) fn record_replies(&mut self, id: NodeId) {
         let (clock, now_ms) = (self.clock_of(id), self.time_of_day());
         for (Ticket { shard, number }, reply) in std::mem::take(&mut self.io.replies) {
-            trace!(self, "n{id} answers request {number} for shard {shard}: {}", Words(&reply));
+            trace!(self, "n{id} answers request {number} for shard {shard}: {}", Traced(&reply));
             if let Reply::Synced(_) = reply {
                 self.check_majority(id, self.shards[shard].calls[number].arrived, number);
                 self.ambush(id, Moment::Confirmed);

@@ -6,9 +6,9 @@ use ed_raft::{NodeId, Time};
 
 use super::{World, trace};
 use crate::Count;
-use crate::dice::Dice;
 use crate::hardware::{Bandwidth, Hardware, Rate};
 use crate::host::Host;
+use crate::rng::RngExt;
 
 /// The time of day when a run begins, in milliseconds. It leaves room for clocks that are behind.
 const START_OF_RUN_MS: u64 = 1_000_000_000;
@@ -37,12 +37,12 @@ pub(super) enum Defect {
 impl<H: Host> World<H> {
     /// What is wrong with a machine now, and until when.
     pub(super) fn defect(&self, id: NodeId) -> Option<(Defect, Time)> {
-        self.machines[id].defect.filter(|&(_, until)| self.agenda.now < until)
+        self.machines[id].defect.filter(|&(_, until)| self.event_queue.now < until)
     }
 
     pub(super) fn set_defect(&mut self, id: NodeId, defect: Defect, until: Time) {
         trace!(self, "  n{id} has {defect:?}");
-        self.io.tally.count(match defect {
+        self.io.stats.count(match defect {
             Defect::HungDisk => Count::HungDisks,
             Defect::SlowFlushes(_) | Defect::SlowWrites(_) => Count::SlowDisks,
             Defect::NarrowLink(_) => Count::NarrowLinks,
@@ -84,7 +84,7 @@ impl<H: Host> World<H> {
     /// When a flush of so many bytes that begins now will end.
     pub(super) fn flush_ends(&mut self, id: NodeId, bytes: u64) -> Time {
         let writing = self.scenario.hardware.map_or(Duration::ZERO, |hardware| hardware.disk.time_for(bytes));
-        let (now, usual) = (self.agenda.now, self.disk_delay(id) + writing);
+        let (now, usual) = (self.event_queue.now, self.disk_delay(id) + writing);
         let begins = match self.defect(id) {
             Some((Defect::HungDisk, until)) => until,
             Some((Defect::SlowFlushes(delay), until)) => until.min(now + (delay - self.io.rng.up_to(delay / 8))),
@@ -95,7 +95,7 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn disk_delay(&mut self, id: NodeId) -> Duration {
-        match self.agenda.now < self.machines[id].slow_until {
+        match self.event_queue.now < self.machines[id].slow_until {
             true => self.io.rng.scaled(self.scenario.config.lease * 3, 3),
             false => self.io.rng.scaled(self.scenario.flush, 2),
         }
@@ -118,12 +118,12 @@ impl<H: Host> World<H> {
         let error =
             self.io.rng.scaled(MAX_CLOCK_ERROR, halvings).as_millis() as i64 * self.io.rng.pick(&[1, 1, -1, -1, 0]);
         trace!(self, "  n{id}'s wall clock is set {error} ms ahead");
-        self.io.tally.count(Count::WallClockJumps);
+        self.io.stats.count(Count::WallClockJumps);
         self.machines[id].wall_clock_error_ms = error;
     }
 
     /// The true time of day, in milliseconds.
     pub(super) fn time_of_day(&self) -> u64 {
-        START_OF_RUN_MS + self.agenda.now.0 / 1_000_000
+        START_OF_RUN_MS + self.event_queue.now.0 / 1_000_000
     }
 }

@@ -7,8 +7,8 @@ use ed_raft::{NodeId, Time};
 
 use super::{Event, Fault, World, trace};
 use crate::Count;
-use crate::dice::Dice;
 use crate::host::{Disk, Host};
+use crate::rng::RngExt;
 
 /// How a machine has lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,27 +69,27 @@ impl<H: Host> World<H> {
                 (Count::EmptyDisks, DataLoss::Evident)
             }
         };
-        io.tally.count(count);
+        io.stats.count(count);
         machine.loss = machine.loss.max(Some(loss));
     }
 
     pub(super) fn fill_disk(&mut self, id: NodeId, until: Time) {
-        self.io.tally.count(Count::FullDisks);
+        self.io.stats.count(Count::FullDisks);
         if self.io.rng.percent(30) {
             self.machines[id].disk.take_reserve();
         }
         let most = self.io.rng.pick(&[0, 0, 500, 5_000, 50_000]);
         self.machines[id].disk.set_free_space(Some(self.io.rng.u64(..=most)));
-        self.agenda.plan(until, Event::FreeDisk(id));
+        self.event_queue.plan(until, Event::FreeDisk(id));
     }
 
-    /// Any number of intact disks may move. But a witness of a disk that has since been swapped shows a loss, however
+    /// Any number of intact disks may move. But a freshness marker of a disk that has since been swapped shows a loss, however
     /// long ago that was, and so is rationed like one.
     pub(super) fn relocate(&mut self, id: NodeId) {
         if self.machines[id].process.is_none() {
             return;
         }
-        self.io.tally.count(Count::Relocations);
+        self.io.stats.count(Count::Relocations);
         self.kill(id);
         let (may_show_loss, machine) = (self.may_lose_data(id), &mut self.machines[id]);
         if machine.disk.relocate(may_show_loss, &mut self.io.rng) {
@@ -115,7 +115,7 @@ impl<H: Host> World<H> {
             None => (Count::EmptyDisks, DataLoss::Evident),
         };
         trace!(self, "  n{id} is {}", if loss == DataLoss::Stray { "the old machine again" } else { "a new machine" });
-        self.io.tally.count(count);
+        self.io.stats.count(count);
         let machine = &mut self.machines[id];
         machine.loss = Some(loss);
         // The event that ends a full disk would reach only the next machine.
@@ -127,8 +127,8 @@ impl<H: Host> World<H> {
     /// The worst moment for a disaster is while a leader has not noticed its successor: all who know may forget.
     pub(super) fn exploit_deposed_leader(&mut self, shard: usize) {
         if self.scenario.machines().any(|id| self.is_deposed_leader(id, shard)) {
-            let soon = self.agenda.now + self.io.rng.up_to(self.scenario.latency * 4);
-            self.agenda.plan(soon, Event::Disaster(shard));
+            let soon = self.event_queue.now + self.io.rng.up_to(self.scenario.latency * 4);
+            self.event_queue.plan(soon, Event::Disaster(shard));
         }
     }
 
@@ -154,7 +154,7 @@ impl<H: Host> World<H> {
             return;
         }
         self.had_disaster = true;
-        self.io.tally.count(Count::Disasters);
+        self.io.stats.count(Count::Disasters);
         for &id in &intact[spared..] {
             let fault = self.io.rng.pick(&[Fault::EmptyDisk, Fault::DamagedDisk]);
             self.lose_data(fault, id, true);

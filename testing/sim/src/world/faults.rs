@@ -13,8 +13,8 @@ use super::inputs::Input;
 use super::machine::Machine;
 use super::{Event, World, trace};
 use crate::Count;
-use crate::dice::Dice;
 use crate::host::{Disk, Host};
+use crate::rng::RngExt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -48,13 +48,13 @@ pub(crate) enum Fault {
     OldDisk,
     EmptyDisk,
     DamagedDisk,
-    /// A new machine takes the victim's place; or the one that was replaced comes back, disk, witness and all.
+    /// A new machine takes the victim's place; or the one that was replaced comes back, disk, freshness marker and all.
     Replace,
     HandOver,
     ChangeMembers,
     /// A majority of the disks lose data, each in a way that shows.
     Disaster,
-    /// The victim's disk goes to another host, as a pod's volume does, and may meet a witness that it left there.
+    /// The victim's disk goes to another host, as a pod's volume does, and may meet a freshness marker that it left there.
     Relocate,
     /// The victim, or every machine, takes up another lease. A restart goes back to the seed's own.
     ChangeLease,
@@ -78,7 +78,7 @@ impl<H: Host> World<H> {
         let leader = self.any_leader(shard).filter(|_| self.io.rng.percent(40));
         let id = victim.or(leader).unwrap_or_else(|| self.any_machine());
         let span = self.io.rng.scaled(self.scenario.config.lease * 6, 4);
-        let until = self.agenda.now + span;
+        let until = self.event_queue.now + span;
         trace!(self, "FAULT {fault:?} at n{id}, for {span:.1?}");
         match fault {
             Fault::Isolate | Fault::Split | Fault::Fray | Fault::Stall => self.partition(fault, id, until),
@@ -89,8 +89,8 @@ impl<H: Host> World<H> {
             Fault::Drift => self.drift(id),
             Fault::Stop => {
                 self.feed(id, Input::Retire);
-                self.plan_input(self.agenda.now + span / 4, id, Input::Retire);
-                self.agenda.plan(self.agenda.now + span / 2, Event::Stop(id));
+                self.plan_input(self.event_queue.now + span / 4, id, Input::Retire);
+                self.event_queue.plan(self.event_queue.now + span / 2, Event::Stop(id));
             }
             Fault::Terminate => self.terminate(id, true),
             Fault::Defect => {
@@ -98,7 +98,7 @@ impl<H: Host> World<H> {
                 let is_severe = self.io.rng.percent(70);
                 let defect = if is_severe { self.draw_severe_defect(hardware) } else { self.draw_slowness(hardware) };
                 let span = self.io.rng.scaled(self.scenario.config.lease * LONGEST_FAULT, 1);
-                self.set_defect(id, defect, self.agenda.now + span);
+                self.set_defect(id, defect, self.event_queue.now + span);
             }
             Fault::FullDisk if self.io.rng.percent(70) => self.fill_disk(id, until),
             Fault::FullDisk => self.scenario.machines().for_each(|id| self.fill_disk(id, until)),
@@ -109,7 +109,7 @@ impl<H: Host> World<H> {
             }
             Fault::Reboot => self.reboot(id),
             Fault::PowerCut => {
-                self.io.tally.count(Count::PowerCuts);
+                self.io.stats.count(Count::PowerCuts);
                 self.scenario.machines().for_each(|id| self.reboot(id));
             }
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => self.spoil_disk(fault, id),
@@ -124,7 +124,7 @@ impl<H: Host> World<H> {
             Fault::ChangeMembers => {
                 // Most changes are steps of a longer move, so they come in runs.
                 for step in 0..self.io.rng.u32(1..=8) {
-                    self.agenda.plan(self.agenda.now + span * step / 4, Event::ChangeMembers(shard));
+                    self.event_queue.plan(self.event_queue.now + span * step / 4, Event::ChangeMembers(shard));
                 }
             }
             Fault::Disaster => self.disaster(shard),
@@ -138,7 +138,7 @@ impl<H: Host> World<H> {
     }
 
     fn partition(&mut self, fault: Fault, victim: NodeId, until: Time) {
-        self.io.tally.count(Count::Partitions);
+        self.io.stats.count(Count::Partitions);
         // A bit for each machine. In a split, each joins the victim with a chance of one in four.
         let side = (1 << victim.0) | if fault == Fault::Split { self.io.rng.u32(..) & self.io.rng.u32(..) } else { 0 };
         let is_inside = |id: NodeId| side >> id.0 & 1 == 1;
@@ -168,8 +168,8 @@ impl<H: Host> World<H> {
             self.feed(id, Input::Configure(config.clone()));
         }
         if self.io.rng.percent(30) {
-            let soon = self.agenda.now + self.io.rng.up_to(config.lease);
-            self.agenda.plan(soon, Event::RestartFollowers(config.lease));
+            let soon = self.event_queue.now + self.io.rng.up_to(config.lease);
+            self.event_queue.plan(soon, Event::RestartFollowers(config.lease));
         }
     }
 
@@ -178,7 +178,7 @@ impl<H: Host> World<H> {
         let shard = self.any_shard();
         let Some(leader) = self.any_leader(shard) else { return };
         trace!(self, "FAULT every follower of n{leader} restarts");
-        self.partition(Fault::Isolate, leader, self.agenda.now + span);
+        self.partition(Fault::Isolate, leader, self.event_queue.now + span);
         self.scenario.machines().filter(|&id| id != leader).for_each(|id| self.crash(id));
     }
 
@@ -195,7 +195,7 @@ impl<H: Host> World<H> {
 
     pub(super) fn set_clock(&mut self, id: NodeId, rate: u64, jump: Duration) {
         trace!(self, "  n{id}'s clock jumps {jump:.1?} and runs at {rate}/1000");
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         let Machine { clock, process, .. } = &mut self.machines[id];
         *clock = Clock::new(now, clock.read(now) + jump, rate);
         process.iter_mut().for_each(|process| process.has_had_wild_clock |= clock.is_wild() || !jump.is_zero());
@@ -204,15 +204,15 @@ impl<H: Host> World<H> {
 
     /// Half of all restarts come at once, while the old process's packets are still on their way.
     pub(super) fn crash(&mut self, id: NodeId) {
-        self.io.tally.count(Count::Crashes);
+        self.io.stats.count(Count::Crashes);
         self.kill(id);
         let longest = if self.io.rng.bool() { self.scenario.latency } else { self.scenario.config.lease * 4 };
-        let back = self.agenda.now + self.io.rng.scaled(longest, 4);
-        self.agenda.plan(back, Event::Start(id));
+        let back = self.event_queue.now + self.io.rng.scaled(longest, 4);
+        self.event_queue.plan(back, Event::Start(id));
     }
 
     pub(super) fn reboot(&mut self, id: NodeId) {
-        self.io.tally.count(Count::Reboots);
+        self.io.stats.count(Count::Reboots);
         self.crash(id);
         self.machines[id].disk.lose_power(&mut self.io.rng);
         self.reset_clock(id);

@@ -7,12 +7,12 @@ use ed_raft::{NodeId, Time};
 
 use super::clock::TRUE_RATE;
 use super::inputs::Input;
-use super::{Words, World, trace};
+use super::{Traced, World, trace};
 use crate::Count;
 use crate::check::Rule;
-use crate::dice::Dice;
 use crate::host::Host;
 use crate::model::{KEYS, Reply, Request, Step};
+use crate::rng::RngExt;
 
 /// How many leases recovery may take.
 const PATIENCE: u32 = 100;
@@ -37,7 +37,7 @@ impl<H: Host> World<H> {
         for shard in 0..self.scenario.shards {
             self.demand(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));
             if self.has_stopped(shard) {
-                self.io.tally.count(Count::Stops);
+                self.io.stats.count(Count::Stops);
             }
         }
         let shard = self.any_shard();
@@ -53,9 +53,9 @@ impl<H: Host> World<H> {
 
     /// A stop that is under way is a fault that has not ended. Without a majority, it takes its whole limit.
     fn wait_for_stops(&mut self) {
-        let limit = self.agenda.now + LONGEST_STOP + self.scenario.config.lease * PATIENCE;
+        let limit = self.event_queue.now + LONGEST_STOP + self.scenario.config.lease * PATIENCE;
         while let Some(id) = self.scenario.machines().find(|&id| self.is_stopping(id)) {
-            if self.agenda.now >= limit {
+            if self.event_queue.now >= limit {
                 return self.violations.report(Rule::Progress, || format!("n{id} does not stop"));
             }
             self.run_for(self.scenario.config.lease / 2);
@@ -64,15 +64,15 @@ impl<H: Host> World<H> {
 
     /// Lets time pass until `is_done`. If that takes more than [`PATIENCE`], the shard has failed at its `task`.
     pub(super) fn demand(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
-        let limit = self.agenda.now + self.scenario.config.lease * PATIENCE;
-        while self.agenda.now < limit {
+        let limit = self.event_queue.now + self.scenario.config.lease * PATIENCE;
+        while self.event_queue.now < limit {
             self.run_for(self.scenario.config.lease / 2);
             if is_done(self) {
                 return;
             }
         }
         let replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
-        let replicas: String = replicas.map(|replica| format!("\n  n{}: {}", replica.id(), Words(replica))).collect();
+        let replicas: String = replicas.map(|replica| format!("\n  n{}: {}", replica.id(), Traced(replica))).collect();
         self.violations.report(Rule::Progress, || format!("shard {shard} did not {task}:{replicas}"));
     }
 

@@ -9,9 +9,9 @@ use edkv_core::replica::Now;
 use super::machine::Machine;
 use super::{Event, World, trace};
 use crate::Count;
-use crate::dice::Dice;
 use crate::host::{Host, Ticket};
 use crate::model::Request;
+use crate::rng::RngExt;
 
 pub(super) enum Input<P> {
     Packet(NodeId, P),
@@ -43,7 +43,7 @@ impl<H: Host> World<H> {
 
     /// Gives a machine's process an input, as soon as it is not paused.
     pub(super) fn feed(&mut self, id: NodeId, input: Input<H::Packet>) {
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         let Some(process) = &mut self.machines[id].process else { return };
         if now < process.paused_until {
             // What piled up during a pause is met in any order.
@@ -87,7 +87,7 @@ impl<H: Host> World<H> {
         if !self.unlucky(self.scenario.late_threads) {
             return Some(input);
         }
-        let goes_on = self.agenda.now + self.io.rng.scaled(self.scenario.config.lease * 2, 7);
+        let goes_on = self.event_queue.now + self.io.rng.scaled(self.scenario.config.lease * 2, 7);
         self.plan_input(goes_on, id, Input::Late(self.io.clocks(), Box::new(input)));
         None
     }
@@ -101,7 +101,7 @@ impl<H: Host> World<H> {
         };
         let (host, io) = (&mut process.host, &mut self.io);
         if io.now < std::mem::replace(&mut process.last_told, io.now) {
-            io.tally.count(Count::StaleTimes);
+            io.stats.count(Count::StaleTimes);
         }
         match input {
             Input::Packet(from, packet) => {
@@ -120,11 +120,11 @@ impl<H: Host> World<H> {
             Input::Terminate { restarts } => self.begin_stop(id, restarts),
             Input::Change(shard, change) if host.change(shard, change, io) => {
                 trace!(self, "n{id} begins to change shard {shard}: {change:?}");
-                io.tally.count(Count::Changes);
+                io.stats.count(Count::Changes);
                 if let Change::Add(member) = change
                     && self.replica(member, shard).is_some_and(|it| it.ledger().history().is_some())
                 {
-                    self.io.tally.count(Count::Rejoins);
+                    self.io.stats.count(Count::Rejoins);
                 }
             }
             Input::Flush => {
@@ -134,7 +134,7 @@ impl<H: Host> World<H> {
                     host.begin_flush();
                 }
                 host.flush(disk, io);
-                let done = self.agenda.now + self.disk_delay(id) / 4;
+                let done = self.event_queue.now + self.disk_delay(id) / 4;
                 self.plan_input(done, id, Input::Flushed);
             }
             Input::Flushed => {
@@ -150,9 +150,9 @@ impl<H: Host> World<H> {
         let Machine { process: Some(process), clock, behind_until, .. } = &mut self.machines[id] else {
             return;
         };
-        if self.agenda.now < *behind_until {
+        if self.event_queue.now < *behind_until {
             process.host.work_control(&mut self.io);
-            return self.wake_by(id, self.agenda.now + self.scenario.config.lease / 4);
+            return self.wake_by(id, self.event_queue.now + self.scenario.config.lease / 4);
         }
         process.host.work(&mut self.io);
         let deadline = clock.reaches(process.host.deadline());
@@ -166,7 +166,7 @@ impl<H: Host> World<H> {
 
     /// Now and then a process pauses between deciding and sending, so what it says arrives long after it was true.
     fn send_packets(&mut self, id: NodeId) {
-        let mut leaves = self.agenda.now;
+        let mut leaves = self.event_queue.now;
         if let Some((_, span)) = self.pause_before_sending.take_if(|(who, _)| *who == id && !self.io.packets.is_empty())
         {
             leaves = leaves + span;
@@ -178,7 +178,7 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn wake_by(&mut self, id: NodeId, at: Time) {
-        let at = at.max(self.agenda.now);
+        let at = at.max(self.event_queue.now);
         if let Some(process) = self.machines[id].process.as_mut().filter(|process| at < process.wakes_at) {
             process.wakes_at = at;
             self.plan_input(at, id, Input::Wake);
@@ -187,6 +187,6 @@ impl<H: Host> World<H> {
 
     pub(super) fn plan_input(&mut self, at: Time, id: NodeId, input: Input<H::Packet>) {
         let life = self.machines[id].life;
-        self.agenda.plan(at, Event::Input { id, life, input });
+        self.event_queue.plan(at, Event::Input { id, life, input });
     }
 }

@@ -10,8 +10,8 @@ use super::uplink::Uplink;
 use super::watch::Seen;
 use super::{Moment, World, trace};
 use crate::Count;
-use crate::dice::Dice;
 use crate::host::Host;
+use crate::rng::RngExt;
 
 pub(super) struct Machine<H: Host> {
     pub(super) process: Option<Process<H>>,
@@ -96,7 +96,7 @@ impl<H: Host> World<H> {
         if self.scenario.moves {
             (0..self.scenario.shards).for_each(|shard| self.aim(id, shard, 0));
         }
-        self.wake_by(id, self.agenda.now);
+        self.wake_by(id, self.event_queue.now);
         self.ambush(id, Moment::Started);
     }
 
@@ -113,9 +113,9 @@ impl<H: Host> World<H> {
         let Some(process) = &self.machines[id].process else { return };
         let notices = process.death_notices.clone();
         let longest = if self.io.rng.percent(80) { self.scenario.latency } else { self.scenario.config.lease * 8 };
-        let sent = self.agenda.now + self.io.rng.scaled(longest, 4);
+        let sent = self.event_queue.now + self.io.rng.scaled(longest, 4);
         for (shard, notice) in notices.into_iter().enumerate().filter(|(_, notice)| !notice.is_empty()) {
-            self.io.tally.count(Count::DeathNotices);
+            self.io.stats.count(Count::DeathNotices);
             notice.into_iter().for_each(|message| self.send_apart(id, message.to, H::packet(shard, message), sent));
         }
     }
@@ -123,7 +123,7 @@ impl<H: Host> World<H> {
     /// A machine that boots has a clock with a new origin.
     pub(super) fn reset_clock(&mut self, id: NodeId) {
         let (origin, rate) = (Time(self.io.rng.u64(..1 << 34)), self.io.rng.pick(&HONEST_RATES));
-        self.machines[id].clock = Clock::new(self.agenda.now, origin, rate);
+        self.machines[id].clock = Clock::new(self.event_queue.now, origin, rate);
     }
 
     pub(super) fn read_clock(&mut self, id: NodeId) {
@@ -139,13 +139,13 @@ impl<H: Host> World<H> {
 
     /// What a machine's clock shows at this instant.
     pub(super) fn clock_of(&self, id: NodeId) -> Time {
-        self.machines[id].clock.read(self.agenda.now)
+        self.machines[id].clock.read(self.event_queue.now)
     }
 
     pub(super) fn pause(&mut self, id: NodeId, until: Time) {
         if let Some(process) = &mut self.machines[id].process {
             process.paused_until = process.paused_until.max(until);
-            self.io.tally.count(Count::Pauses);
+            self.io.stats.count(Count::Pauses);
         }
     }
 }

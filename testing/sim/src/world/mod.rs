@@ -1,13 +1,13 @@
-//! The world in which hosts run: one loop that takes the next event from the agenda and lets it happen.
+//! The world in which hosts run: one loop that takes the next event from the event queue and lets it happen.
 //!
 //! A run has two parts. First [`clients`] send requests while [`faults`] strike, some at random and some at the
 //! moments that [`watch`] picks out. Then comes [`healing`], in some runs one of the [`trials`], and last the check of all that clients were told.
 
-mod agenda;
 mod clients;
 mod clock;
 mod defects;
 mod disks;
+mod event_queue;
 mod faults;
 mod healing;
 mod inputs;
@@ -17,10 +17,10 @@ mod network;
 mod per_machine;
 mod salvage;
 mod stops;
+mod traced;
 mod trials;
 mod uplink;
 mod watch;
-mod words;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -28,24 +28,24 @@ use std::time::Duration;
 use ed_raft::{NodeId, Replica, Time};
 use fastrand::Rng;
 
-pub(crate) use self::agenda::Agenda;
 use self::clients::ShardRecord;
+pub(crate) use self::event_queue::EventQueue;
 pub(crate) use self::faults::Fault;
 use self::inputs::Input;
 use self::machine::Machine;
 use self::moves::Placements;
 use self::network::Link;
 use self::per_machine::PerMachine;
+pub(crate) use self::traced::Traced;
 use self::trials::Load;
 pub(crate) use self::trials::Trial;
 pub(crate) use self::watch::Moment;
-pub(crate) use self::words::Words;
 use crate::check::{Transcript, Violation, Violations, check_promises};
-use crate::dice::Dice;
 use crate::host::{Disk, Host, Io};
 use crate::model::Keys;
+use crate::rng::RngExt;
 use crate::scenario::Scenario;
-use crate::{Count, Tally};
+use crate::{Count, Stats};
 
 /// A run that takes more events than this is going round in circles.
 const MAX_EVENTS: u64 = 5_000_000;
@@ -54,7 +54,7 @@ const MAX_EVENTS: u64 = 5_000_000;
 macro_rules! trace {
     ($world:expr, $($words:tt)*) => {
         if $world.is_traced {
-            println!("{:>10.3} ms  {}", $world.agenda.now.0 as f64 / 1e6, format_args!($($words)*))
+            println!("{:>10.3} ms  {}", $world.event_queue.now.0 as f64 / 1e6, format_args!($($words)*))
         }
     };
 }
@@ -62,7 +62,7 @@ use trace;
 
 pub(crate) struct World<H: Host> {
     scenario: Scenario,
-    agenda: Agenda<Event<H::Packet>>,
+    event_queue: EventQueue<Event<H::Packet>>,
     io: Io<H::Packet>,
     machines: PerMachine<Machine<H>>,
     links: Vec<Link>,
@@ -70,7 +70,7 @@ pub(crate) struct World<H: Host> {
     placements: Vec<Placements>,
     /// A process that will pause for so long, just before it next sends something.
     pause_before_sending: Option<(NodeId, Duration)>,
-    /// The disk and witness of a machine that was replaced, and may come back.
+    /// The disk and freshness marker of a machine that was replaced, and may come back.
     replaced: Option<(NodeId, H::Disk)>,
     /// What clients put while a trial lasts.
     load: Option<Load>,
@@ -121,8 +121,8 @@ impl<H: Host> World<H> {
         let scenario = adapt(Scenario::draw(&mut rng, H::MAX_SHARDS, H::IS_NODE));
         let (packets, replies) = (Vec::new(), Vec::new());
         Self {
-            agenda: Agenda::new(),
-            io: Io { now: Time::ZERO, now_ms: 0, received: 0, rng, tally: Tally::default(), packets, replies },
+            event_queue: EventQueue::new(),
+            io: Io { now: Time::ZERO, now_ms: 0, received: 0, rng, stats: Stats::default(), packets, replies },
             machines: PerMachine::new(scenario.machines, Machine::new),
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
             shards: (0..scenario.shards).map(|_| ShardRecord::default()).collect(),
@@ -141,7 +141,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    pub(crate) fn run(mut self) -> (Vec<Violation>, Tally) {
+    pub(crate) fn run(mut self) -> (Vec<Violation>, Stats) {
         self.play(|world| {
             world.begin();
             world.run_for(world.scenario.length);
@@ -151,17 +151,17 @@ impl<H: Host> World<H> {
         for ShardRecord { calls, answers, invariants, wild_terms, .. } in &self.shards {
             let (origin, truth) = (Keys::default(), invariants.durable());
             let transcript = Transcript { calls, answers, origin, truth, wild_terms };
-            check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.tally);
+            check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.stats);
         }
-        (self.violations.0, self.io.tally)
+        (self.violations.0, self.io.stats)
     }
 
     /// Plays `story`, and takes a panic in it for a violation.
     fn play(&mut self, story: impl FnOnce(&mut Self)) {
         trace!(self, "{:?}", self.scenario);
-        self.io.tally.count(Count::Seeds);
+        self.io.stats.count(Count::Seeds);
         if self.scenario.wild_clocks {
-            self.io.tally.count(Count::WildSeeds);
+            self.io.stats.count(Count::WildSeeds);
         }
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| story(self))) {
             self.violations.report_panic(&*panic);
@@ -172,25 +172,25 @@ impl<H: Host> World<H> {
     fn begin(&mut self) {
         for id in self.scenario.machines() {
             self.reset_clock(id);
-            self.agenda.plan(Time::ZERO, Event::Start(id));
+            self.event_queue.plan(Time::ZERO, Event::Start(id));
         }
         if !self.scenario.wrong_wall_clocks.is_empty() && self.io.rng.bool() {
             self.set_a_wall_clock();
         }
-        self.agenda.plan(Time::ZERO, Event::Client);
+        self.event_queue.plan(Time::ZERO, Event::Client);
         if self.scenario.moves {
-            self.agenda.plan(Time::ZERO, Event::ReviewMoves);
+            self.event_queue.plan(Time::ZERO, Event::ReviewMoves);
         }
         // A founding needs every member, so most runs leave it alone: there would be little else in them.
         let calm = if self.io.rng.percent(20) { Duration::ZERO } else { self.scenario.config.lease * 3 };
-        self.agenda.plan(Time::ZERO + calm, Event::RandomFault);
+        self.event_queue.plan(Time::ZERO + calm, Event::RandomFault);
     }
 
     fn run_for(&mut self, span: Duration) {
-        let limit = self.agenda.now + span;
-        while let Some(event) = self.agenda.next_until(limit) {
-            self.io.tally.count(Count::Events);
-            assert!(self.io.tally.get(Count::Events) < MAX_EVENTS, "the run is going round in circles");
+        let limit = self.event_queue.now + span;
+        while let Some(event) = self.event_queue.next_until(limit) {
+            self.io.stats.count(Count::Events);
+            assert!(self.io.stats.get(Count::Events) < MAX_EVENTS, "the run is going round in circles");
             let violations = self.violations.0.len();
             self.happen(event);
             for violation in &self.violations.0[violations..] {
@@ -221,7 +221,7 @@ impl<H: Host> World<H> {
                 let (id, gap) = (self.any_machine(), self.io.rng.up_to(self.scenario.fault_gap));
                 self.copy_disk(id);
                 self.strike(None);
-                self.agenda.plan(self.agenda.now + gap, Event::RandomFault);
+                self.event_queue.plan(self.event_queue.now + gap, Event::RandomFault);
             }
         }
     }
@@ -236,7 +236,7 @@ impl<H: Host> World<H> {
     }
 
     fn is_paused(&self, id: NodeId) -> bool {
-        self.machines[id].process.as_ref().is_some_and(|process| self.agenda.now < process.paused_until)
+        self.machines[id].process.as_ref().is_some_and(|process| self.event_queue.now < process.paused_until)
     }
 
     fn any_machine(&mut self) -> NodeId {

@@ -11,8 +11,8 @@ use super::per_machine::PerMachine;
 use super::{Event, World, trace};
 use crate::Count;
 use crate::check::Rule;
-use crate::dice::Dice;
 use crate::host::Host;
+use crate::rng::RngExt;
 
 /// The versions of one shard's placement.
 pub(super) struct Placements {
@@ -68,7 +68,7 @@ impl<H: Host> World<H> {
             let mut hosts = self.machines.iter().filter_map(|machine| machine.process.as_ref()).map(|it| &it.host);
             if hosts.any(|host| host.arrival(shard) == Some(revision)) {
                 trace!(self, "shard {shard} has moved to {members:?}");
-                self.io.tally.count(Count::Moves);
+                self.io.stats.count(Count::Moves);
                 self.placements[shard].publish(members, Vec::new());
             }
             for id in self.scenario.machines() {
@@ -80,7 +80,7 @@ impl<H: Host> World<H> {
                 }
             }
         }
-        self.agenda.plan(self.agenda.now + self.scenario.config.lease / 4, Event::ReviewMoves);
+        self.event_queue.plan(self.event_queue.now + self.scenario.config.lease / 4, Event::ReviewMoves);
     }
 
     /// A machine saves a revision, unless it has a later one, and acts on what it has saved.
@@ -110,7 +110,7 @@ impl<H: Host> World<H> {
         self.violations.require(!is_needed, Rule::Deletion, || format!("n{id} deletes shard {shard}, and is a voter"));
         if had_data {
             trace!(self, "n{id} deletes shard {shard}");
-            self.io.tally.count(Count::Deletions);
+            self.io.stats.count(Count::Deletions);
         }
     }
 

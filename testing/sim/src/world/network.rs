@@ -7,9 +7,9 @@ use ed_raft::{NodeId, Time};
 
 use super::inputs::Input;
 use super::{Event, World};
-use crate::dice::Dice;
 use crate::hardware::Hardware;
 use crate::host::{Host, Packet};
+use crate::rng::RngExt;
 
 /// One direction between two machines.
 #[derive(Clone, Copy, Default)]
@@ -37,7 +37,7 @@ impl<H: Host> World<H> {
     /// Whether some machine cannot hear this one.
     pub(super) fn is_cut_off(&self, id: NodeId) -> bool {
         let mut links = self.links.chunks(self.scenario.machines as usize).nth(id.0 as usize).into_iter().flatten();
-        links.any(|link| self.agenda.now < link.cut_until.max(link.stalled_until))
+        links.any(|link| self.event_queue.now < link.cut_until.max(link.stalled_until))
     }
 
     /// The size of a packet, apart from its header.
@@ -57,7 +57,7 @@ impl<H: Host> World<H> {
     /// Sends a packet that leaves its machine at `sent`.
     pub(super) fn send(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
         match self.scenario.hardware {
-            Some(hardware) if sent == self.agenda.now => self.enqueue(from, to, packet, hardware),
+            Some(hardware) if sent == self.event_queue.now => self.enqueue(from, to, packet, hardware),
             _ => self.transmit(from, to, packet, sent, sent),
         }
     }
@@ -76,7 +76,7 @@ impl<H: Host> World<H> {
     pub(super) fn send_apart(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
         if !self.unlucky(self.scenario.loss) {
             let arrives = sent + self.io.rng.scaled(self.scenario.latency, 1);
-            self.agenda.plan(arrives, Event::Arrival { from, to, packet, sent });
+            self.event_queue.plan(arrives, Event::Arrival { from, to, packet, sent });
         }
     }
 
@@ -89,7 +89,7 @@ impl<H: Host> World<H> {
             arrives = arrives.max(*queue_ends);
             *queue_ends = arrives;
         }
-        self.agenda.plan(arrives, Event::Arrival { from, to, packet, sent });
+        self.event_queue.plan(arrives, Event::Arrival { from, to, packet, sent });
     }
 
     /// A packet reaches the far end of its link. Judging the link only now lets a fault catch packets in flight.
@@ -101,10 +101,10 @@ impl<H: Host> World<H> {
             Some((_, false)) => return,
             None => {}
         }
-        let (now, link) = (self.agenda.now, *self.link(from, to));
+        let (now, link) = (self.event_queue.now, *self.link(from, to));
         let waits_until = link.stalled_until.max(if packet.is_control() { Time::ZERO } else { link.blocked_until });
         if now < waits_until {
-            self.agenda.plan(waits_until, Event::Arrival { from, to, packet, sent });
+            self.event_queue.plan(waits_until, Event::Arrival { from, to, packet, sent });
         } else if now >= link.cut_until {
             self.link(from, to).heard = link.heard.max(sent);
             self.link(from, to).delivered += packet.payload_bytes();

@@ -14,10 +14,10 @@ use edkv_wire::status::ReplicaStatus;
 
 use super::{Event, World, trace};
 use crate::check::{Answer, Call, Rule, Transcript, Violation, check_promises};
-use crate::dice::Dice;
 use crate::host::{Host, Node, chunks_of, values_in};
 use crate::model::{Keys, Reply, Request, Step};
-use crate::{Count, Tally};
+use crate::rng::RngExt;
+use crate::{Count, Stats};
 
 type Values = Vec<Option<i64>>;
 
@@ -38,13 +38,13 @@ struct Fenced {
 }
 
 impl World<Node> {
-    pub(crate) fn run_salvage(mut self) -> (Vec<Violation>, Tally) {
+    pub(crate) fn run_salvage(mut self) -> (Vec<Violation>, Stats) {
         let mut operator = Operator::default();
         self.play(|world| world.salvage(&mut operator));
         if let Some(history) = self.shards[0].invariants.durable().history() {
             self.check_last_history(history, operator.origins.get(&history).map_or(&[], Vec::as_slice));
         }
-        (self.violations.0, self.io.tally)
+        (self.violations.0, self.io.stats)
     }
 
     fn salvage(&mut self, operator: &mut Operator) {
@@ -92,16 +92,16 @@ impl World<Node> {
         operator.backup = chunks_of(export.keys);
         let as_of = Position { term: Term(export.as_of.epoch), index: Index(export.as_of.index) };
         self.check_copy(History(export.as_of.history), as_of, &values_in(&operator.backup));
-        self.io.tally.count(Count::Backups);
+        self.io.stats.count(Count::Backups);
     }
 
     /// Fences a majority. If it cannot, it lifts the fences that it can reach, unless an earlier recovery may rest on them.
     fn fence(&mut self, operator: &Operator) -> Option<Fenced> {
         let (lease, machines) = (self.scenario.config.lease, self.scenario.machines());
         if self.any_leader(0).is_some() && !self.is_healed {
-            let until = self.agenda.now + self.io.rng.scaled(lease * 24, 3);
+            let until = self.event_queue.now + self.io.rng.scaled(lease * 24, 3);
             self.links.iter_mut().for_each(|link| link.cut_until = link.cut_until.max(until));
-            self.run_for((until - self.agenda.now) / 2);
+            self.run_for((until - self.event_queue.now) / 2);
         }
         let mut asked: Vec<NodeId> = machines.clone().collect();
         self.io.rng.shuffle(&mut asked);
@@ -122,7 +122,7 @@ impl World<Node> {
                 // Often the others stay out of touch until well after the new history serves.
                 for absent in machines.clone().filter(|id| !fenced.contains(id)).collect::<Vec<_>>() {
                     if self.unlucky(50) {
-                        self.cut_off(absent, lease * 30);
+                        self.isolate(absent, lease * 30);
                     }
                 }
                 return Some(Fenced { generation, history, source: self.io.rng.pick(&fenced) });
@@ -138,8 +138,8 @@ impl World<Node> {
         None
     }
 
-    fn cut_off(&mut self, id: NodeId, span: Duration) {
-        let until = self.agenda.now + span;
+    fn isolate(&mut self, id: NodeId, span: Duration) {
+        let until = self.event_queue.now + span;
         for other in self.scenario.machines() {
             self.link(id, other).cut_until = until;
             self.link(other, id).cut_until = until;
@@ -162,7 +162,7 @@ impl World<Node> {
         self.run_for(pause);
         let chunks = operator.backup.len() as u64;
         if self.operate(source, |shard, now| shard.finish_restore(now, generation, chunks).ok()).is_some() {
-            self.io.tally.count(Count::Restores);
+            self.io.stats.count(Count::Restores);
             let values = values_in(&operator.backup);
             self.note_origin(operator, source, history, values);
         }
@@ -172,7 +172,7 @@ impl World<Node> {
         let Some(Fenced { generation, history, source }) = self.fence(operator) else { return };
         let Some((old, last)) = self.replica(source, 0).map(|it| (it.ledger().history(), it.last())) else { return };
         let Some(()) = self.operate(source, |shard, now| shard.refound(now, generation).ok()) else { return };
-        self.io.tally.count(Count::Recoveries);
+        self.io.stats.count(Count::Recoveries);
         let values = self.machines[source].process.as_mut().expect("it has just answered").host.committed(0);
         old.into_iter().for_each(|old| self.check_copy(old, last, &values));
         self.note_origin(operator, source, history, values);
@@ -183,8 +183,8 @@ impl World<Node> {
         trace!(self, "the operator begins history {history} on n{id}, with {values:?}");
         operator.origins.insert(history, values);
         if self.unlucky(50) {
-            let soon = self.agenda.now + self.io.rng.scaled(self.scenario.config.lease * 4, 8);
-            self.agenda.plan(soon, Event::Stop(id));
+            let soon = self.event_queue.now + self.io.rng.scaled(self.scenario.config.lease * 4, 8);
+            self.event_queue.plan(soon, Event::Stop(id));
         }
     }
 
@@ -196,7 +196,7 @@ impl World<Node> {
         self.read_clock(id);
         let now = self.io.clocks();
         let outcome = act(self.machines[id].process.as_mut()?.host.shard(0), now);
-        self.wake_by(id, self.agenda.now + Duration::from_nanos(1));
+        self.wake_by(id, self.event_queue.now + Duration::from_nanos(1));
         outcome
     }
 
@@ -249,6 +249,6 @@ impl World<Node> {
         let calls: Vec<Call> = shard.calls.into_iter().map(renumber).collect();
         let (origin, truth) = (Keys::holding(origin), shard.invariants.durable());
         let transcript = Transcript { calls: &calls, answers: &kept, origin, truth, wild_terms: &shard.wild_terms };
-        check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.tally);
+        check_promises(transcript, &self.scenario, &mut self.violations, &mut self.io.stats);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ed_raft::{NodeId, Receipt, Term};
 
 use super::inputs::Input;
-use super::{Words, World, trace};
+use super::{Traced, World, trace};
 use crate::Count;
 use crate::check::{Answer, Rule, has_survived};
 use crate::host::{Exit, Host};
@@ -54,7 +54,7 @@ impl<H: Host> World<H> {
         let Some(exit) = process.host.exit() else { return };
         let Stop { restarts, epochs } = process.stop.take().expect("only a process that was told to exits");
         trace!(self, "n{id} exits: {exit:?}");
-        self.io.tally.count(if exit == Exit::Clean { Count::CleanStops } else { Count::LossyStops });
+        self.io.stats.count(if exit == Exit::Clean { Count::CleanStops } else { Count::LossyStops });
         for (shard, epoch) in epochs.into_iter().filter(|_| exit == Exit::Clean) {
             self.shards[shard].stopped_cleanly.push((id, epoch));
         }
@@ -68,7 +68,7 @@ impl<H: Host> World<H> {
                 let lost = self.lost_puts(shard, 0).find(|receipt| receipt.epoch == epoch);
                 if let Some(receipt) = lost {
                     self.violations.report(Rule::SilentLoss, || {
-                        format!("n{id} stopped and reported no loss, but shard {shard} lost {}", Words(&receipt))
+                        format!("n{id} stopped and reported no loss, but shard {shard} lost {}", Traced(&receipt))
                     });
                 }
             }

@@ -9,13 +9,13 @@ use ed_raft::{Ending, NodeId, Receipt, Term, Time};
 
 use super::defects::Defect;
 use super::inputs::Input;
-use super::{Event, Words, World, trace};
+use super::{Event, Traced, World, trace};
 use crate::Count;
 use crate::check::{Rule, has_survived};
-use crate::dice::Dice;
 use crate::hardware::Hardware;
 use crate::host::Host;
 use crate::model::{FIRST_HASH, KEYS, Request, Step};
+use crate::rng::RngExt;
 
 /// With a healthy majority, a write becomes durable within so many leases: 3 s by default.
 const LONGEST_OUTAGE: u32 = 15;
@@ -90,8 +90,8 @@ impl<H: Host> World<H> {
                 self.feed(id, Input::Request(shard, Request::Run(vec![step])));
             }
         }
-        let next = self.agenda.now + self.io.rng.up_to(load.gap);
-        self.agenda.plan(next, Event::Load);
+        let next = self.event_queue.now + self.io.rng.up_to(load.gap);
+        self.event_queue.plan(next, Event::Load);
     }
 
     /// Ends the load and the defects, and waits for every shard to recover.
@@ -113,7 +113,7 @@ impl<H: Host> World<H> {
 
     /// Some machines or all are slow, but none has failed. So no put may be lost, and no epoch cut.
     fn try_planned_work(&mut self, trial: Trial, shard: usize, hardware: Hardware) {
-        self.io.tally.count(Count::PlannedTrials);
+        self.io.stats.count(Count::PlannedTrials);
         let answers_before: Vec<usize> = self.shards.iter().map(|record| record.answers.len()).collect();
         let epochs_before: Vec<Term> = self.shards.iter().map(|record| record.invariants.durable().epoch()).collect();
         let (defect, share) = (self.draw_slowness(hardware), self.io.rng.pick(&[0, 50, 100, 100]));
@@ -144,10 +144,10 @@ impl<H: Host> World<H> {
     /// The leader and a majority are healthy, so that leader's puts must all survive. Later epochs are not checked: once
     /// the leader has stopped, or the lead has gone to a sick machine, there may be no healthy majority.
     fn try_planned_work_with_sick_followers(&mut self, trial: Trial, shard: usize, leader: NodeId, hardware: Hardware) {
-        self.io.tally.count(Count::PlannedTrials);
+        self.io.stats.count(Count::PlannedTrials);
         let (epoch, skip) = (self.latest_term(shard), self.shards[shard].answers.len());
         let (defect, lease) = (self.draw_severe_defect(hardware), self.scenario.config.lease);
-        let until = self.agenda.now + lease * 40;
+        let until = self.event_queue.now + lease * 40;
         self.draw_minority(shard, leader, false).into_iter().for_each(|id| self.set_defect(id, defect, until));
         let pause = self.io.rng.scaled(lease * 4, 6);
         self.run_for(pause);
@@ -159,7 +159,7 @@ impl<H: Host> World<H> {
 
     fn require_none_lost(&mut self, trial: Trial, shard: usize, defect: Defect, lost: Vec<Receipt>) {
         self.violations.require(lost.is_empty(), Rule::Planned, || {
-            format!("{trial:?} with {defect:?} lost {} puts of shard {shard}, from {}", lost.len(), Words(&lost[0]))
+            format!("{trial:?} with {defect:?} lost {} puts of shard {shard}, from {}", lost.len(), Traced(&lost[0]))
         });
     }
 
@@ -202,15 +202,15 @@ impl<H: Host> World<H> {
         if sick.is_empty() {
             return self.end_trial();
         }
-        self.io.tally.count(Count::SickLeaderTrials);
+        self.io.stats.count(Count::SickLeaderTrials);
         let (lease, term) = (self.scenario.config.lease, self.latest_term(shard));
-        let until = self.agenda.now + lease * LONGEST_OUTAGE + self.io.rng.scaled(lease * 128, 2);
+        let until = self.event_queue.now + lease * LONGEST_OUTAGE + self.io.rng.scaled(lease * 128, 2);
         let defect = self.draw_severe_defect(hardware);
         sick.iter().for_each(|&id| self.set_defect(id, defect, until));
         if self.io.rng.percent(25) {
             // A restart cures nothing, but the process forgets whatever it had learned of its own state.
-            let at = self.agenda.now + self.io.rng.up_to(until - self.agenda.now);
-            self.agenda.plan(at, Event::Stop(sick[0]));
+            let at = self.event_queue.now + self.io.rng.up_to(until - self.event_queue.now);
+            self.event_queue.plan(at, Event::Stop(sick[0]));
         }
 
         let outage = self.longest_outage(shard, until);
@@ -228,9 +228,9 @@ impl<H: Host> World<H> {
 
     /// No other replica could do better. So there must be no election.
     fn try_all_slow(&mut self, shard: usize, hardware: Hardware) {
-        self.io.tally.count(Count::AllSlowTrials);
+        self.io.stats.count(Count::AllSlowTrials);
         let terms: Vec<Term> = (0..self.scenario.shards).map(|shard| self.latest_term(shard)).collect();
-        let until = self.agenda.now + self.scenario.config.lease * 40;
+        let until = self.event_queue.now + self.scenario.config.lease * 40;
         let defect = self.draw_slowness(hardware);
         self.scenario.machines().for_each(|id| self.set_defect(id, defect, until));
         self.longest_outage(shard, until);
@@ -245,13 +245,14 @@ impl<H: Host> World<H> {
 
     /// Lets time pass. Returns the longest that a client would have waited for a put to be taken and then to be durable.
     fn longest_outage(&mut self, shard: usize, until: Time) -> Duration {
-        let (mut since, mut skip, mut longest) = (self.agenda.now, self.shards[shard].receipts.len(), Duration::ZERO);
-        while self.agenda.now < until {
-            self.run_for((self.scenario.config.lease / 4).min(until - self.agenda.now));
-            longest = longest.max(self.agenda.now - since);
+        let (mut since, mut skip, mut longest) =
+            (self.event_queue.now, self.shards[shard].receipts.len(), Duration::ZERO);
+        while self.event_queue.now < until {
+            self.run_for((self.scenario.config.lease / 4).min(until - self.event_queue.now));
+            longest = longest.max(self.event_queue.now - since);
             let (receipts, durable) = (&self.shards[shard].receipts, self.shards[shard].invariants.durable());
             if receipts[skip..].iter().any(|&receipt| has_survived(durable, receipt)) {
-                (since, skip) = (self.agenda.now, receipts.len());
+                (since, skip) = (self.event_queue.now, receipts.len());
             }
         }
         longest

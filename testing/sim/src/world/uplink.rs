@@ -91,7 +91,7 @@ impl<H: Host> World<H> {
         let connection = connection.or_insert_with(|| Connection { queue: VecDeque::new(), bytes: 0 });
         if connection.bytes < hardware.scaled(MAX_QUEUED_BYTES) {
             connection.bytes += bytes_left;
-            connection.queue.push_back(Queued { packet, sent: self.agenda.now, bytes_left });
+            connection.queue.push_back(Queued { packet, sent: self.event_queue.now, bytes_left });
         }
         self.plan_turn(from);
     }
@@ -108,7 +108,7 @@ impl<H: Host> World<H> {
         uplink.is_turn_planned = false;
         let Some((to, bytes, finished)) = uplink.take_turn(most) else { return };
         let lasts = bandwidth.bytes.time_for(bytes).max(bandwidth.packets.time_for(bytes.div_ceil(packet_bytes)));
-        let ends = self.agenda.now + lasts;
+        let ends = self.event_queue.now + lasts;
         uplink.busy_until = ends;
         finished.into_iter().for_each(|queued| self.transmit(from, to, queued.packet, queued.sent, ends));
         self.plan_turn(from);
@@ -117,7 +117,7 @@ impl<H: Host> World<H> {
     fn plan_turn(&mut self, from: NodeId) {
         let uplink = &mut self.machines[from].uplink;
         if !uplink.connections.is_empty() && !std::mem::replace(&mut uplink.is_turn_planned, true) {
-            self.agenda.plan(uplink.busy_until, Event::Turn(from));
+            self.event_queue.plan(uplink.busy_until, Event::Turn(from));
         }
     }
 }

@@ -2,10 +2,10 @@
 
 use ed_raft::{Index, NodeId, Position, Refusal, Replica, RoleName, Status, Term, Time};
 
-use super::{Event, Fault, Words, World, trace};
+use super::{Event, Fault, Traced, World, trace};
 use crate::Count;
-use crate::dice::Dice;
 use crate::host::Host;
+use crate::rng::RngExt;
 
 /// Faults bring on moments, and moments faults. Without a limit some runs would be one chain reaction.
 const MAX_AMBUSHES: u32 = 60;
@@ -106,26 +106,26 @@ impl<H: Host> World<H> {
         if seen == before {
             return None;
         }
-        trace!(self, "n{id} shard {shard} is now {}", Words(replica));
+        trace!(self, "n{id} shard {shard} is now {}", Traced(replica));
         if !invariants.follow(replica.ledger()) {
             return None;
         }
         let moment = seen.moment_since(before);
         if moment == Some(Moment::Elected) {
             invariants.on_elected(replica, &mut self.violations);
-            self.io.tally.count(Count::Elections);
+            self.io.stats.count(Count::Elections);
         }
         if seen.commit.term > before.commit.term && replica.leading().is_some() {
             process.death_notices[shard] = replica.death_notice();
         }
         if moment == Some(Moment::Released) {
-            self.io.tally.count(Count::Handovers);
+            self.io.stats.count(Count::Handovers);
         }
         if seen.commit != before.commit {
             invariants.on_committed(replica, &mut self.violations);
         }
         if before.status.is_some_and(|status| Some(status) != seen.status) && replica.is_proved() {
-            self.io.tally.count(Count::Admissions);
+            self.io.stats.count(Count::Admissions);
         }
         if seen.is_deleted && !before.is_deleted {
             self.on_deleted(id, shard);
@@ -178,7 +178,7 @@ impl<H: Host> World<H> {
         }
         self.ambushes += 1;
         let step = self.scenario.latency + self.scenario.flush;
-        let mut at = self.agenda.now;
+        let mut at = self.event_queue.now;
         for _ in 0..self.io.rng.u32(1..=3) {
             if self.io.rng.bool() {
                 at = at + self.io.rng.scaled(step * 2, 3);
@@ -186,7 +186,7 @@ impl<H: Host> World<H> {
             // The last machine to be heard is the other party to the moment: the deciding voter, say.
             let other = self.machines[id].last_heard;
             let victim = self.io.rng.pick(&[Some(id), Some(id), other, None]);
-            self.agenda.plan(at, Event::Fault(victim));
+            self.event_queue.plan(at, Event::Fault(victim));
         }
     }
 }

@@ -1,17 +1,17 @@
 //! The clients: they load a cluster, and record what they send and get back.
 //!
 //! Each zone has a thread or more, and on each run the `services` that use the real client library, and a
-//! `pinned` client for each of the zone's nodes. Every call goes through the thread's `desk`, which times it and
-//! writes it down. The threads share a clock and a `board` of what was lately written, so that one client reads what
+//! `pinned` client for each of the zone's nodes. Every call goes through the thread's `recorder`, which times it and
+//! writes it down. The threads share a clock and a `recent_writes` of what was lately written, so that one client reads what
 //! another wrote. When the load ends, `read_back` reads every key that was ever written.
 //!
 //! The load is open: calls are made on schedule, whether or not earlier ones have been answered.
 
-mod board;
-mod desk;
 mod keys;
 mod pinned;
 mod read_back;
+mod recent_writes;
+mod recorder;
 mod services;
 
 use std::collections::HashMap;
@@ -28,10 +28,10 @@ use edkv_client::{Client, Credentials};
 use edkv_cluster::{ClusterFile, Placement};
 use tokio::task::LocalSet;
 
-use self::board::Board;
-pub(crate) use self::board::Takings;
-use self::desk::Desk;
 use self::keys::Keys;
+pub(crate) use self::recent_writes::AckedWrites;
+use self::recent_writes::RecentWrites;
+use self::recorder::Recorder;
 use crate::record::{Nanos, Op, OpId, Record, nanos};
 
 /// As many puts a second as one thread makes with ease, together with their gets.
@@ -70,7 +70,7 @@ impl Workload {
 }
 
 /// Where the clients of each zone dial, for each client address that they cannot dial as it stands.
-pub type Detours = Vec<HashMap<String, String>>;
+pub type DialOverrides = Vec<HashMap<String, String>>;
 
 /// Clients at work. Dropping it stops them.
 pub struct Load {
@@ -82,11 +82,11 @@ pub struct Load {
 struct Shared {
     file: ClusterFile,
     placement: Placement,
-    detours: Detours,
+    dial_overrides: DialOverrides,
     credentials: Credentials,
     workload: Workload,
     keys: Keys,
-    board: Board,
+    recent_writes: RecentWrites,
     /// The origin of the record's times.
     began: Instant,
     next_id: AtomicU32,
@@ -95,7 +95,7 @@ struct Shared {
 
 /// One thread's place among the others.
 #[derive(Clone, Copy)]
-struct Seat {
+struct ThreadShare {
     /// The position of its zone in [`ClusterFile::zones`].
     zone: usize,
     /// Whether it is its zone's first thread, which does the work that is not shared out.
@@ -110,26 +110,26 @@ impl Load {
     pub fn start(
         file: &ClusterFile,
         shards: Range<u32>,
-        detours: Detours,
+        dial_overrides: DialOverrides,
         credentials: Credentials,
         workload: Workload,
     ) -> Self {
         let placement = Placement::founding(file);
         let shared = Arc::new(Shared {
             keys: Keys::new(file, &placement, &shards, workload.drivers),
-            board: Board::new(file.shards),
+            recent_writes: RecentWrites::new(file.shards),
             file: file.clone(),
             placement,
-            detours,
+            dial_overrides,
             credentials,
             workload,
             began: Instant::now(),
             next_id: AtomicU32::new(0),
             stopped: AtomicBool::new(false),
         });
-        let spawn = |seat| {
+        let spawn = |thread_share| {
             let shared = shared.clone();
-            thread::spawn(move || work_at(shared, seat, serve))
+            thread::spawn(move || work_at(shared, thread_share, serve))
         };
         Self { threads: shared.seats().into_iter().map(spawn).collect(), shared }
     }
@@ -149,8 +149,8 @@ impl Load {
         self.shared.keys.is_busy(shard)
     }
 
-    pub(crate) fn board(&self) -> &Board {
-        &self.shared.board
+    pub(crate) fn recent_writes(&self) -> &RecentWrites {
+        &self.shared.recent_writes
     }
 
     /// Stops the load, waits for the calls under way, and reads every key back.
@@ -187,18 +187,22 @@ fn append(record: &mut Record, shards: Vec<Vec<Op>>) {
 }
 
 /// Runs `work`, and all the tasks that it spawns, on this thread. Returns the calls that they made of each shard.
-fn work_at(shared: Arc<Shared>, seat: Seat, work: impl AsyncFnOnce(Rc<Desk>) -> Result<()>) -> Result<Vec<Vec<Op>>> {
+fn work_at(
+    shared: Arc<Shared>,
+    thread_share: ThreadShare,
+    work: impl AsyncFnOnce(Rc<Recorder>) -> Result<()>,
+) -> Result<Vec<Vec<Op>>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (desk, tasks) = (Rc::new(Desk::new(shared, seat)), LocalSet::new());
-    tasks.block_on(&runtime, work(desk.clone()))?;
+    let (recorder, tasks) = (Rc::new(Recorder::new(shared, thread_share)), LocalSet::new());
+    tasks.block_on(&runtime, work(recorder.clone()))?;
     runtime.block_on(tasks);
-    Ok(desk.take_ops())
+    Ok(recorder.take_ops())
 }
 
-async fn serve(desk: Rc<Desk>) -> Result<()> {
-    services::start(&desk).await?;
-    if desk.seat.is_first {
-        pinned::start(&desk);
+async fn serve(recorder: Rc<Recorder>) -> Result<()> {
+    services::start(&recorder).await?;
+    if recorder.thread_share.is_first {
+        pinned::start(&recorder);
     }
     Ok(())
 }
@@ -213,19 +217,20 @@ impl Shared {
     }
 
     /// The load is shared among the zones as the busy shards are, for clients work near their shards' home.
-    fn seats(&self) -> Vec<Seat> {
+    fn seats(&self) -> Vec<ThreadShare> {
         let seats_of = |zone| {
             let share = self.keys.busy_share(zone);
             let threads = (share * f64::from(self.workload.puts) / f64::from(PUTS_PER_THREAD)).ceil().max(1.0);
-            (0..threads as usize).map(move |thread| Seat { zone, is_first: thread == 0, share: share / threads })
+            (0..threads as usize).map(move |thread| ThreadShare { zone, is_first: thread == 0, share: share / threads })
         };
         (0..self.file.zones().len()).flat_map(seats_of).collect()
     }
 
     /// A new client in `zone`. It waits for a cluster that is down.
     async fn connect(&self, zone: usize) -> Result<Client> {
-        let detours = self.detours.get(zone).cloned().unwrap_or_default();
-        let dial = Arc::new(move |address: &str| detours.get(address).map_or(address, String::as_str).to_owned());
+        let dial_overrides = self.dial_overrides.get(zone).cloned().unwrap_or_default();
+        let dial =
+            Arc::new(move |address: &str| dial_overrides.get(address).map_or(address, String::as_str).to_owned());
         let seeds: Vec<String> = self.file.nodes.iter().map(|node| dial(&node.client)).collect();
         let options = edkv_client::Options { dial, credentials: self.credentials.clone(), ..Default::default() };
         let deadline = Instant::now() + self.workload.patience;

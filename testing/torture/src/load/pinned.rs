@@ -16,14 +16,14 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::spawn_local;
 use tokio::time::{interval, sleep, timeout};
 
-use super::board::Answered;
-use super::desk::{Desk, Heard, OpenOp, error_reply, found_by_delete};
 use super::keys::pick_near;
+use super::recent_writes::Answered;
+use super::recorder::{Heard, OpenOp, Recorder, error_reply, found_by_delete};
 use super::{RETRY_PAUSE, Shared};
 use crate::record::{Call, Caller, Found, Outcome, nanos};
 
 /// The time between two calls on one connection.
-const PROMPT_GAP: Duration = Duration::from_millis(4);
+const IMMEDIATE_GAP: Duration = Duration::from_millis(4);
 const WAITING_GAP: Duration = Duration::from_millis(20);
 /// With more nodes than this in a zone, the gaps widen in proportion, or these calls would crowd out all others.
 const NODES_AT_FULL_RATE: usize = 4;
@@ -35,13 +35,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 enum Calls {
     /// Writes and reads.
-    Prompt,
+    Immediate,
     /// Syncs.
     Waiting,
 }
 
 struct Pinned {
-    desk: Rc<Desk>,
+    recorder: Rc<Recorder>,
     caller: Caller,
     address: String,
     /// The busy shards that the node holds, and those of them that are at home there.
@@ -53,17 +53,17 @@ struct Pinned {
     latest: RefCell<HashMap<u32, Answered>>,
 }
 
-/// Starts a pinned client for each node of the desk's zone that holds a busy shard.
-pub(super) fn start(desk: &Rc<Desk>) {
-    let Shared { file, placement, keys, .. } = &*desk.shared;
-    let zone = file.zones()[desk.seat.zone];
+/// Starts a pinned client for each node of the recorder's zone that holds a busy shard.
+pub(super) fn start(recorder: &Rc<Recorder>) {
+    let Shared { file, placement, keys, .. } = &*recorder.shared;
+    let zone = file.zones()[recorder.thread_share.zone];
     let held_by = |node: &Node| Vec::from_iter(placement.shards_on(node.number).filter(|&shard| keys.is_busy(shard)));
     let of_zone = placement.nodes.iter().filter(|node| node.zone == zone);
     let nodes: Vec<_> = of_zone.map(|node| (node, held_by(node))).filter(|(_, held)| !held.is_empty()).collect();
     let stretch = nodes.len().div_ceil(NODES_AT_FULL_RATE) as u32;
     for (node, held) in nodes {
         let pinned = Rc::new(Pinned {
-            desk: desk.clone(),
+            recorder: recorder.clone(),
             caller: Caller::Pinned(node.number as u16),
             address: node.client.clone(),
             at_home: held.iter().copied().filter(|&shard| placement.home_node(shard) == node).collect(),
@@ -71,29 +71,29 @@ pub(super) fn start(desk: &Rc<Desk>) {
             stretch,
             latest: RefCell::default(),
         });
-        spawn_local(pinned.clone().keep_calling(Calls::Prompt));
+        spawn_local(pinned.clone().keep_calling(Calls::Immediate));
         spawn_local(pinned.keep_calling(Calls::Waiting));
     }
 }
 
 impl Pinned {
     async fn keep_calling(self: Rc<Self>, calls: Calls) {
-        while !self.desk.shared.is_stopped() {
+        while !self.recorder.shared.is_stopped() {
             let mut unanswered = VecDeque::new();
             // However the connection ends, the record's account of it is the same: these calls have no verdict.
             let _ = self.converse(calls, &mut unanswered).await;
-            unanswered.into_iter().for_each(|open| self.desk.close(open, Err(Outcome::Unknown)));
+            unanswered.into_iter().for_each(|open| self.recorder.close(open, Err(Outcome::Unknown)));
             sleep(RETRY_PAUSE).await;
         }
     }
 
     async fn converse(&self, calls: Calls, unanswered: &mut VecDeque<OpenOp>) -> io::Result<()> {
-        let shared = &self.desk.shared;
+        let shared = &self.recorder.shared;
         let stream = timeout(CONNECT_TIMEOUT, shared.credentials.dial(&self.address, &self.address)).await??;
         let (mut reader, mut writer) = tokio::io::split(stream);
         let (mut inbox, mut outbox, mut is_flushed) = (Vec::new(), Vec::new(), true);
         let mut greetings = self.greet(&mut outbox);
-        let gap = if matches!(calls, Calls::Prompt) { PROMPT_GAP } else { WAITING_GAP };
+        let gap = if matches!(calls, Calls::Immediate) { IMMEDIATE_GAP } else { WAITING_GAP };
         let mut ticks = interval(gap * self.stretch);
 
         while !shared.is_stopped() {
@@ -122,7 +122,7 @@ impl Pinned {
     /// Puts in `outbox` the requests that open a connection, and returns how many they are. The calls do not wait for
     /// their replies, or a paused node would be sent none.
     fn greet(&self, outbox: &mut Vec<u8>) -> usize {
-        let password = &self.desk.shared.credentials.password;
+        let password = &self.recorder.shared.credentials.password;
         if let Some(password) = password {
             encode_request(outbox, &[b"AUTH", password.reveal()]);
         }
@@ -132,15 +132,18 @@ impl Pinned {
 
     /// Makes up a call, and puts its request in `outbox`.
     fn call(&self, calls: Calls, outbox: &mut Vec<u8>) -> Option<OpenOp> {
-        let (desk, keys) = (&self.desk, &self.desk.shared.keys);
+        let (recorder, keys) = (&self.recorder, &self.recorder.shared.keys);
         let shard = pick_near(&self.at_home).or_else(|| fastrand::choice(&self.held).copied())?;
         if let Calls::Waiting = calls {
             let start = *self.latest.borrow().get(&shard)?;
             encode_request(outbox, &["ED.SYNC", keys.tag(shard), &start.receipt.to_string()]);
-            return Some(desk.open(self.caller, shard, Call::Sync(Some(start.id))));
+            return Some(recorder.open(self.caller, shard, Call::Sync(Some(start.id))));
         }
-        let mut open =
-            if fastrand::bool() { desk.open_write(self.caller, shard) } else { desk.open_read(self.caller, shard) };
+        let mut open = if fastrand::bool() {
+            recorder.open_write(self.caller, shard)
+        } else {
+            recorder.open_read(self.caller, shard)
+        };
         match open.op.call {
             Call::Put(key) | Call::DurablePut(key) => {
                 open.op.call = Call::Put(key); // A durable one would hold up this connection.
@@ -158,7 +161,7 @@ impl Pinned {
         if let Ok((_, Some(receipt))) = heard {
             self.latest.borrow_mut().insert(open.shard, Answered { id: open.op.id, receipt });
         }
-        self.desk.close(open, heard);
+        self.recorder.close(open, heard);
     }
 
     fn understand(&self, call: Call, reply: &Reply) -> Heard {
@@ -168,7 +171,7 @@ impl Pinned {
             _ => (&Reply::Nil, reply),
         };
         let found = match call {
-            Call::Get(_) => self.desk.shared.keys.recognise(value.as_bytes()),
+            Call::Get(_) => self.recorder.shared.keys.recognise(value.as_bytes()),
             Call::Delete(_) => found_by_delete(*value == Reply::Int(1)),
             _ => Found::Unasked,
         };

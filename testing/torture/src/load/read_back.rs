@@ -12,18 +12,18 @@ use edkv_client::Client;
 use edkv_wire::Receipt;
 use tokio::task::spawn_local;
 
-use super::board::Answered;
-use super::desk::Desk;
+use super::recent_writes::Answered;
+use super::recorder::Recorder;
 use super::services::ask_fate;
-use super::{RETRY_PAUSE, Seat, Shared, work_at};
+use super::{RETRY_PAUSE, Shared, ThreadShare, work_at};
 use crate::record::{Call, Caller, Found, Key, Op, Place};
 
 /// How many gets each shard has under way at once.
 const READERS_PER_SHARD: usize = 128;
 
 /// What is left to read of one shard.
-struct Pile {
-    desk: Rc<Desk>,
+struct UnreadKeys {
+    recorder: Rc<Recorder>,
     client: Client,
     shard: u32,
     /// Each key, with the place of its put if it is a trip that was acknowledged.
@@ -33,22 +33,28 @@ struct Pile {
 
 /// Reads each shard from its home zone. Returns each zone's operations.
 pub(super) fn everything(shared: &Arc<Shared>, shards: &[Vec<Op>]) -> Vec<Result<Vec<Vec<Op>>>> {
-    let read_zone = |seat: Seat| {
-        work_at(shared.clone(), seat, async |desk: Rc<Desk>| {
+    let read_zone = |thread_share: ThreadShare| {
+        work_at(shared.clone(), thread_share, async |recorder: Rc<Recorder>| {
             // With no cluster to read from, the record is still worth checking, and will say what was not read.
-            let Ok(client) = shared.connect(seat.zone).await else { return Ok(()) };
-            let (busy, quiet) = shared.keys.at_home(seat.zone);
+            let Ok(client) = shared.connect(thread_share.zone).await else { return Ok(()) };
+            let (busy, quiet) = shared.keys.at_home(thread_share.zone);
             for &shard in busy.iter().chain(quiet) {
                 let (keys, last_answer) = (written_keys(&shards[shard as usize]).into(), Instant::now().into());
-                let pile = Rc::new(Pile { desk: desk.clone(), client: client.clone(), shard, keys, last_answer });
-                (0..READERS_PER_SHARD).for_each(|_| _ = spawn_local(pile.clone().read()));
+                let unread = Rc::new(UnreadKeys {
+                    recorder: recorder.clone(),
+                    client: client.clone(),
+                    shard,
+                    keys,
+                    last_answer,
+                });
+                (0..READERS_PER_SHARD).for_each(|_| _ = spawn_local(unread.clone().read()));
             }
             Ok(())
         })
     };
     thread::scope(|scope| {
-        let seats = shared.seats().into_iter().filter(|seat| seat.is_first);
-        let threads: Vec<_> = seats.map(|seat| scope.spawn(move || read_zone(seat))).collect();
+        let seats = shared.seats().into_iter().filter(|thread_share| thread_share.is_first);
+        let threads: Vec<_> = seats.map(|thread_share| scope.spawn(move || read_zone(thread_share))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic))).collect()
     })
 }
@@ -61,14 +67,14 @@ fn written_keys(ops: &[Op]) -> Vec<(Key, Option<Place>)> {
     keys
 }
 
-impl Pile {
+impl UnreadKeys {
     async fn read(self: Rc<Self>) {
-        let Self { desk, client, shard, .. } = &*self;
-        while self.last_answer.get().elapsed() < desk.shared.workload.patience {
+        let Self { recorder, client, shard, .. } = &*self;
+        while self.last_answer.get().elapsed() < recorder.shared.workload.patience {
             let Some((key, place)) = self.keys.borrow_mut().pop() else { return };
-            let open = desk.open(Caller::ReadBack, *shard, Call::Get(key));
-            let answer = desk.heard_value(client.get(desk.shared.keys.name(*shard, key)).await);
-            desk.close(open, answer);
+            let open = recorder.open(Caller::ReadBack, *shard, Call::Get(key));
+            let answer = recorder.heard_value(client.get(recorder.shared.keys.name(*shard, key)).await);
+            recorder.close(open, answer);
             let Ok(answer) = answer else {
                 self.keys.borrow_mut().push((key, place));
                 tokio::time::sleep(RETRY_PAUSE).await;
@@ -79,7 +85,7 @@ impl Pile {
             // The store must own up to each loss that we have found for ourselves.
             if let (Key::Trip(id), Some(Place { epoch, index }), (Found::Absent, Some(ours))) = (key, place, answer) {
                 let receipt = Receipt { epoch, index, ..ours };
-                ask_fate(desk, client, Caller::ReadBack, Answered { id, receipt }).await;
+                ask_fate(recorder, client, Caller::ReadBack, Answered { id, receipt }).await;
             }
         }
     }

@@ -11,8 +11,8 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::RETRY_PAUSE;
-use super::board::Answered;
-use super::desk::{Desk, Heard, OpenOp, failure, found_by_delete, heard, loss};
+use super::recent_writes::Answered;
+use super::recorder::{Heard, OpenOp, Recorder, failure, found_by_delete, heard, loss};
 use crate::record::{Call, Caller, Found, Key, Outcome};
 
 /// The puts a second that a quiet shard gets: fewer than one in each default window.
@@ -24,131 +24,137 @@ const FATE_PAUSE: Duration = Duration::from_secs(1);
 /// The longest that the auditor waits between two syncs of a shard.
 const AUDIT_PAUSE: Duration = Duration::from_millis(200);
 
-pub(super) async fn start(desk: &Rc<Desk>) -> Result<()> {
-    let (shared, seat) = (&desk.shared, desk.seat);
-    let connect = || shared.connect(seat.zone);
+pub(super) async fn start(recorder: &Rc<Recorder>) -> Result<()> {
+    let (shared, thread_share) = (&recorder.shared, recorder.thread_share);
+    let connect = || shared.connect(thread_share.zone);
     let (tracker, billing, auditor) = tokio::try_join!(connect(), connect(), connect())?;
-    let zone = seat.zone as u16;
+    let zone = thread_share.zone as u16;
     let (puts, charges) =
-        (seat.share * f64::from(shared.workload.puts), seat.share * f64::from(shared.workload.charges));
+        (thread_share.share * f64::from(shared.workload.puts), thread_share.share * f64::from(shared.workload.charges));
 
-    if seat.is_first {
-        let (busy, quiet) = shared.keys.at_home(seat.zone);
+    if thread_share.is_first {
+        let (busy, quiet) = shared.keys.at_home(thread_share.zone);
         for &shard in busy {
-            spawn_local(audit(desk.clone(), auditor.clone(), shard));
+            spawn_local(audit(recorder.clone(), auditor.clone(), shard));
         }
         for &shard in quiet {
             let tracker = tracker.clone();
-            desk.repeat(QUIET_PUTS, move |desk| {
-                let open = desk.open_with(Caller::Tracker(zone), shard, |id| Call::Put(Key::Trip(id)));
-                spawn_local(track(desk.clone(), tracker.clone(), open));
+            recorder.repeat(QUIET_PUTS, move |recorder| {
+                let open = recorder.open_with(Caller::Tracker(zone), shard, |id| Call::Put(Key::Trip(id)));
+                spawn_local(track(recorder.clone(), tracker.clone(), open));
             });
         }
     }
-    desk.repeat(puts, move |desk| {
+    recorder.repeat(puts, move |recorder| {
         let caller = Caller::Tracker(zone);
-        for open in [desk.open_write(caller, desk.pick_shard()), desk.open_read(caller, desk.pick_shard())] {
-            spawn_local(track(desk.clone(), tracker.clone(), open));
+        for open in
+            [recorder.open_write(caller, recorder.pick_shard()), recorder.open_read(caller, recorder.pick_shard())]
+        {
+            spawn_local(track(recorder.clone(), tracker.clone(), open));
         }
     });
     let client = billing.clone();
-    desk.repeat(charges / CHARGES_PER_FATE, move |desk| _ = spawn_local(charge_durably(desk.clone(), client.clone())));
-    desk.repeat(charges, move |desk| _ = spawn_local(charge(desk.clone(), billing.scope())));
-    desk.repeat(charges / CHARGES_PER_FATE, move |desk| _ = spawn_local(follow_up(desk.clone(), auditor.clone())));
+    recorder.repeat(charges / CHARGES_PER_FATE, move |recorder| {
+        _ = spawn_local(charge_durably(recorder.clone(), client.clone()))
+    });
+    recorder.repeat(charges, move |recorder| _ = spawn_local(charge(recorder.clone(), billing.scope())));
+    recorder.repeat(charges / CHARGES_PER_FATE, move |recorder| {
+        _ = spawn_local(follow_up(recorder.clone(), auditor.clone()))
+    });
     Ok(())
 }
 
 /// Makes one of the tracker's calls.
-async fn track(desk: Rc<Desk>, client: Client, open: OpenOp) {
-    let keys = &desk.shared.keys;
+async fn track(recorder: Rc<Recorder>, client: Client, open: OpenOp) {
+    let keys = &recorder.shared.keys;
     let name = |key| keys.name(open.shard, key);
     let put = |key, durable| client.put_with(name(key), keys.value(open.op.id), Put { durable, ..Put::default() });
     let answer = match open.op.call {
         Call::Put(key) => heard(put(key, false).await, |()| Found::Unasked),
         Call::DurablePut(key) => heard(put(key, true).await, |()| Found::Unasked),
         Call::Delete(key) => heard(client.del(name(key)).await, found_by_delete),
-        Call::Get(key) => desk.heard_value(client.get(name(key)).await),
+        Call::Get(key) => recorder.heard_value(client.get(name(key)).await),
         Call::Mark | Call::Sync(_) | Call::Fate(_) | Call::Durably(_) => unreachable!("it only writes and reads"),
     };
-    desk.close(open, answer);
+    recorder.close(open, answer);
 }
 
 /// Reads a trip that another client wrote, and syncs. A successful sync is a charge.
-async fn charge(desk: Rc<Desk>, scope: Scope) {
-    let (caller, shard) = (Caller::Billing(desk.seat.zone as u16), desk.pick_shard());
-    let Some(put) = desk.shared.board.pick_recent(shard) else { return };
+async fn charge(recorder: Rc<Recorder>, scope: Scope) {
+    let (caller, shard) = (Caller::Billing(recorder.thread_share.zone as u16), recorder.pick_shard());
+    let Some(put) = recorder.shared.recent_writes.pick_recent(shard) else { return };
     let trip = Key::Trip(put.id);
-    let get = desk.open(caller, shard, Call::Get(trip));
-    let (start, answer) = (get.op.id, desk.heard_value(scope.get(desk.shared.keys.name(shard, trip)).await));
-    desk.close(get, answer);
+    let get = recorder.open(caller, shard, Call::Get(trip));
+    let (start, answer) = (get.op.id, recorder.heard_value(scope.get(recorder.shared.keys.name(shard, trip)).await));
+    recorder.close(get, answer);
     if let Ok((Found::Value(_), _)) = answer {
-        pause_up_to(desk.shared.workload.billing_pause).await;
-        desk.shared.board.note_sync(put);
-        let sync = desk.open(caller, shard, Call::Sync(Some(start)));
-        desk.close(sync, synced(&scope).await);
+        pause_up_to(recorder.shared.workload.billing_pause).await;
+        recorder.shared.recent_writes.note_sync(put);
+        let sync = recorder.open(caller, shard, Call::Sync(Some(start)));
+        recorder.close(sync, synced(&scope).await);
     }
 }
 
 /// Reads a trip with the call that tries again by itself. An attempt that it gives up is recorded as of unknown outcome.
-async fn charge_durably(desk: Rc<Desk>, client: Client) {
-    let (caller, shard) = (Caller::Billing(desk.seat.zone as u16), desk.pick_shard());
-    let Some(trip) = desk.shared.board.pick_recent(shard).map(|put| Key::Trip(put.id)) else { return };
-    let (desk, attempt) = (&desk, &Cell::new(None));
-    let end_attempt = |heard| attempt.take().map(|open| desk.close(open, heard));
+async fn charge_durably(recorder: Rc<Recorder>, client: Client) {
+    let (caller, shard) = (Caller::Billing(recorder.thread_share.zone as u16), recorder.pick_shard());
+    let Some(trip) = recorder.shared.recent_writes.pick_recent(shard).map(|put| Key::Trip(put.id)) else { return };
+    let (recorder, attempt) = (&recorder, &Cell::new(None));
+    let end_attempt = |heard| attempt.take().map(|open| recorder.close(open, heard));
     let charged = client.durably(|reads| async move {
         let is_first = end_attempt(Err(Outcome::Unknown)).is_none();
-        let get = desk.open(caller, shard, Call::Get(trip));
-        let (id, answer) = (get.op.id, reads.get(desk.shared.keys.name(shard, trip)).await);
-        desk.close(get, desk.heard_value(answer.clone()));
+        let get = recorder.open(caller, shard, Call::Get(trip));
+        let (id, answer) = (get.op.id, reads.get(recorder.shared.keys.name(shard, trip)).await);
+        recorder.close(get, recorder.heard_value(answer.clone()));
         answer?;
         if is_first {
-            pause_up_to(desk.shared.workload.billing_pause).await;
+            pause_up_to(recorder.shared.workload.billing_pause).await;
         }
-        attempt.set(Some(desk.open(caller, shard, Call::Durably(id))));
+        attempt.set(Some(recorder.open(caller, shard, Call::Durably(id))));
         Ok((Found::Unasked, None))
     });
     end_attempt(charged.await.map_err(failure));
 }
 
 /// Keeps one scope on a shard for as long as it can, so that its syncs cover everybody's puts without a gap.
-async fn audit(desk: Rc<Desk>, client: Client, shard: u32) {
-    let (caller, tag) = (Caller::Auditor(desk.seat.zone as u16), desk.shared.keys.tag(shard));
-    while !desk.shared.is_stopped() {
-        let sync = desk.open(caller, shard, Call::Sync(None));
-        desk.close(sync, heard(client.sync_whole_history(tag).await, |()| Found::Unasked));
+async fn audit(recorder: Rc<Recorder>, client: Client, shard: u32) {
+    let (caller, tag) = (Caller::Auditor(recorder.thread_share.zone as u16), recorder.shared.keys.tag(shard));
+    while !recorder.shared.is_stopped() {
+        let sync = recorder.open(caller, shard, Call::Sync(None));
+        recorder.close(sync, heard(client.sync_whole_history(tag).await, |()| Found::Unasked));
 
-        let (scope, mark) = (client.scope(), desk.open(caller, shard, Call::Mark));
+        let (scope, mark) = (client.scope(), recorder.open(caller, shard, Call::Mark));
         let (start, mut answer) = (mark.op.id, heard(scope.mark(tag).await, |()| Found::Unasked));
-        desk.close(mark, answer);
+        recorder.close(mark, answer);
         if answer.is_err() {
             sleep(RETRY_PAUSE).await;
             continue;
         }
-        while !desk.shared.is_stopped() && !matches!(answer, Err(Outcome::Lost(_))) {
+        while !recorder.shared.is_stopped() && !matches!(answer, Err(Outcome::Lost(_))) {
             pause_up_to(AUDIT_PAUSE).await;
-            let sync = desk.open(caller, shard, Call::Sync(Some(start)));
+            let sync = recorder.open(caller, shard, Call::Sync(Some(start)));
             answer = synced(&scope).await;
-            desk.close(sync, answer);
+            recorder.close(sync, answer);
         }
     }
 }
 
 /// Asks for the fate of a recent put, and later asks again.
-async fn follow_up(desk: Rc<Desk>, client: Client) {
-    let Some(put) = desk.shared.board.pick_recent(desk.pick_shard()) else { return };
-    let caller = Caller::Auditor(desk.seat.zone as u16);
-    ask_fate(&desk, &client, caller, put).await;
+async fn follow_up(recorder: Rc<Recorder>, client: Client) {
+    let Some(put) = recorder.shared.recent_writes.pick_recent(recorder.pick_shard()) else { return };
+    let caller = Caller::Auditor(recorder.thread_share.zone as u16);
+    ask_fate(&recorder, &client, caller, put).await;
     pause_up_to(FATE_PAUSE).await;
-    ask_fate(&desk, &client, caller, put).await;
+    ask_fate(&recorder, &client, caller, put).await;
 }
 
-pub(super) async fn ask_fate(desk: &Desk, client: &Client, caller: Caller, put: Answered) {
-    let open = desk.open(caller, put.receipt.shard, Call::Fate(put.id));
+pub(super) async fn ask_fate(recorder: &Recorder, client: &Client, caller: Caller, put: Answered) {
+    let open = recorder.open(caller, put.receipt.shard, Call::Fate(put.id));
     let answer = client.fate(put.receipt).await.map_err(failure).and_then(|fate| match fate.value {
         Fate::Durable => Ok((Found::Unasked, None)),
         Fate::Lost(cut) => Err(loss(cut)),
     });
-    desk.close(open, answer);
+    recorder.close(open, answer);
 }
 
 async fn synced(scope: &Scope) -> Heard {

@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use edkv_lab::{Node, PATIENCE, wait_for};
 
-use super::Stage;
-use crate::load::Takings;
+use super::Harness;
+use crate::load::AckedWrites;
 
 /// How often a script may go through its faults again, if none has met the moment that it is there to test.
 pub(super) const MAX_REPEATS: usize = 10;
 
-impl Stage<'_> {
+impl Harness<'_> {
     /// Parts `node` from its followers with `cut`, and leaves it so during `hold`. Returns the puts that it took
     /// meanwhile, of which there is at least one. The node must be the home of some shards.
     pub(super) fn trap_puts(
@@ -24,14 +24,14 @@ impl Stage<'_> {
         node: &Node,
         cut: impl Fn(&Self),
         hold: impl Fn(&mut Self) -> Result<()>,
-    ) -> Result<Takings> {
+    ) -> Result<AckedWrites> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let epochs = self.await_put(node)?;
             cut(self);
-            let trapped = Takings { epochs, since: self.load.next_id() };
+            let trapped = AckedWrites { epochs, since: self.load.next_id() };
             hold(self)?;
-            if self.load.board().has_acknowledged(&trapped) {
+            if self.load.recent_writes().has_acknowledged(&trapped) {
                 return Ok(trapped);
             }
             ensure!(Instant::now() < deadline, "{} took no put behind any cut for {PATIENCE:?}", node.id());
@@ -40,17 +40,17 @@ impl Stage<'_> {
     }
 
     /// Cuts a node off, and lets it acknowledge puts for `time` that nobody else will hear of.
-    pub(super) fn cut_off_for(&mut self, node: &Node, time: Duration) -> Result<Takings> {
-        self.trap_puts(node, |stage| stage.cut_off(&[node]), |stage| stage.hold_cut_off(node, time))
+    pub(super) fn isolate_for(&mut self, node: &Node, time: Duration) -> Result<AckedWrites> {
+        self.trap_puts(node, |harness| harness.isolate(&[node]), |harness| harness.hold_isolated(node, time))
     }
 
     /// The same, and then kills it.
-    pub(super) fn cut_off_and_kill(&mut self, node: &Node, time: Duration) -> Result<Takings> {
-        let trapped = self.cut_off_for(node, time)?;
+    pub(super) fn isolate_and_kill(&mut self, node: &Node, time: Duration) -> Result<AckedWrites> {
+        let trapped = self.isolate_for(node, time)?;
         self.kill(node).map(|()| trapped)
     }
 
-    pub(super) fn hold_cut_off(&mut self, node: &Node, time: Duration) -> Result<()> {
+    pub(super) fn hold_isolated(&mut self, node: &Node, time: Duration) -> Result<()> {
         self.hold(format!("{} is cut off", node.id()), self.pinned_to(&[node]), time).map(drop)
     }
 
@@ -65,9 +65,13 @@ impl Stage<'_> {
     fn await_put(&self, node: &Node) -> Result<Vec<(u32, u64)>> {
         let since = self.load.next_id();
         wait_for(&format!("{} to take a put", node.id()), || {
-            let takings = Takings { epochs: self.epochs_served_by(node)?, since };
-            ensure!(self.load.board().has_acknowledged(&takings), "it serves {} busy shards", takings.epochs.len());
-            Ok(takings.epochs)
+            let acked_writes = AckedWrites { epochs: self.epochs_served_by(node)?, since };
+            ensure!(
+                self.load.recent_writes().has_acknowledged(&acked_writes),
+                "it serves {} busy shards",
+                acked_writes.epochs.len()
+            );
+            Ok(acked_writes.epochs)
         })
     }
 }

@@ -7,8 +7,8 @@ use edkv_cluster::Order;
 use edkv_lab::{Cluster, Node, wait_for, wait_until};
 
 use super::aim::MAX_REPEATS;
-use super::{Setup, Stage, expect, processes};
-use crate::load::Takings;
+use super::{Harness, Setup, expect, processes};
+use crate::load::AckedWrites;
 use crate::record::Stranded;
 use crate::report::Line;
 
@@ -29,36 +29,36 @@ pub(super) fn for_repair(setup: &mut Setup) {
 }
 
 /// Planned work loses nothing, and no shard is led from another zone even for a moment.
-pub(super) fn drain(stage: &mut Stage) -> Result<()> {
-    stage.expect(expect::nothing_is_lost);
-    stage.expect(expect::no_sync_fails);
-    let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
+pub(super) fn drain(harness: &mut Harness) -> Result<()> {
+    harness.expect(expect::nothing_is_lost);
+    harness.expect(expect::no_sync_fails);
+    let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
     let elsewhere = || elections(&cluster.nodes()[1..]);
     let before = elsewhere()?;
-    if stage.lease > stage.spell {
+    if harness.lease > harness.spell {
         // A new replica counts only after a lease, so with a long one the moves had better go side by side.
         cluster.order(&Order::Pace(u32::MAX))?;
     }
 
     let new = cluster.add_node(old.zone())?;
-    await_order(stage, format!("{} is added", new.id()))?;
+    await_order(harness, format!("{} is added", new.id()))?;
     cluster.order(&Order::Drain(old.id().to_owned()))?;
-    await_order(stage, format!("{} is drained", old.id()))?;
+    await_order(harness, format!("{} is drained", old.id()))?;
     old.restart()?;
     cluster.order(&Order::Undrain(old.id().to_owned()))?;
-    await_order(stage, format!("{} has been restarted, and fills again", old.id()))?;
+    await_order(harness, format!("{} has been restarted, and fills again", old.id()))?;
     cluster.order(&Order::Remove(new.id().to_owned()))?;
-    await_order(stage, format!("{} is removed", new.id()))?;
+    await_order(harness, format!("{} is removed", new.id()))?;
 
     let won = elsewhere()? - before;
-    stage.expect(move |_| Line::new("Leaders stay in their zone", won == 0, format!("other zones won {won} terms")));
+    harness.expect(move |_| Line::new("Leaders stay in their zone", won == 0, format!("other zones won {won} terms")));
     Ok(())
 }
 
 /// An addition, and then drains that are each undone by the next. Moves are struck at both ends.
-pub(super) fn interrupted(stage: &mut Stage) -> Result<()> {
-    stage.expect(expect::faults_bite);
-    let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
+pub(super) fn interrupted(harness: &mut Harness) -> Result<()> {
+    harness.expect(expect::faults_bite);
+    let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
     let shift = |from: &Node, to: &Node| {
         cluster.order(&Order::Undrain(to.id().to_owned()))?;
         cluster.order(&Order::Drain(from.id().to_owned()))
@@ -66,13 +66,13 @@ pub(super) fn interrupted(stage: &mut Stage) -> Result<()> {
     cluster.order(&Order::Pace(1))?;
 
     let new = cluster.add_node(old.zone())?;
-    let mut has_trapped_puts = crash_amid_moves(stage, new, "is killed as it fills", |_| Ok(()))?;
+    let mut has_trapped_puts = crash_amid_moves(harness, new, "is killed as it fills", |_| Ok(()))?;
     for _ in 0..MAX_REPEATS {
         shift(old, new)?;
-        has_trapped_puts |= crash_amid_moves(stage, old, "is killed as it is drained", |_| Ok(()))?;
-        has_trapped_puts |= crash_amid_moves(stage, new, "loses its disk as it fills", Node::wipe_disk)?;
+        has_trapped_puts |= crash_amid_moves(harness, old, "is killed as it is drained", |_| Ok(()))?;
+        has_trapped_puts |= crash_amid_moves(harness, new, "loses its disk as it fills", Node::wipe_disk)?;
         shift(new, old)?;
-        has_trapped_puts |= crash_amid_moves(stage, new, "reboots as it is drained", Node::forget_witness)?;
+        has_trapped_puts |= crash_amid_moves(harness, new, "reboots as it is drained", Node::delete_marker)?;
         if has_trapped_puts {
             break;
         }
@@ -81,104 +81,104 @@ pub(super) fn interrupted(stage: &mut Stage) -> Result<()> {
     shift(old, new)?;
     await_moves(cluster)?;
     cluster.kill_all();
-    stage.hold("The power fails during a drain".to_owned(), Stranded::Everybody, stage.spell)?;
-    cluster.members().into_iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
+    harness.hold("The power fails during a drain".to_owned(), Stranded::Everybody, harness.spell)?;
+    cluster.members().into_iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
     cluster.order(&Order::Pace(4))?;
     cluster.order(&Order::Remove(old.id().to_owned()))?;
-    await_order(stage, format!("{} is removed", old.id()))
+    await_order(harness, format!("{} is removed", old.id()))
 }
 
 /// A node dies for good. Its replacement crashes too, and then the old machine comes back after all.
-pub(super) fn replace(stage: &mut Stage) -> Result<()> {
-    stage.expect(expect::faults_bite);
-    let (cluster, old) = (stage.cluster, &stage.nodes()[0]);
-    let trapped = stage.cut_off_and_kill(old, stage.lease / 2)?;
+pub(super) fn replace(harness: &mut Harness) -> Result<()> {
+    harness.expect(expect::faults_bite);
+    let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
+    let trapped = harness.isolate_and_kill(old, harness.lease / 2)?;
     // Healing may deliver what the dead node had sent, and before a failover that would save the puts that it took.
-    wait_until("another leader to take a put", || Ok(stage.load.board().has_left_behind(&trapped)))?;
+    wait_until("another leader to take a put", || Ok(harness.load.recent_writes().has_left_behind(&trapped)))?;
     cluster.heal();
     let new = cluster.start_spare(old.zone())?;
     cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
-    crash_amid_moves(stage, new, "is killed as it replaces a dead node", |_| Ok(()))?;
-    stage.note(format!("{} is replaced", old.id()), Stranded::Nobody, || {
+    crash_amid_moves(harness, new, "is killed as it replaces a dead node", |_| Ok(()))?;
+    harness.note(format!("{} is replaced", old.id()), Stranded::Nobody, || {
         wait_for("the replacement to finish", || cluster.check_ready())
     })?;
 
     old.start()?;
     let refused = || old.wait_for_exit().map(drop);
-    stage.note(
-        format!("{} returns with its disk and its witness, and is refused", old.id()),
+    harness.note(
+        format!("{} returns with its disk and its freshness marker, and is refused", old.id()),
         Stranded::Nobody,
         refused,
     )?;
-    stage.heal()
+    harness.heal()
 }
 
 /// The node that leads the registry dies, and nobody gives an order. Once it has been repaired, a minority of the other
 /// zones dies too. It returns, and then crashes while it takes over from a node that is frozen.
-pub(super) fn repair(stage: &mut Stage) -> Result<()> {
-    stage.expect(expect::faults_bite);
-    let (cluster, first) = (stage.cluster, &stage.nodes()[0]);
+pub(super) fn repair(harness: &mut Harness) -> Result<()> {
+    harness.expect(expect::faults_bite);
+    let (cluster, first) = (harness.cluster, &harness.nodes()[0]);
     let second = cluster.add_node(first.zone())?;
-    await_order(stage, format!("{} is added", second.id()))?;
+    await_order(harness, format!("{} is added", second.id()))?;
 
-    let trapped = stage.cut_off_and_kill(first, stage.lease / 2)?;
-    wait_until("another leader to take a put", || Ok(stage.load.board().has_left_behind(&trapped)))?;
+    let trapped = harness.isolate_and_kill(first, harness.lease / 2)?;
+    wait_until("another leader to take a put", || Ok(harness.load.recent_writes().has_left_behind(&trapped)))?;
     cluster.heal();
-    stage.note(format!("{} is dead, and is repaired", first.id()), Stranded::Nobody, || {
+    harness.note(format!("{} is dead, and is repaired", first.id()), Stranded::Nobody, || {
         cluster.wait_repaired(&[first])
     })?;
 
-    stage.nodes()[1..=stage.minority()].iter().try_for_each(|node| stage.kill(node))?;
-    stage.note("A minority of the other zones dies too".to_owned(), Stranded::Nobody, || {
+    harness.nodes()[1..=harness.minority()].iter().try_for_each(|node| harness.kill(node))?;
+    harness.note("A minority of the other zones dies too".to_owned(), Stranded::Nobody, || {
         (0..cluster.file().shards).try_for_each(|shard| cluster.wait_for_leader(shard).map(drop))
     })?;
-    stage.hold("The rebuilt replicas complete each majority".to_owned(), Stranded::Nobody, stage.spell)?;
-    stage.revive()?;
+    harness.hold("The rebuilt replicas complete each majority".to_owned(), Stranded::Nobody, harness.spell)?;
+    harness.revive()?;
 
     second.pause();
-    crash_amid_moves(stage, first, "is killed as it takes over from a frozen node", |_| Ok(()))?;
-    stage.note(format!("{} is frozen, and is repaired", second.id()), Stranded::Nobody, || {
+    crash_amid_moves(harness, first, "is killed as it takes over from a frozen node", |_| Ok(()))?;
+    harness.note(format!("{} is frozen, and is repaired", second.id()), Stranded::Nobody, || {
         cluster.wait_repaired(&[second])
     })?;
     second.resume();
-    await_order(stage, format!("{} wakes, and is given work again", second.id()))
+    await_order(harness, format!("{} wakes, and is given work again", second.id()))
 }
 
 /// Every shard is given one home, and then another. The leaders die on their way.
-pub(super) fn home(stage: &mut Stage) -> Result<()> {
-    stage.expect(expect::faults_bite);
-    let shards: Vec<u32> = (0..stage.cluster.file().shards).collect();
-    for pair in stage.nodes().windows(2).take(2) {
+pub(super) fn home(harness: &mut Harness) -> Result<()> {
+    harness.expect(expect::faults_bite);
+    let shards: Vec<u32> = (0..harness.cluster.file().shards).collect();
+    for pair in harness.nodes().windows(2).take(2) {
         let (old, new) = (&pair[0], &pair[1]);
         let how = format!("is killed, after {} has become the home", new.zone());
-        stage.cluster.order(&Order::Home { shards: shards.clone(), zone: new.zone().to_owned() })?;
+        harness.cluster.order(&Order::Home { shards: shards.clone(), zone: new.zone().to_owned() })?;
         // This cut cannot be aimed: the handovers are under way.
-        stage.cut_off(&[old]);
-        stage.hold_cut_off(old, stage.lease / 2)?;
-        stage.kill(old)?;
-        stage.fail_over_and_revive(old, &how)?;
+        harness.isolate(&[old]);
+        harness.hold_isolated(old, harness.lease / 2)?;
+        harness.kill(old)?;
+        harness.fail_over_and_revive(old, &how)?;
 
-        stage.cut_off_and_kill(new, stage.lease / 2)?;
-        stage.fail_over_and_revive(new, &how)?;
+        harness.isolate_and_kill(new, harness.lease / 2)?;
+        harness.fail_over_and_revive(new, &how)?;
     }
     Ok(())
 }
 
 /// Kills `node` at some point of a move, does `harm` to it, and starts it again. The moves go on meanwhile.
 /// Returns whether it took a put behind its cut, and was replaced.
-fn crash_amid_moves(stage: &mut Stage, node: &Node, how: &str, harm: fn(&Node) -> Result<()>) -> Result<bool> {
-    await_moves(stage.cluster)?;
-    std::thread::sleep(stage.lease.mul_f64(1.5 * fastrand::f64()));
+fn crash_amid_moves(harness: &mut Harness, node: &Node, how: &str, harm: fn(&Node) -> Result<()>) -> Result<bool> {
+    await_moves(harness.cluster)?;
+    std::thread::sleep(harness.lease.mul_f64(1.5 * fastrand::f64()));
     // A node that has only just been added may not be listening yet.
-    let epochs = stage.epochs_served_by(node).unwrap_or_default();
-    stage.cut_off(&[node]);
-    let trapped = Takings { epochs, since: stage.load.next_id() };
-    stage.hold(format!("{} is cut off", node.id()), Stranded::Nobody, stage.lease / 2)?;
-    stage.kill(node)?;
+    let epochs = harness.epochs_served_by(node).unwrap_or_default();
+    harness.isolate(&[node]);
+    let trapped = AckedWrites { epochs, since: harness.load.next_id() };
+    harness.hold(format!("{} is cut off", node.id()), Stranded::Nobody, harness.lease / 2)?;
+    harness.kill(node)?;
     harm(node)?;
-    stage.hold(format!("{} {how}", node.id()), Stranded::Nobody, stage.spell)?;
-    let has_trapped_puts = stage.load.board().has_left_behind(&trapped);
-    stage.cluster.heal();
+    harness.hold(format!("{} {how}", node.id()), Stranded::Nobody, harness.spell)?;
+    let has_trapped_puts = harness.load.recent_writes().has_left_behind(&trapped);
+    harness.cluster.heal();
     node.start()?;
     // Until then it counts as a failure, and the next would be one too many.
     node.wait_ready().map(|()| has_trapped_puts)
@@ -191,10 +191,10 @@ fn await_moves(cluster: &Cluster) -> Result<()> {
 }
 
 /// Waits until the last order has been carried out, and then for a spell.
-fn await_order(stage: &mut Stage, what: String) -> Result<()> {
-    let cluster = stage.cluster;
-    stage.note(what, Stranded::Nobody, || cluster.wait_ready())?;
-    stage.heal()
+fn await_order(harness: &mut Harness, what: String) -> Result<()> {
+    let cluster = harness.cluster;
+    harness.note(what, Stranded::Nobody, || cluster.wait_ready())?;
+    harness.heal()
 }
 
 /// How many terms these nodes have won since they started.

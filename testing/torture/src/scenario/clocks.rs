@@ -7,8 +7,8 @@ use edkv_lab::{Cluster, Node, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{key_for_shard, shard_of, slot};
 
-use super::Stage;
-use super::stage::names;
+use super::Harness;
+use super::harness::names;
 use crate::record::Stranded;
 use crate::report::Line;
 
@@ -16,30 +16,30 @@ const TWO_HOURS: i64 = 7200;
 
 /// In each round a minority's clocks jump while they lead. Then a node with a right clock is killed, and one with a
 /// wrong clock restarts. Keys with an hour to live are saved at every step.
-pub(super) fn wrong(stage: &mut Stage) -> Result<()> {
-    let (mut keys, nodes) = (Vec::new(), stage.nodes());
+pub(super) fn wrong(harness: &mut Harness) -> Result<()> {
+    let (mut keys, nodes) = (Vec::new(), harness.nodes());
     for (first, offset) in [(0, TWO_HOURS), (1, -TWO_HOURS)] {
-        let wrong: Vec<&Node> = nodes.iter().skip(first).take(stage.minority()).collect();
-        save_keys(stage.cluster, &mut keys)?;
+        let wrong: Vec<&Node> = nodes.iter().skip(first).take(harness.minority()).collect();
+        save_keys(harness.cluster, &mut keys)?;
         wrong.iter().try_for_each(|node| node.set_clock_offset(offset))?;
-        stage.hold(format!("The clock of {} jumps by {offset} s", names(&wrong)), Stranded::Nobody, stage.spell)?;
-        save_keys(stage.cluster, &mut keys)?;
+        harness.hold(format!("The clock of {} jumps by {offset} s", names(&wrong)), Stranded::Nobody, harness.spell)?;
+        save_keys(harness.cluster, &mut keys)?;
 
-        for victim in [stage.all_but(&wrong)[0], wrong[0]] {
-            stage.kill(victim)?;
-            stage.hold_through_failover(format!("{} is killed", victim.id()), Stranded::Nobody, &[victim])?;
-            save_keys(stage.cluster, &mut keys)?;
-            stage.revive()?;
+        for victim in [harness.all_but(&wrong)[0], wrong[0]] {
+            harness.kill(victim)?;
+            harness.hold_through_failover(format!("{} is killed", victim.id()), Stranded::Nobody, &[victim])?;
+            save_keys(harness.cluster, &mut keys)?;
+            harness.revive()?;
         }
         wrong.iter().try_for_each(|node| node.set_clock_offset(0))?;
-        stage.hold("The clocks are corrected".to_owned(), Stranded::Nobody, Duration::ZERO)?;
-        stage.heal()?;
+        harness.hold("The clocks are corrected".to_owned(), Stranded::Nobody, Duration::ZERO)?;
+        harness.heal()?;
     }
 
-    let replies = keys.iter().map(|key| call(stage.cluster, &["EXISTS", key])).collect::<Result<Vec<_>>>()?;
+    let replies = keys.iter().map(|key| call(harness.cluster, &["EXISTS", key])).collect::<Result<Vec<_>>>()?;
     let gone = replies.iter().filter(|&reply| *reply != Reply::Int(1)).count();
     let figure = format!("{gone} of {} durable keys with an hour to live are gone", keys.len());
-    stage.expect(move |_| Line::new("No key expires early", gone == 0, figure));
+    harness.expect(move |_| Line::new("No key expires early", gone == 0, figure));
     Ok(())
 }
 

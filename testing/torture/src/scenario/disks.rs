@@ -7,42 +7,42 @@
 use anyhow::{Result, ensure};
 use edkv_lab::{DiskFile, Node, wait_until};
 
-use super::stage::{ids, names};
-use super::{Stage, expect};
+use super::harness::{ids, names};
+use super::{Harness, expect};
 use crate::record::Stranded;
 
-pub(super) fn empty(stage: &mut Stage) -> Result<()> {
-    twice(stage, "has an empty disk", |stage, node, _| {
-        stage.kill(node)?;
+pub(super) fn empty(harness: &mut Harness) -> Result<()> {
+    twice(harness, "has an empty disk", |harness, node, _| {
+        harness.kill(node)?;
         node.wipe_disk()
     })
 }
 
-pub(super) fn old(stage: &mut Stage) -> Result<()> {
+pub(super) fn old(harness: &mut Harness) -> Result<()> {
     for round in [Round::Alone, Round::Trap] {
-        let victim = round.victim(stage);
-        stage.kill(victim)?;
-        stage.note(format!("{}'s disk is copied", victim.id()), Stranded::Nobody, || victim.save_disk())?;
-        stage.revive()?;
+        let victim = round.victim(harness);
+        harness.kill(victim)?;
+        harness.note(format!("{}'s disk is copied", victim.id()), Stranded::Nobody, || victim.save_disk())?;
+        harness.revive()?;
     }
-    twice(stage, "has an old copy of its disk", |stage, node, round| {
-        stage.kill(node)?;
+    twice(harness, "has an old copy of its disk", |harness, node, round| {
+        harness.kill(node)?;
         node.restore_disk()?;
-        // With no witness, nothing on the machine even hints that the disk is old.
-        if round == Round::Trap { node.forget_witness() } else { Ok(()) }
+        // With no freshness marker, nothing on the machine even hints that the disk is old.
+        if round == Round::Trap { node.delete_marker() } else { Ok(()) }
     })
 }
 
-pub(super) fn damaged(stage: &mut Stage) -> Result<()> {
-    twice(stage, "has a damaged log", |stage, node, round| {
-        stage.kill(node)?;
+pub(super) fn damaged(harness: &mut Harness) -> Result<()> {
+    twice(harness, "has a damaged log", |harness, node, round| {
+        harness.kill(node)?;
         // Damage at the very end looks like a write that the crash tore. Damage early on takes the most with it.
         node.damage_disk(DiskFile::Log, if round == Round::Alone { 1.0 } else { 0.1 })
     })
 }
 
-pub(super) fn full(stage: &mut Stage) -> Result<()> {
-    twice(stage, "ran out of disk, and exited", |_, node, _| {
+pub(super) fn full(harness: &mut Harness) -> Result<()> {
+    twice(harness, "ran out of disk, and exited", |_, node, _| {
         node.fill_disk()?;
         let status = node.wait_for_exit()?;
         ensure!(status.code().is_some_and(|code| code != 0), "with a full disk, {} ended with {status}", node.id());
@@ -51,9 +51,9 @@ pub(super) fn full(stage: &mut Stage) -> Result<()> {
 }
 
 /// No node may die of it. Each spell has to refuse puts, take deletes and end by itself, or the script fails.
-pub(super) fn filling(stage: &mut Stage) -> Result<()> {
+pub(super) fn filling(harness: &mut Harness) -> Result<()> {
     const DISK_BYTES: u64 = 64 << 30;
-    let all: Vec<&Node> = stage.nodes().iter().collect();
+    let all: Vec<&Node> = harness.nodes().iter().collect();
     let wait_until_full = |node: &Node, is_full| {
         wait_until(
             &format!("{}'s disk to be full: {is_full}", node.id()),
@@ -64,20 +64,20 @@ pub(super) fn filling(stage: &mut Stage) -> Result<()> {
         victims.iter().try_for_each(|node| node.take_free_space(DISK_BYTES))?;
         victims.iter().try_for_each(|node| wait_until_full(node, true))?;
         if is_killed {
-            victims.iter().try_for_each(|node| stage.kill(node))?;
-            stage.note("Every node starts on a full disk".into(), Stranded::Everybody, || {
+            victims.iter().try_for_each(|node| harness.kill(node))?;
+            harness.note("Every node starts on a full disk".into(), Stranded::Everybody, || {
                 victims.iter().try_for_each(|node| node.start())
             })?;
-            stage.heal()?;
+            harness.heal()?;
         }
         let what = format!("Another program has filled the disk of {}", names(victims));
-        let span = stage.hold(what, Stranded::Nobody, stage.spell * 3)?;
-        stage.expect(expect::only_puts_are_refused(span));
+        let span = harness.hold(what, Stranded::Nobody, harness.spell * 3)?;
+        harness.expect(expect::only_puts_are_refused(span));
         victims.iter().try_for_each(|node| node.set_disk_size(DISK_BYTES, 0))?;
         victims.iter().try_for_each(|node| wait_until_full(node, false))?;
-        let from = stage.load.now();
-        stage.heal()?;
-        stage.expect(expect::puts_are_taken(from..stage.load.now()));
+        let from = harness.load.now();
+        harness.heal()?;
+        harness.expect(expect::puts_are_taken(from..harness.load.now()));
     }
     Ok(())
 }
@@ -89,31 +89,35 @@ enum Round {
 }
 
 impl Round {
-    fn victim<'a>(self, stage: &Stage<'a>) -> &'a Node {
-        &stage.nodes()[if self == Self::Alone { 0 } else { stage.minority() }]
+    fn victim<'a>(self, harness: &Harness<'a>) -> &'a Node {
+        &harness.nodes()[if self == Self::Alone { 0 } else { harness.minority() }]
     }
 }
 
 /// `spoil` must leave the node down.
-fn twice(stage: &mut Stage, how: &str, spoil: impl Fn(&Stage, &Node, Round) -> Result<()>) -> Result<()> {
-    let victim = Round::Alone.victim(stage);
-    spoil(stage, victim, Round::Alone)?;
-    stage.fail_over_and_revive(victim, how)?;
+fn twice(harness: &mut Harness, how: &str, spoil: impl Fn(&Harness, &Node, Round) -> Result<()>) -> Result<()> {
+    let victim = Round::Alone.victim(harness);
+    spoil(harness, victim, Round::Alone)?;
+    harness.fail_over_and_revive(victim, how)?;
 
-    let nodes: Vec<&Node> = stage.nodes().iter().collect();
+    let nodes: Vec<&Node> = harness.nodes().iter().collect();
     let (holders, victim, laggards) =
-        (&nodes[..stage.minority()], Round::Trap.victim(stage), &nodes[stage.minority() + 1..]);
-    stage.cut_off(laggards);
-    stage.hold_through_failover(format!("Out of reach: {}", names(laggards)), stage.pinned_to(laggards), laggards)?;
-    spoil(stage, victim, Round::Trap)?;
+        (&nodes[..harness.minority()], Round::Trap.victim(harness), &nodes[harness.minority() + 1..]);
+    harness.isolate(laggards);
+    harness.hold_through_failover(
+        format!("Out of reach: {}", names(laggards)),
+        harness.pinned_to(laggards),
+        laggards,
+    )?;
+    spoil(harness, victim, Round::Trap)?;
 
     // In one step, so that the laggards never hear from the holders.
-    stage.cluster.change_network(|network| {
+    harness.cluster.change_network(|network| {
         network.heal();
-        network.cut_off(&ids(holders));
+        network.isolate(&ids(holders));
     });
     victim.start()?;
     let what = format!("{} {how}. The only other full copies are out of reach: {}", victim.id(), names(holders));
-    stage.hold(what, stage.pinned_to(holders), stage.lease * 4 + stage.spell * 3)?;
-    stage.heal()
+    harness.hold(what, harness.pinned_to(holders), harness.lease * 4 + harness.spell * 3)?;
+    harness.heal()
 }

@@ -13,7 +13,7 @@ use edkv_lab::{Node, PATIENCE, wait_for};
 use edkv_wire::key_for_shard;
 use edkv_wire::resp::{Reply, encode_request};
 
-use super::{Setup, Stage, expect};
+use super::{Harness, Setup, expect};
 use crate::record::Stranded;
 use crate::report::Line;
 
@@ -29,52 +29,52 @@ pub(super) fn for_greedy(setup: &mut Setup) {
     }
 }
 
-pub(super) fn greedy(stage: &mut Stage) -> Result<()> {
-    let (cluster, terms) = (stage.cluster, terms_of(stage.nodes())?);
+pub(super) fn greedy(harness: &mut Harness) -> Result<()> {
+    let (cluster, terms) = (harness.cluster, terms_of(harness.nodes())?);
     let limit = cluster.options().max_memory.expect("it was arranged") as usize;
     let target = Target { node: cluster.home_node(0), tag: key_for_shard(0, cluster.file().shards) };
-    stage.expect(expect::nothing_is_lost);
-    stage.expect(expect::no_sync_fails);
+    harness.expect(expect::nothing_is_lost);
+    harness.expect(expect::no_sync_fails);
 
-    let played = play(stage, &target, limit);
+    let played = play(harness, &target, limit);
     // Even if a step has failed, since these are likely to say why.
-    let elections = terms_of(stage.nodes())?.iter().zip(terms).filter(|(now, before)| *now != before).count();
-    stage.expect(move |_| Line::new("No election is held", elections == 0, format!("{elections} replicas saw one")));
-    let peak = stage.nodes().iter().try_fold(0, |peak, node| node.peak_memory().map(|its| its.max(peak)))? as usize;
+    let elections = terms_of(harness.nodes())?.iter().zip(terms).filter(|(now, before)| *now != before).count();
+    harness.expect(move |_| Line::new("No election is held", elections == 0, format!("{elections} replicas saw one")));
+    let peak = harness.nodes().iter().try_fold(0, |peak, node| node.peak_memory().map(|its| its.max(peak)))? as usize;
     let basis = format!("a peak of {} MiB, of {} allowed", peak / MIB, limit / MIB);
-    stage.expect(move |_| Line::new("Every process stays within max_memory", peak <= limit, basis));
+    harness.expect(move |_| Line::new("Every process stays within max_memory", peak <= limit, basis));
     played
 }
 
-fn play(stage: &mut Stage, target: &Target, limit: usize) -> Result<()> {
-    let (from, time) = (stage.load.now(), stage.spell * 4);
-    stage.note("a client stores a large hash, a large value and long keys".to_owned(), Stranded::Nobody, || {
+fn play(harness: &mut Harness, target: &Target, limit: usize) -> Result<()> {
+    let (from, time) = (harness.load.now(), harness.spell * 4);
+    harness.note("a client stores a large hash, a large value and long keys".to_owned(), Stranded::Nobody, || {
         target.stock()
     })?;
     for (what, requests) in
         [("huge commands and transactions", target.huge_commands()), ("slow scans", target.slow_scans())]
     {
-        stage.note(format!("clients send {what}"), Stranded::Nobody, || target.repeat(&requests, time))?;
+        harness.note(format!("clients send {what}"), Stranded::Nobody, || target.repeat(&requests, time))?;
     }
     // Either crowd would take twice the node's memory.
     let (value, mget) = (target.key("value"), target.mget());
     let unread = [mget, request(&["GET", &value]).repeat(64)];
     let unread = unread.iter().cycle().take(8 + 2 * limit / (128 * MIB));
-    stage.note("clients read none of their replies".to_owned(), Stranded::Nobody, || target.abandon(unread, time))?;
+    harness.note("clients read none of their replies".to_owned(), Stranded::Nobody, || target.abandon(unread, time))?;
     let mut half = request(&[b"SET", value.as_bytes(), &vec![b'x'; 7 * MIB]]);
     half.truncate(6 * MIB);
     let halves = std::iter::repeat_n(&half, 2 * limit / half.len());
-    stage
+    harness
         .note("clients leave large requests half sent".to_owned(), Stranded::Nobody, || target.abandon(halves, time))?;
-    stage.expect(expect::all_are_served("Ordinary clients are served meanwhile", from..stage.load.now(), true));
+    harness.expect(expect::all_are_served("Ordinary clients are served meanwhile", from..harness.load.now(), true));
 
-    let spell = stage.spell;
-    let full = stage.note("a client fills the memory".to_owned(), Stranded::Nobody, || target.fill(limit, spell))?;
-    stage.expect(expect::all_are_served("While memory is full, only puts are refused", full, false));
-    stage.heal()?;
-    let from = stage.load.now();
+    let spell = harness.spell;
+    let full = harness.note("a client fills the memory".to_owned(), Stranded::Nobody, || target.fill(limit, spell))?;
+    harness.expect(expect::all_are_served("While memory is full, only puts are refused", full, false));
+    harness.heal()?;
+    let from = harness.load.now();
     thread::sleep(spell * 2);
-    stage.expect(expect::all_are_served("Once it is freed, puts are served again", from..stage.load.now(), true));
+    harness.expect(expect::all_are_served("Once it is freed, puts are served again", from..harness.load.now(), true));
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use edkv_cluster::Order;
 use edkv_lab::{Cluster, Flushes, LinkLimit, Node, wait_until};
 use edkv_wire::key_for_shard;
 
-use super::{Setup, Stage, expect};
+use super::{Harness, Setup, expect};
 use crate::record::{Call, Caller, Nanos, Op, Outcome, Stranded};
 use crate::report::{Line, Report};
 
@@ -25,29 +25,29 @@ pub(super) fn for_slow_handovers(setup: &mut Setup) {
 }
 
 /// A follower is sent an eighth of a full window ahead of its disk, so the window takes over two leases to commit.
-pub(super) fn slow_handovers(stage: &mut Stage) -> Result<()> {
-    let (cluster, slow) = (stage.cluster, Flushes::Slow(stage.lease / 4));
-    stage.expect(expect::nothing_is_lost);
+pub(super) fn slow_handovers(harness: &mut Harness) -> Result<()> {
+    let (cluster, slow) = (harness.cluster, Flushes::Slow(harness.lease / 4));
+    harness.expect(expect::nothing_is_lost);
     let set_flushes = |flushes| cluster.nodes().iter().try_for_each(|node| node.set_flushes(flushes));
     set_flushes(slow)?;
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| put_large_values(cluster, &is_over));
-        let played = do_planned_work(stage);
+        let played = do_planned_work(harness);
         is_over.store(true, Relaxed);
         played
     })?;
     set_flushes(Flushes::Normal)?;
-    stage.revive()
+    harness.revive()
 }
 
-fn do_planned_work(stage: &mut Stage) -> Result<()> {
-    let (cluster, home) = (stage.cluster, stage.cluster.home_node(0));
-    let next = stage.all_but(&[home])[0];
+fn do_planned_work(harness: &mut Harness) -> Result<()> {
+    let (cluster, home) = (harness.cluster, harness.cluster.home_node(0));
+    let next = harness.all_but(&[home])[0];
     let await_lead = |node: &Node| wait_until("shard 0 to go home", || Ok(node.serving()?.contains(&0)));
     let mut step = |what: String, work: &dyn Fn() -> Result<()>| {
         wait_until("shard 0's window to fill", || is_window_half_full(cluster))?;
-        stage.note(what, Stranded::Nobody, work).map(drop)
+        harness.note(what, Stranded::Nobody, work).map(drop)
     };
 
     step(format!("{} is sent SIGTERM", home.id()), &|| home.stop())?;
@@ -58,7 +58,7 @@ fn do_planned_work(stage: &mut Stage) -> Result<()> {
     })?;
     step("every node is sent SIGTERM".to_owned(), &|| cluster.stop_all())?;
     // Only what the last leader got to the others can survive this.
-    let others = stage.all_but(&[next]);
+    let others = harness.all_but(&[next]);
     others.iter().try_for_each(|node| node.start())?;
     cluster.wait_for_leader(0).map(drop)
 }
@@ -83,28 +83,28 @@ fn is_window_half_full(cluster: &Cluster) -> Result<bool> {
     Ok(replicas.iter().any(|replica| replica.shard == 0 && replica.window_bytes >= cluster.file().window.bytes / 2))
 }
 
-pub(super) fn sick_leader(stage: &mut Stage) -> Result<()> {
-    let (cluster, nodes, crawl) = (stage.cluster, stage.nodes(), Flushes::Slow(stage.lease * 15));
+pub(super) fn sick_leader(harness: &mut Harness) -> Result<()> {
+    let (cluster, nodes, crawl) = (harness.cluster, harness.nodes(), Flushes::Slow(harness.lease * 15));
     let limit_links = |node: &Node, limit| {
         cluster.change_network(|network| nodes.iter().for_each(|other| network.limit(node.id(), other.id(), limit)));
         Ok(())
     };
     let small = LinkLimit { largest_write: Some(1400), ..LinkLimit::default() };
     let narrow = LinkLimit { bytes_per_second: Some(16 << 10), ..LinkLimit::default() };
-    stage.expect(expect::faults_bite);
-    ride_out(stage, &nodes[0], "disk hangs", |node| node.set_flushes(Flushes::Hung))?;
-    ride_out(stage, &nodes[1], "disk crawls", |node| node.set_flushes(crawl))?;
-    ride_out(stage, &nodes[2], "links pass only small packets", |node| limit_links(node, small))?;
-    ride_out(stage, &nodes[0], "links are very narrow", |node| limit_links(node, narrow))
+    harness.expect(expect::faults_bite);
+    ride_out(harness, &nodes[0], "disk hangs", |node| node.set_flushes(Flushes::Hung))?;
+    ride_out(harness, &nodes[1], "disk crawls", |node| node.set_flushes(crawl))?;
+    ride_out(harness, &nodes[2], "links pass only small packets", |node| limit_links(node, small))?;
+    ride_out(harness, &nodes[0], "links are very narrow", |node| limit_links(node, narrow))
 }
 
 /// Leaves a `fault` in force until the others have taken over all that `node` led, and have kept it for a while.
-fn ride_out(stage: &mut Stage, node: &Node, what: &str, fault: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
-    let (led, limit) = (node.serving()?, stage.lease * LONGEST_OUTAGE);
-    let others = stage.all_but(&[node]);
-    let cluster = stage.cluster;
+fn ride_out(harness: &mut Harness, node: &Node, what: &str, fault: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
+    let (led, limit) = (node.serving()?, harness.lease * LONGEST_OUTAGE);
+    let others = harness.all_but(&[node]);
+    let cluster = harness.cluster;
     fault(node)?;
-    let span = stage.note(format!("{}'s {what}", node.id()), Stranded::Nobody, || {
+    let span = harness.note(format!("{}'s {what}", node.id()), Stranded::Nobody, || {
         // A light load may fit through a bad link. One large put in each shard does not.
         let (mut connection, value) = (node.connect()?, "x".repeat(LARGE_VALUE_BYTES));
         for &shard in &led {
@@ -123,11 +123,11 @@ fn ride_out(stage: &mut Stage, node: &Node, what: &str, fault: impl FnOnce(&Node
         }
         Ok(())
     })?;
-    let limit = (!stage.busy_machine).then_some(limit);
-    let busy = (0..cluster.file().shards).filter(|&shard| stage.load.is_busy(shard)).collect();
-    stage.expect(writes_resume(format!("Writes resume while a leader's {what}"), busy, span, limit));
+    let limit = (!harness.busy_machine).then_some(limit);
+    let busy = (0..cluster.file().shards).filter(|&shard| harness.load.is_busy(shard)).collect();
+    harness.expect(writes_resume(format!("Writes resume while a leader's {what}"), busy, span, limit));
     node.set_flushes(Flushes::Normal)?;
-    stage.heal()
+    harness.heal()
 }
 
 /// Expects that in each of `shards` puts are taken and syncs get verdicts in the second half of `span`, and that neither

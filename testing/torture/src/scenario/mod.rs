@@ -1,6 +1,6 @@
 //! Stories of misfortune, played on a cluster of real processes on this machine.
 //!
-//! A scenario is a script that hurts the cluster through a `Stage`, and says what it expects beyond the promises.
+//! A scenario is a script that hurts the cluster through a `Harness`, and says what it expects beyond the promises.
 //! The scripts are grouped by what they strike: `processes`, the `network`, `disks`, `clocks`, and `changes` to the
 //! cluster. Those in `salvage` back it up, restore it and recover it. In `greed`, other clients do the harm.
 
@@ -10,11 +10,11 @@ mod clocks;
 mod disks;
 mod expect;
 mod greed;
+mod harness;
 mod leaders;
 mod network;
 mod processes;
 mod salvage;
-mod stage;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use std::time::Duration;
 use anyhow::Result;
 use edkv_lab::{Cluster, Threads};
 
-use self::stage::Stage;
+use self::harness::Harness;
 use crate::load::Workload;
 use crate::report::Report;
 
@@ -34,7 +34,7 @@ pub struct Scenario {
     pub summary: &'static str,
     /// Departs from the default cluster and load, where the story needs that.
     arrange: fn(&mut Setup),
-    script: fn(&mut Stage) -> Result<()>,
+    script: fn(&mut Harness) -> Result<()>,
 }
 
 /// Every scenario.
@@ -113,7 +113,7 @@ impl Setup {
 }
 
 impl Scenario {
-    const fn new(name: &'static str, summary: &'static str, script: fn(&mut Stage) -> Result<()>) -> Self {
+    const fn new(name: &'static str, summary: &'static str, script: fn(&mut Harness) -> Result<()>) -> Self {
         Self { name, summary, arrange: |_| {}, script }
     }
 
@@ -134,6 +134,6 @@ impl Scenario {
         let cluster = Cluster::start(setup.cluster.clone())?;
         cluster.wait_ready()?;
         let title = format!("{} ({}, {} replicas)", self.summary, self.name, setup.cluster.replicas);
-        Stage::set(&cluster, &setup)?.play(self.script, title)
+        Harness::set(&cluster, &setup)?.play(self.script, title)
     }
 }

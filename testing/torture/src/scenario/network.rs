@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use edkv_lab::{Cluster, Congestion, Node, Slowness};
 
-use super::stage::names;
-use super::{Setup, Stage, expect};
+use super::harness::names;
+use super::{Harness, Setup, expect};
 use crate::record::Stranded;
 use crate::report::Line;
 
@@ -25,108 +25,113 @@ pub(super) fn for_slow(setup: &mut Setup) {
     cluster.timing.lease = cluster.window.age * 3;
 }
 
-pub(super) fn slow(stage: &mut Stage) -> Result<()> {
-    let (nodes, age) = (stage.nodes(), stage.cluster.file().window.age);
+pub(super) fn slow(harness: &mut Harness) -> Result<()> {
+    let (nodes, age) = (harness.nodes(), harness.cluster.file().window.age);
     let (leader, healthy, laggard) = (&nodes[0], &nodes[1], &nodes[nodes.len() - 1]);
     // A round trip to a slow node takes longer than the window's age, but less than the lease.
     let delay = Congestion { extra_delay: age * 3 / 4, bytes_per_second: None };
     let trickle = Congestion { bytes_per_second: Some(64 << 10), ..delay };
 
     laggard.slow(Slowness { congestion: trickle, ..Slowness::default() })?;
-    let span = stage.hold(format!("{} is slow", laggard.id()), Stranded::Nobody, (stage.spell * 16).max(age * 3))?;
-    stage.expect(expect::no_backpressure(span));
+    let span =
+        harness.hold(format!("{} is slow", laggard.id()), Stranded::Nobody, (harness.spell * 16).max(age * 3))?;
+    harness.expect(expect::no_backpressure(span));
     let excess = leader.usage()?.rss_bytes.saturating_sub(healthy.usage()?.rss_bytes);
     let basis = format!("{} MiB above a healthy follower's, of {} allowed", excess >> 20, LEADER_ALLOWANCE >> 20);
-    stage.expect(move |_| Line::new("Meanwhile the leader's memory is bounded", excess <= LEADER_ALLOWANCE, basis));
+    harness.expect(move |_| Line::new("Meanwhile the leader's memory is bounded", excess <= LEADER_ALLOWANCE, basis));
 
-    let more: Vec<&Node> = nodes[1..].iter().rev().skip(1).take(stage.minority()).collect();
-    let cluster = stage.cluster;
+    let more: Vec<&Node> = nodes[1..].iter().rev().skip(1).take(harness.minority()).collect();
+    let cluster = harness.cluster;
     let congest = |congestion| {
         cluster.change_network(|network| more.iter().for_each(|node| network.congest(node.id(), congestion)));
     };
     congest(delay);
-    let span = stage.hold(
+    let span = harness.hold(
         format!("{} too: a slow majority", names(&more)),
         Stranded::Nobody,
-        (stage.spell * 2).max(age * 3),
+        (harness.spell * 2).max(age * 3),
     )?;
-    stage.expect(expect::backpressure(span));
+    harness.expect(expect::backpressure(span));
 
-    stage.expect(expect::faults_bite);
-    stage.cut_off_and_kill(leader, age)?;
+    harness.expect(expect::faults_bite);
+    harness.isolate_and_kill(leader, age)?;
     congest(Congestion::default());
     laggard.resume();
-    stage.fail_over_and_revive(leader, "is killed")
+    harness.fail_over_and_revive(leader, "is killed")
 }
 
-pub(super) fn partitions(stage: &mut Stage) -> Result<()> {
-    let nodes = stage.nodes();
+pub(super) fn partitions(harness: &mut Harness) -> Result<()> {
+    let nodes = harness.nodes();
     let (mute, deaf, bridge) = (&nodes[0], &nodes[1], &nodes[2]);
-    let cluster = stage.cluster;
-    stage.expect(expect::faults_bite);
+    let cluster = harness.cluster;
+    harness.expect(expect::faults_bite);
 
     let what = format!("{} hears, but is not heard", mute.id());
-    stage.trap_puts(
+    harness.trap_puts(
         mute,
-        |stage| silence(cluster, &[mute], &stage.all_but(&[mute])),
-        |stage| stage.hold_through_failover(what.clone(), stage.pinned_to(&[mute]), &[mute]),
+        |harness| silence(cluster, &[mute], &harness.all_but(&[mute])),
+        |harness| harness.hold_through_failover(what.clone(), harness.pinned_to(&[mute]), &[mute]),
     )?;
-    stage.heal()?;
+    harness.heal()?;
 
-    silence(cluster, &stage.all_but(&[deaf]), &[deaf]);
-    stage.hold_through_failover(
+    silence(cluster, &harness.all_but(&[deaf]), &[deaf]);
+    harness.hold_through_failover(
         format!("{} is heard, but does not hear", deaf.id()),
-        stage.pinned_to(&[deaf]),
+        harness.pinned_to(&[deaf]),
         &[deaf],
     )?;
-    stage.heal()?;
+    harness.heal()?;
 
-    cluster.change_network(|network| network.cut(mute.id(), deaf.id()));
-    stage.hold_through_failover(format!("{} cannot reach each other", names(&[mute, deaf])), Stranded::Nobody, &[])?;
-    stage.heal()?;
+    cluster.change_network(|network| network.partition(mute.id(), deaf.id()));
+    harness.hold_through_failover(
+        format!("{} cannot reach each other", names(&[mute, deaf])),
+        Stranded::Nobody,
+        &[],
+    )?;
+    harness.heal()?;
 
-    let spokes = stage.all_but(&[bridge]);
+    let spokes = harness.all_but(&[bridge]);
     silence(cluster, &spokes, &spokes);
-    stage.hold(
+    harness.hold(
         format!("Every node reaches {} only", bridge.id()),
         Stranded::Nobody,
-        stage.lease * 2 + stage.spell * 2,
+        harness.lease * 2 + harness.spell * 2,
     )?;
-    stage.heal()
+    harness.heal()
 }
 
 fn silence(cluster: &Cluster, senders: &[&Node], receivers: &[&Node]) {
     for from in senders {
         for to in receivers {
-            cluster.change_network(|network| network.cut_one_way(from.id(), to.id()));
+            cluster.change_network(|network| network.partition_one_way(from.id(), to.id()));
         }
     }
 }
 
-pub(super) fn zone_cut(stage: &mut Stage) -> Result<()> {
-    stage.expect(expect::faults_bite);
-    for node in stage.nodes() {
+pub(super) fn zone_cut(harness: &mut Harness) -> Result<()> {
+    harness.expect(expect::faults_bite);
+    for node in harness.nodes() {
         let what = format!("Zone {} is cut off, with its clients", node.zone());
-        stage.trap_puts(
+        harness.trap_puts(
             node,
-            |stage| stage.cluster.change_network(|network| network.cut_off(&[node.zone()])),
-            |stage| stage.hold_through_failover(what.clone(), stage.clients_beside(node), &[node]),
+            |harness| harness.cluster.change_network(|network| network.isolate(&[node.zone()])),
+            |harness| harness.hold_through_failover(what.clone(), harness.clients_beside(node), &[node]),
         )?;
-        stage.heal()?;
+        harness.heal()?;
     }
     Ok(())
 }
 
-pub(super) fn no_majority(stage: &mut Stage) -> Result<()> {
-    let nodes: Vec<&Node> = stage.nodes().iter().collect();
-    let outage = stage.cluster.file().window.age + stage.lease + stage.spell * 2;
+pub(super) fn no_majority(harness: &mut Harness) -> Result<()> {
+    let nodes: Vec<&Node> = harness.nodes().iter().collect();
+    let outage = harness.cluster.file().window.age + harness.lease + harness.spell * 2;
 
-    nodes.chunks(stage.minority()).for_each(|side| stage.cut_off(side));
-    stage.hold("The cluster is split into minorities".to_owned(), Stranded::Everybody, outage)?;
-    stage.heal()?;
+    nodes.chunks(harness.minority()).for_each(|side| harness.isolate(side));
+    harness.hold("The cluster is split into minorities".to_owned(), Stranded::Everybody, outage)?;
+    harness.heal()?;
 
-    let majority = &nodes[stage.minority()..];
-    majority.iter().try_for_each(|node| stage.kill(node))?;
-    stage.hold(format!("{} are killed", names(majority)), Stranded::Everybody, outage)?;
-    stage.revive()
+    let majority = &nodes[harness.minority()..];
+    majority.iter().try_for_each(|node| harness.kill(node))?;
+    harness.hold(format!("{} are killed", names(majority)), Stranded::Everybody, outage)?;
+    harness.revive()
 }

@@ -1,7 +1,7 @@
 //! Scripts that run `edkv backup` and `edkv recover` under load, and crash the tool or the nodes in the middle.
 //!
-//! The checker judges one history. So a script that ends one [starts afresh](Stage::start_afresh) as soon as the next
-//! serves, and the [`Pledges`] that it made beforehand judge the change itself.
+//! The checker judges one history. So a script that ends one [starts afresh](Harness::start_afresh) as soon as the next
+//! serves, and the [`DurablePuts`] that it made beforehand judge the change itself.
 
 use std::collections::BTreeSet;
 use std::process::{Child, Stdio};
@@ -12,25 +12,25 @@ use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
 use edkv_wire::resp::Reply;
 use edkv_wire::{Receipt, key_for_shard};
 
-use super::Stage;
+use super::Harness;
 use crate::record::Stranded;
 use crate::report::Line;
 
 /// Backups neither disturb the clients' promises nor miss anything that was synced before they began.
-pub(super) fn backup(stage: &mut Stage) -> Result<()> {
-    let cluster = stage.cluster;
-    let early = Pledges::make(cluster, "early")?;
+pub(super) fn backup(harness: &mut Harness) -> Result<()> {
+    let cluster = harness.cluster;
+    let early = DurablePuts::make(cluster, "early")?;
     let crawling = Tool::start(cluster, &["backup", "abandoned", "--rate=1B"])?;
-    stage.hold("A backup is under way, and is then killed".to_owned(), Stranded::Nobody, stage.spell)?;
+    harness.hold("A backup is under way, and is then killed".to_owned(), Stranded::Nobody, harness.spell)?;
     drop(crawling);
     ensure!(!cluster.dir().join("abandoned").exists(), "half of a backup passes for a whole one");
 
-    let (tool, victim) = (Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?, &stage.nodes()[1]);
+    let (tool, victim) = (Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?, &harness.nodes()[1]);
     wait_until("the backup to begin", || {
         Ok(["whole", "whole.partial"].iter().any(|name| cluster.dir().join(name).exists()))
     })?;
-    stage.kill(victim)?;
-    stage.fail_over_and_revive(victim, "is killed as the backup reads from it")?;
+    harness.kill(victim)?;
+    harness.fail_over_and_revive(victim, "is killed as the backup reads from it")?;
     tool.finish()?;
 
     let other = Cluster::start_uninitialized(Options { dir: None, ..cluster.options().clone() })?;
@@ -41,45 +41,45 @@ pub(super) fn backup(stage: &mut Stage) -> Result<()> {
     wait_until("the init to begin", || Ok(other.nodes().iter().any(|node| node.data_dir().exists())))?;
     other.kill_all();
     drop(interrupted);
-    other.nodes().iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
+    other.nodes().iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
     // It rightly refuses, if the first attempt had sealed every node.
     let outcome = Tool::start(&other, &restore)?.finish();
     other.wait_ready().with_context(|| format!("the second init gave {outcome:?}"))?;
-    early.expect_kept(stage, &other, true, "Another cluster restores all that was synced before the backup")
+    early.expect_kept(harness, &other, true, "Another cluster restores all that was synced before the backup")
 }
 
 /// Most disks are lost. A recovery from a backup is interrupted by a crash and by a power cut, and is then run again.
-pub(super) fn restore(stage: &mut Stage) -> Result<()> {
-    let (cluster, shards) = (stage.cluster, format!("--shards=0-{}", stage.cluster.file().shards - 1));
+pub(super) fn restore(harness: &mut Harness) -> Result<()> {
+    let (cluster, shards) = (harness.cluster, format!("--shards=0-{}", harness.cluster.file().shards - 1));
     let restore = ["recover", "--yes", "--from=whole", &shards, "--timeout=60s"];
-    let early = Pledges::make(cluster, "early")?;
+    let early = DurablePuts::make(cluster, "early")?;
     Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?.finish()?;
-    let late = Pledges::make(cluster, "late")?;
+    let late = DurablePuts::make(cluster, "late")?;
 
-    let everyone: Vec<&Node> = stage.nodes().iter().collect();
+    let everyone: Vec<&Node> = harness.nodes().iter().collect();
     for victims in [&everyone[..1], &everyone[..]] {
         // The first node keeps its disk, and in the first round the later puts with it.
         for node in &everyone[1..] {
-            stage.kill(node)?;
+            harness.kill(node)?;
             node.wipe_disk().and_then(|()| node.start())?;
         }
         wait_for("the nodes to listen", || everyone.iter().try_for_each(|node| node.status().map(drop)))?;
-        interrupt(stage, &restore, victims)?;
+        interrupt(harness, &restore, victims)?;
         finish(cluster, &restore)?;
         cluster.wait_ready()?;
     }
-    go_on(stage, &early, &late)
+    go_on(harness, &early, &late)
 }
 
 /// Most disks are lost, and a node that is further on than the survivor is down. It returns after the recovery.
-pub(super) fn recover(stage: &mut Stage) -> Result<()> {
-    let (cluster, recover) = (stage.cluster, ["recover", "--yes"]);
-    let [survivor, blank @ .., absent] = stage.nodes() else { anyhow::bail!("this takes three nodes or more") };
-    let early = Pledges::make(cluster, "early")?;
+pub(super) fn recover(harness: &mut Harness) -> Result<()> {
+    let (cluster, recover) = (harness.cluster, ["recover", "--yes"]);
+    let [survivor, blank @ .., absent] = harness.nodes() else { anyhow::bail!("this takes three nodes or more") };
+    let early = DurablePuts::make(cluster, "early")?;
     wait_for("the survivor to hold them", || early.check_held_by(survivor))?;
-    stage.cut_off(&[survivor]);
-    stage.hold_through_failover(format!("{} is cut off", survivor.id()), Stranded::Nobody, &[survivor])?;
-    let late = Pledges::make(cluster, "late")?;
+    harness.isolate(&[survivor]);
+    harness.hold_through_failover(format!("{} is cut off", survivor.id()), Stranded::Nobody, &[survivor])?;
+    let late = DurablePuts::make(cluster, "late")?;
 
     // The survivor too, or the packets that the cut has held up would reach it.
     cluster.kill_all();
@@ -88,14 +88,14 @@ pub(super) fn recover(stage: &mut Stage) -> Result<()> {
     survivor.start()?;
     let running: Vec<&Node> = blank.iter().chain([survivor]).collect();
     wait_for("the nodes to listen", || running.iter().try_for_each(|node| node.status().map(drop)))?;
-    interrupt(stage, &recover, &running)?;
+    interrupt(harness, &recover, &running)?;
     finish(cluster, &recover)?;
-    go_on(stage, &early, &late)?;
+    go_on(harness, &early, &late)?;
 
     let is_set_aside = |file: &std::fs::DirEntry| file.path().extension().is_some_and(|it| it == "backup");
     let (files, shards) = (absent.data_dir().read_dir()?.flatten().filter(is_set_aside).count(), cluster.file().shards);
     let claim = "The node that returns sets its old keys aside";
-    stage.expect(move |_| Line::new(claim, files >= shards as usize, format!("{files} files for {shards} shards")));
+    harness.expect(move |_| Line::new(claim, files >= shards as usize, format!("{files} files for {shards} shards")));
     Ok(())
 }
 
@@ -109,46 +109,46 @@ fn finish(cluster: &Cluster, args: &[&str]) -> Result<()> {
 }
 
 /// Runs a tool until some shard has a new history and a little longer, and then reboots it and `victims`.
-fn interrupt(stage: &Stage, args: &[&str], victims: &[&Node]) -> Result<()> {
+fn interrupt(harness: &Harness, args: &[&str], victims: &[&Node]) -> Result<()> {
     let histories = || {
-        let replicas = stage.nodes().iter().filter_map(|node| node.status().ok()).flat_map(|status| status.replicas);
+        let replicas = harness.nodes().iter().filter_map(|node| node.status().ok()).flat_map(|status| status.replicas);
         replicas.filter_map(|replica| replica.refounded_in.and(replica.history)).collect::<BTreeSet<_>>()
     };
-    let (before, tool) = (histories(), Tool::start(stage.cluster, args)?);
+    let (before, tool) = (histories(), Tool::start(harness.cluster, args)?);
     wait_until("a new history", || Ok(!histories().is_subset(&before)))?;
-    sleep(stage.lease.mul_f64(4.0 * fastrand::f64().powi(3)));
-    victims.iter().try_for_each(|node| stage.kill(node))?;
+    sleep(harness.lease.mul_f64(4.0 * fastrand::f64().powi(3)));
+    victims.iter().try_for_each(|node| harness.kill(node))?;
     drop(tool);
-    victims.iter().try_for_each(|node| node.forget_witness().and_then(|()| node.start()))?;
+    victims.iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
     wait_for("the nodes to listen", || victims.iter().try_for_each(|node| node.status().map(drop)))
 }
 
 /// The new history must keep every promise from its first moment, while old replicas return and a leader dies.
-fn go_on(stage: &mut Stage, early: &Pledges, late: &Pledges) -> Result<()> {
-    stage.start_afresh()?;
-    stage.hold("The new history serves".to_owned(), Stranded::Nobody, stage.spell)?;
-    stage.nodes().iter().try_for_each(Node::start)?;
-    let (nodes, mut confirmed) = (stage.nodes(), 0);
-    stage.note("Any node that was down returns".to_owned(), Stranded::Nobody, || {
+fn go_on(harness: &mut Harness, early: &DurablePuts, late: &DurablePuts) -> Result<()> {
+    harness.start_afresh()?;
+    harness.hold("The new history serves".to_owned(), Stranded::Nobody, harness.spell)?;
+    harness.nodes().iter().try_for_each(Node::start)?;
+    let (nodes, mut confirmed) = (harness.nodes(), 0);
+    harness.note("Any node that was down returns".to_owned(), Stranded::Nobody, || {
         for node in nodes.iter().rev() {
             confirmed += wait_for("a node to listen", || Ok(early.confirmed_by(node)? + late.confirmed_by(node)?))?;
         }
         Ok(())
     })?;
-    stage.revive()?;
-    stage.expect(move |_| Line::new("No node confirms an old receipt", confirmed == 0, format!("{confirmed} were")));
+    harness.revive()?;
+    harness.expect(move |_| Line::new("No node confirms an old receipt", confirmed == 0, format!("{confirmed} were")));
 
-    let first = &stage.nodes()[0];
-    stage.cut_off_and_kill(first, stage.lease / 2)?;
-    stage.fail_over_and_revive(first, "is killed")?;
-    early.expect_kept(stage, stage.cluster, true, "What the source held is there")?;
-    late.expect_kept(stage, stage.cluster, false, "What it lacked does not reappear")
+    let first = &harness.nodes()[0];
+    harness.isolate_and_kill(first, harness.lease / 2)?;
+    harness.fail_over_and_revive(first, "is killed")?;
+    early.expect_kept(harness, harness.cluster, true, "What the source held is there")?;
+    late.expect_kept(harness, harness.cluster, false, "What it lacked does not reappear")
 }
 
 /// A durable put on each shard: its key, and its receipt.
-struct Pledges(Vec<(String, String)>);
+struct DurablePuts(Vec<(String, String)>);
 
-impl Pledges {
+impl DurablePuts {
     fn make(cluster: &Cluster, name: &str) -> Result<Self> {
         let pledge = |shard| {
             let key = format!("{{{}}}:{name}", key_for_shard(shard, cluster.file().shards));
@@ -179,12 +179,12 @@ impl Pledges {
     }
 
     /// Expects that `cluster` has all of their keys now, or else none.
-    fn expect_kept(&self, stage: &mut Stage, cluster: &Cluster, all: bool, claim: &'static str) -> Result<()> {
+    fn expect_kept(&self, harness: &mut Harness, cluster: &Cluster, all: bool, claim: &'static str) -> Result<()> {
         let is_there = |(shard, (key, _)): (u32, &(String, String))| {
             Ok(usize::from(call(cluster, shard, &["GET", key])? != Reply::Nil))
         };
         let (found, shards) = ((0..).zip(&self.0).map(is_there).sum::<Result<usize>>()?, self.0.len());
-        stage.expect(move |_| {
+        harness.expect(move |_| {
             Line::new(claim, found == if all { shards } else { 0 }, format!("{found} of {shards} puts are"))
         });
         Ok(())

@@ -66,7 +66,7 @@ fn a_stopped_clock_breaks_gets_but_neither_sync_nor_fate() {
 
 #[test]
 fn trusting_an_old_disk_is_caught() {
-    Search::neglecting(Neglect::Witness, Budget { bad_disks: 1, ..ELECTION }).catches(WrongFate);
+    Search::neglecting(Neglect::FreshnessMarker, Budget { bad_disks: 1, ..ELECTION }).catches(WrongFate);
 }
 
 #[test]

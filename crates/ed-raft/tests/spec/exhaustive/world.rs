@@ -37,7 +37,7 @@ pub(super) enum Neglect {
     /// The first leader's clock stands still.
     Clock,
     /// An old disk is taken to be current.
-    Witness,
+    FreshnessMarker,
     /// A sync is answered as soon as it arrives.
     Barrier,
 }
@@ -148,7 +148,7 @@ impl World {
             Event::Restart => host.crash(),
             Event::EmptyDisk => host.wipe(),
             Event::OldDisk => {
-                if neglect == Some(Neglect::Witness) {
+                if neglect == Some(Neglect::FreshnessMarker) {
                     host.crash()
                 } else {
                     host.power_off()

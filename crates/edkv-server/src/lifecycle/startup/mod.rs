@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use edkv_cluster::{ClusterFile, NodeEntry, Placement};
 use edkv_core::bootstrap::{self, Answer, ENOUGH_ANSWERS, Newcomer, Shortfall, Stage, Volume};
-use edkv_log::{Disk, Log, Owner, RealDisk, Recovered, Witness};
+use edkv_log::{Disk, FreshnessMarker, Log, Owner, RealDisk, Recovered};
 use edkv_secure::PeerTls;
 use edkv_wire::status::NodeStatus;
 use parking_lot::Mutex;
@@ -80,8 +80,8 @@ impl Volume for Directories {
 
     fn open_log(&self, owner: &Owner) -> edkv_log::Result<(Log, Recovered)> {
         let disk = RealDisk::existing(&self.data)?;
-        let witness = Witness::find(&self.runtime, owner, &disk);
-        edkv_log::open(Arc::new(disk), witness, owner, edkv_log::Options::default(), clock::entropy())
+        let marker = FreshnessMarker::find(&self.runtime, owner, &disk);
+        edkv_log::open(Arc::new(disk), marker, owner, edkv_log::Options::default(), clock::entropy())
     }
 }
 

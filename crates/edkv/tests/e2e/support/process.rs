@@ -43,7 +43,7 @@ pub(crate) fn serve(cluster: &Cluster) -> Command {
 pub(crate) fn serve_listening(cluster: &Cluster, exposed: &[&str]) -> Command {
     let (mut command, node) = (Command::new(EDKV), cluster.node("a0"));
     command.args(["serve", "--threads", "1", "--node", "a0", "--cluster"]).arg(cluster.file_path());
-    command.arg("--data").arg(node.data_dir()).arg("--runtime-dir").arg(node.witness_dir());
+    command.arg("--data").arg(node.data_dir()).arg("--runtime-dir").arg(node.runtime_dir());
     command.args(exposed.iter().flat_map(|flag| [flag, "0.0.0.0:0"]));
     if !exposed.contains(&"--listen-peer") {
         command.args(["--listen-peer", &node.addresses().listen_peer.to_string()]);

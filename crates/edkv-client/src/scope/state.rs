@@ -1,6 +1,6 @@
 //! A scope's memory: what is under way, where each shard's next sync starts, and what has gone wrong.
 //!
-//! Several syncs may run at once, and any may be dropped half-way. So a sync takes nothing out of the ledger when it
+//! Several syncs may run at once, and any may be dropped half-way. So a sync takes nothing out of the state when it
 //! begins. It copies a [`Plan`], and a start moves on only when a shard has confirmed it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,17 +13,17 @@ use crate::{Error, Lost, Operation};
 /// How many operations are remembered for the sake of [`Lost::operations`]. Syncing does not depend on them.
 const MAX_OPERATIONS: usize = 1024;
 
-/// Counts the ledger's events, to tell which of two came first.
+/// Counts the state's events, to tell which of two came first.
 type Moment = u64;
 
 /// Set if an operation that must succeed does not. Every sync that waits for the operation holds a share.
 pub(super) type Failure = Arc<OnceLock<Error>>;
 
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(super) struct ScopeState {
     now: Moment,
     /// When each operation began that has no outcome yet.
-    under_way: BTreeMap<Moment, Failure>,
+    in_flight: BTreeMap<Moment, Failure>,
     starts: BTreeMap<u32, Start>,
     /// The latest operations since the last successful sync, each with the moment of its receipt.
     operations: VecDeque<(Moment, Operation)>,
@@ -34,7 +34,7 @@ pub(super) struct Ledger {
     /// The first cut met on each shard. Never cleared.
     losses: BTreeMap<u32, Loss>,
     /// Any other reason why no sync can succeed. Never cleared.
-    spoiled: Option<Error>,
+    poisoned: Option<Error>,
 }
 
 /// Where a shard's next sync starts.
@@ -54,27 +54,27 @@ pub(super) struct Plan {
     pub(super) made_at: Moment,
 }
 
-impl Ledger {
+impl ScopeState {
     pub(super) fn now(&self) -> Moment {
         self.now
     }
 
     pub(super) fn begin(&mut self) -> Moment {
         self.now += 1;
-        self.under_way.insert(self.now, Failure::default());
+        self.in_flight.insert(self.now, Failure::default());
         self.now
     }
 
     pub(super) fn end(&mut self, began: Moment) -> Failure {
-        self.under_way.remove(&began).unwrap_or_default()
+        self.in_flight.remove(&began).unwrap_or_default()
     }
 
-    pub(super) fn under_way(&self) -> Vec<Failure> {
-        self.under_way.values().cloned().collect()
+    pub(super) fn in_flight(&self) -> Vec<Failure> {
+        self.in_flight.values().cloned().collect()
     }
 
     pub(super) fn has_ended_all_before(&self, moment: Moment) -> bool {
-        self.under_way.keys().next().is_none_or(|&oldest| oldest > moment)
+        self.in_flight.keys().next().is_none_or(|&oldest| oldest > moment)
     }
 
     pub(super) fn note(&mut self, key: Option<Vec<u8>>, receipt: Receipt) {
@@ -95,7 +95,7 @@ impl Ledger {
         (start.touched_at, start.marked) = (self.now, start.marked || marked);
         if receipt.history != start.receipt.history {
             let words = format!("receipts {} and {receipt} cannot both be of this cluster", start.receipt);
-            self.spoil(Error::rejected(words));
+            self.poison(Error::rejected(words));
         } else if receipt.epoch < start.receipt.epoch {
             start.receipt = receipt;
         }
@@ -109,14 +109,14 @@ impl Ledger {
         self.unseen_failures.entry(shard).and_modify(|count| *count -= 1);
     }
 
-    pub(super) fn spoil(&mut self, error: Error) {
-        self.spoiled.get_or_insert(error);
+    pub(super) fn poison(&mut self, error: Error) {
+        self.poisoned.get_or_insert(error);
     }
 
     /// Fails if no sync of this scope may ever succeed again.
     pub(super) fn health(&self) -> Result<(), Error> {
         if self.losses.is_empty() {
-            return self.spoiled.clone().map_or(Ok(()), Err);
+            return self.poisoned.clone().map_or(Ok(()), Err);
         }
         Err(Error::Lost(Box::new(Lost {
             losses: self.losses.values().copied().collect(),

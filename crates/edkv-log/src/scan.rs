@@ -10,22 +10,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::batch::Entry;
-use crate::catalog::{Catalog, Holdings};
+use crate::catalog::{Catalog, GroupCatalog};
 use crate::disk::Disk;
 use crate::index::RecordIndex;
 use crate::name::Name;
 use crate::owner::OwnerFile;
-use crate::segment::{Link, Segment, Span};
+use crate::segment::{FrameBoundary, Segment, Span};
 use crate::{Error, Group, Owner, Position, Result, checkpoint};
 
 /// All that a directory was found to hold.
-pub(crate) struct Survey {
+pub(crate) struct Scan {
     pub(crate) names: Vec<Name>,
     /// `None` if it is missing or damaged.
     pub(crate) owner_file: Option<OwnerFile>,
     pub(crate) segments: Vec<Segment>,
     /// The end of the last frame that verifies.
-    pub(crate) end: Link,
+    pub(crate) end: FrameBoundary,
     /// Lists only checkpoints that verify.
     pub(crate) catalog: Catalog,
     pub(crate) records: BTreeMap<Group, RecordIndex>,
@@ -38,9 +38,9 @@ pub(crate) struct Survey {
 /// Frames that join: one or more spans, each with its segment's number.
 struct Chain(Vec<(u64, Span)>);
 
-impl Survey {
+impl Scan {
     /// Reads the directory, which must belong to `expected` if that is given.
-    pub(crate) fn take(disk: &dyn Disk, expected: Option<&Owner>) -> Result<Survey> {
+    pub(crate) fn take(disk: &dyn Disk, expected: Option<&Owner>) -> Result<Scan> {
         let names = Name::list(disk)?;
         let owner_file = if names.contains(&Name::Owner) { OwnerFile::read(disk)? } else { None };
         let found = owner_file.as_ref().map(|file| &file.owner);
@@ -55,24 +55,24 @@ impl Survey {
         let chains = chains(&segments);
         let end = segments.iter().rev().find_map(|segment| segment.spans.last()).map(|frame| frame.end);
         let (catalog, records, set_aside, damage) = Default::default();
-        let mut survey =
-            Survey { names, owner_file, segments, end: end.unwrap_or_default(), catalog, records, set_aside, damage };
-        survey.check_owner_file();
-        survey.check_tail();
-        survey.rebuild_catalog(disk, &chains)?;
-        survey.check_checkpoints(disk)?;
-        survey.find_records(disk, &chains)?;
-        Ok(survey)
+        let mut scan =
+            Scan { names, owner_file, segments, end: end.unwrap_or_default(), catalog, records, set_aside, damage };
+        scan.check_owner_file();
+        scan.check_tail();
+        scan.rebuild_catalog(disk, &chains)?;
+        scan.check_checkpoints(disk)?;
+        scan.find_records(disk, &chains)?;
+        Ok(scan)
     }
 
     /// Whether the directory shows no sign of ever having been used.
     pub(crate) fn is_blank(&self) -> bool {
-        self.names.iter().all(|name| matches!(name, Name::Draft(_)))
+        self.names.iter().all(|name| matches!(name, Name::Incomplete(_)))
     }
 
     /// The groups that have anything, in order.
     pub(crate) fn groups(&self) -> impl Iterator<Item = Group> {
-        self.catalog.groups.iter().filter(|(_, holdings)| !holdings.is_empty()).map(|(&group, _)| group)
+        self.catalog.groups.iter().filter(|(_, stored)| !stored.is_empty()).map(|(&group, _)| group)
     }
 
     /// Reads the records of `group` that follow its checkpoint, in order.
@@ -144,17 +144,17 @@ impl Survey {
     fn find_records(&mut self, disk: &dyn Disk, chains: &[Chain]) -> Result<()> {
         let chain_at = |first| chains.iter().rposition(|chain| chain.positions().contains(&first));
         for (index, chain) in chains.iter().enumerate() {
-            let begins_here = |(&group, holdings): (&Group, &Holdings)| {
-                Some((group, holdings.first_record.filter(|&first| chain_at(first) == Some(index))?))
+            let begins_here = |(&group, stored): (&Group, &GroupCatalog)| {
+                Some((group, stored.first_record.filter(|&first| chain_at(first) == Some(index))?))
             };
             let firsts = self.catalog.groups.iter().filter_map(begins_here).collect();
             self.records.extend(chain.records(firsts, disk)?);
         }
         let mut incomplete = Vec::new();
-        for (group, holdings) in &mut self.catalog.groups {
-            let Some(first) = holdings.first_record else { continue };
+        for (group, stored) in &mut self.catalog.groups {
+            let Some(first) = stored.first_record else { continue };
             if !self.records.contains_key(group) {
-                holdings.first_record = None;
+                stored.first_record = None;
                 incomplete.push(group);
             } else if chain_at(first) != Some(chains.len() - 1) {
                 incomplete.push(group);

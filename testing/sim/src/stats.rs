@@ -92,9 +92,9 @@ counts! {
 
 /// A number for each [`Count`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Tally([u64; Count::ALL.len()]);
+pub struct Stats([u64; Count::ALL.len()]);
 
-impl Tally {
+impl Stats {
     /// How many there were.
     pub fn get(&self, count: Count) -> u64 {
         self.0[count as usize]
@@ -109,13 +109,13 @@ impl Tally {
     }
 }
 
-impl Default for Tally {
+impl Default for Stats {
     fn default() -> Self {
         Self([0; Count::ALL.len()])
     }
 }
 
-impl fmt::Display for Tally {
+impl fmt::Display for Stats {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         Count::ALL.iter().try_for_each(|&(count, words)| writeln!(f, "{:>14}  {words}", self.get(count)))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-pub(crate) trait Dice {
+pub(crate) trait RngExt {
     /// True so many times in a hundred.
     fn percent(&mut self, chance: u32) -> bool;
     /// One of `options`.
@@ -17,7 +17,7 @@ pub(crate) trait Dice {
     fn scaled(&mut self, most: Duration, halvings: u32) -> Duration;
 }
 
-impl Dice for Rng {
+impl RngExt for Rng {
     fn percent(&mut self, chance: u32) -> bool {
         chance > 0 && self.u32(..100) < chance
     }

@@ -1,6 +1,6 @@
 """A scope's memory: what is under way, where each shard's next sync starts, and what has gone wrong.
 
-Several syncs may run at once, and any may be interrupted. So a sync takes nothing out of the ledger when it begins,
+Several syncs may run at once, and any may be interrupted. So a sync takes nothing out of the scope_state when it begins,
 and a start moves on only when its shard has confirmed it. The scope holds its lock around every use.
 """
 
@@ -25,23 +25,23 @@ class Start:
 
 
 @dataclass(eq=False)
-class UnderWay:
+class InFlight:
     """An operation that has no outcome yet. A sync that waits for it keeps it, to see how it ended."""
 
     failure: BaseException | None = None
     """Only of a write or a mark. A failed read leaves nothing to cover."""
 
 
-class Ledger:
+class ScopeState:
     def __init__(self) -> None:
         self.now = 0
         """Counts events, to tell which of two came first."""
-        self.under_way: set[UnderWay] = set()
+        self.in_flight: set[InFlight] = set()
         self.starts: dict[int, Start] = {}
         self._operations: deque[tuple[int, Operation]] = deque()
         self._truncated_at = 0
         self._losses: dict[int, Loss] = {}
-        self._spoiled: Error | None = None
+        self._poisoned: Error | None = None
 
     def note(self, key: bytes | None, receipt: Receipt) -> None:
         self._lower_start(receipt)
@@ -57,21 +57,21 @@ class Ledger:
         start = self.starts.setdefault(receipt.shard, Start(receipt))
         start.touched_at = self.now
         if receipt.history != start.receipt.history:
-            self.spoil(Rejected(f"receipts {start.receipt} and {receipt} cannot both be of this cluster"))
+            self.poison(Rejected(f"receipts {start.receipt} and {receipt} cannot both be of this cluster"))
         elif receipt.epoch < start.receipt.epoch:
             start.receipt = receipt
         return start
 
-    def spoil(self, error: Error) -> None:
-        self._spoiled = self._spoiled or error
+    def poison(self, error: Error) -> None:
+        self._poisoned = self._poisoned or error
 
     def check_health(self) -> None:
         """Raises if no sync of this scope may ever succeed again."""
         if self._losses:
             operations = [operation for _, operation in self._operations]
             raise Lost(list(self._losses.values()), operations, truncated=self._truncated_at > 0)
-        if self._spoiled:
-            raise type(self._spoiled)(*self._spoiled.args)
+        if self._poisoned:
+            raise type(self._poisoned)(*self._poisoned.args)
 
     def synced(self, origin: Receipt, planned_at: int, following: Receipt) -> None:
         """A sync from `origin` has succeeded, and returned `following`."""

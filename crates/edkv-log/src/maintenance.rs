@@ -7,39 +7,39 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 
 use crate::disk::Disk;
-use crate::draft::Draft;
 use crate::name::Name;
+use crate::recycled::RecycledFiles;
 use crate::segment::Writer;
-use crate::used::UsedFiles;
+use crate::temp_file::TempFile;
 use crate::{Owner, Reserve, Result};
 
-/// Work that [`Log::chores`](crate::Log::chores) hands out, to be run soon on some other thread. Chores may be late or
+/// Work that [`Log::maintenance`](crate::Log::maintenance) hands out, to be run soon on some other thread. Maintenance may be late or
 /// out of order. If they are dropped, their garbage stays until the next [`open`](crate::open()).
-#[must_use = "garbage is deleted only if the chores are run"]
-pub struct Chores {
+#[must_use = "garbage is deleted only if the maintenance is run"]
+pub struct Maintenance {
     pub(crate) disk: Reserve,
-    pub(crate) spare: Arc<Mutex<Spare>>,
+    pub(crate) preallocated: Arc<Mutex<Preallocated>>,
     /// The old segments and the old checkpoints, each with the size of the largest that is worth keeping.
-    pub(crate) used: [(UsedFiles, u64); 2],
-    pub(crate) order_spare: bool,
+    pub(crate) recycled: [(RecycledFiles, u64); 2],
+    pub(crate) preallocate: bool,
     pub(crate) new_reserve: Option<u64>,
     pub(crate) garbage: Vec<Name>,
-    /// Tells the log that some chores are waiting.
+    /// Tells the log that some maintenance are waiting.
     pub(crate) _waiting: Arc<()>,
 }
 
-impl Chores {
+impl Maintenance {
     /// Does the work. An error means that the disk is failing. What a full disk prevents is handed out again later.
     pub fn run(self) -> Result<()> {
-        if self.order_spare {
-            self.spare.lock().prepare(&self.disk)?;
+        if self.preallocate {
+            self.preallocated.lock().prepare(&self.disk)?;
         }
-        for (used, max_bytes) in &self.used {
-            used.delete_over(&self.disk, *max_bytes)?;
+        for (recycled, max_bytes) in &self.recycled {
+            recycled.delete_over(&self.disk, *max_bytes)?;
         }
         for name in &self.garbage {
-            let (used, max_bytes) = &self.used[usize::from(!matches!(name, Name::Segment(_)))];
-            match used.discard(&self.disk, &name.to_string(), *max_bytes) {
+            let (recycled, max_bytes) = &self.recycled[usize::from(!matches!(name, Name::Segment(_)))];
+            match recycled.discard(&self.disk, &name.to_string(), *max_bytes) {
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
                 _ => {}
             }
@@ -54,18 +54,18 @@ impl Chores {
     }
 }
 
-/// The segment that the log will move to next. The log and its chores share it.
-pub(crate) struct Spare {
+/// The segment that the log will move to next. The log and its maintenance share it.
+pub(crate) struct Preallocated {
     owner: Owner,
-    stamps: Rng,
+    nonces: Rng,
     number: u64,
     pub(crate) ready: Option<Writer>,
-    pub(crate) used: UsedFiles,
+    pub(crate) recycled: RecycledFiles,
 }
 
-impl Spare {
-    pub(crate) fn new(owner: Owner, stamps: Rng, number: u64) -> Spare {
-        Spare { owner, stamps, number, ready: None, used: UsedFiles::default() }
+impl Preallocated {
+    pub(crate) fn new(owner: Owner, nonces: Rng, number: u64) -> Preallocated {
+        Preallocated { owner, nonces, number, ready: None, recycled: RecycledFiles::default() }
     }
 
     /// Makes the segment, unless the disk is full.
@@ -73,10 +73,10 @@ impl Spare {
         if self.ready.is_some() {
             return Ok(());
         }
-        let created = Writer::create(disk, &self.owner, self.number, self.stamps.u64(..), &self.used);
-        match created.and_then(|(draft, writer)| draft.publish(disk, &*writer.file).map(|()| writer)) {
+        let created = Writer::create(disk, &self.owner, self.number, self.nonces.u64(..), &self.recycled);
+        match created.and_then(|(temp_file, writer)| temp_file.publish(disk, &*writer.file).map(|()| writer)) {
             Ok(writer) => (self.ready, self.number) = (Some(writer), self.number + 1),
-            Err(error) if error.kind() == ErrorKind::StorageFull => Draft::discard(disk, Name::Segment(self.number)),
+            Err(error) if error.kind() == ErrorKind::StorageFull => TempFile::discard(disk, Name::Segment(self.number)),
             Err(error) => return Err(error),
         }
         Ok(())

@@ -15,11 +15,11 @@ use crate::relay::Fleet;
 use crate::{Network, Options, Secrets};
 
 /// What all the nodes of a cluster share.
-pub(crate) struct Rig {
+pub(crate) struct Fixture {
     pub(crate) options: Options,
     pub(crate) dir: PathBuf,
     pub(crate) cluster_path: PathBuf,
-    pub(crate) witness_dir: PathBuf,
+    pub(crate) runtime_dir: PathBuf,
     pub(crate) relay: Fleet,
     pub(crate) reaper: Reaper,
     pub(crate) secrets: Option<Secrets>,
@@ -27,13 +27,13 @@ pub(crate) struct Rig {
     _dir_lock: File,
 }
 
-impl Rig {
+impl Fixture {
     pub(crate) fn set_up(options: Options) -> Result<Self> {
         let unique = format!("edkv-lab-{:016x}", getrandom::u64().map_err(|error| anyhow!(error))?);
-        let (witness_dir, temporary_dir) =
+        let (runtime_dir, temporary_dir) =
             (Path::new("/dev/shm").join(&unique), env::temp_dir().join(unique + ".data"));
         let dir = path::absolute(options.dir.as_ref().unwrap_or(&temporary_dir))?;
-        let reaper = Reaper::start(&[witness_dir.clone(), temporary_dir])?;
+        let reaper = Reaper::start(&[runtime_dir.clone(), temporary_dir])?;
 
         fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir_lock = File::open(&dir)?;
@@ -52,7 +52,7 @@ impl Rig {
         let secrets = addresses.nodes.first().filter(|_| options.secure);
         let secrets = secrets.map(|first| Secrets::create(&dir.join("secrets"), first.client.ip())).transpose()?;
         let cluster_path = dir.join("cluster.toml");
-        Ok(Self { options, dir, cluster_path, witness_dir, relay, reaper, secrets, addresses, _dir_lock: dir_lock })
+        Ok(Self { options, dir, cluster_path, runtime_dir, relay, reaper, secrets, addresses, _dir_lock: dir_lock })
     }
 
     pub(crate) fn credentials(&self) -> Credentials {

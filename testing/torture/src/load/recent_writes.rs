@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::record::OpId;
 
-/// How many trips of each kind a shard's board remembers.
+/// How many trips of each kind a shard's recent writes remembers.
 const REMEMBERED: usize = 4096;
 
 /// An operation that was answered, and its receipt.
@@ -21,14 +21,14 @@ pub(super) struct Answered {
 }
 
 /// The trips that one leader takes from some moment on. If it was cut off by then, they are lost when it is replaced.
-pub(crate) struct Takings {
+pub(crate) struct AckedWrites {
     /// The shards that it serves, each with its epoch.
     pub(crate) epochs: Vec<(u32, u64)>,
     /// The first operation that counts.
     pub(crate) since: OpId,
 }
 
-pub(crate) struct Board(Vec<Mutex<Trips>>);
+pub(crate) struct RecentWrites(Vec<Mutex<Trips>>);
 
 /// The lists have the newest first.
 #[derive(Default)]
@@ -39,7 +39,7 @@ struct Trips {
     synced_late: VecDeque<Answered>,
 }
 
-impl Board {
+impl RecentWrites {
     pub(super) fn new(shards: u32) -> Self {
         Self((0..shards).map(|_| Mutex::default()).collect())
     }
@@ -77,26 +77,29 @@ impl Board {
 }
 
 /// How far a fault has got, as clients see it. None of these asks what the store then made of it.
-impl Board {
-    /// Whether one of `takings` has been acknowledged.
-    pub(crate) fn has_acknowledged(&self, takings: &Takings) -> bool {
-        self.has_any(takings, |trips, _| Some(&trips.acknowledged))
+impl RecentWrites {
+    /// Whether one of `acked_writes` has been acknowledged.
+    pub(crate) fn has_acknowledged(&self, acked_writes: &AckedWrites) -> bool {
+        self.has_any(acked_writes, |trips, _| Some(&trips.acknowledged))
     }
 
     /// The same, on a shard that another leader has served since.
-    pub(crate) fn has_left_behind(&self, takings: &Takings) -> bool {
-        self.has_any(takings, |trips, epoch| trips.has_moved_on_from(epoch).then_some(&trips.acknowledged))
+    pub(crate) fn has_left_behind(&self, acked_writes: &AckedWrites) -> bool {
+        self.has_any(acked_writes, |trips, epoch| trips.has_moved_on_from(epoch).then_some(&trips.acknowledged))
     }
 
     /// Whether billing has read one of them, and sent its sync only after another leader had begun.
-    pub(crate) fn has_synced_late(&self, takings: &Takings) -> bool {
-        self.has_any(takings, |trips, _| Some(&trips.synced_late))
+    pub(crate) fn has_synced_late(&self, acked_writes: &AckedWrites) -> bool {
+        self.has_any(acked_writes, |trips, _| Some(&trips.synced_late))
     }
 
-    fn has_any(&self, takings: &Takings, list: fn(&Trips, u64) -> Option<&VecDeque<Answered>>) -> bool {
-        takings.epochs.iter().any(|&(shard, epoch)| {
+    fn has_any(&self, acked_writes: &AckedWrites, list: fn(&Trips, u64) -> Option<&VecDeque<Answered>>) -> bool {
+        acked_writes.epochs.iter().any(|&(shard, epoch)| {
             let trips = self.0[shard as usize].lock();
-            list(&trips, epoch).into_iter().flatten().any(|put| put.id >= takings.since && put.receipt.epoch == epoch)
+            list(&trips, epoch)
+                .into_iter()
+                .flatten()
+                .any(|put| put.id >= acked_writes.since && put.receipt.epoch == epoch)
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Each thread of the load has a desk, through which its clients make up calls, time them, and write them down.
+//! Each thread of the load has a recorder, through which its clients make up calls, time them, and write them down.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -10,8 +10,8 @@ use edkv_client::{Answer, Cause, Error};
 use edkv_wire::{ErrorReply, Loss, Receipt};
 use tokio::task::spawn_local;
 
-use super::board::Answered;
-use super::{Seat, Shared};
+use super::recent_writes::Answered;
+use super::{Shared, ThreadShare};
 use crate::record::{Call, Caller, Found, Key, Op, OpId, Outcome, Place};
 
 /// A thread that falls further behind its schedule than this skips calls. The report shows the rate that was reached.
@@ -21,23 +21,23 @@ const TICK: Duration = Duration::from_millis(1);
 /// A success, or the outcome that came instead.
 pub(super) type Heard = Result<(Found, Option<Receipt>), Outcome>;
 
-pub(super) struct Desk {
+pub(super) struct Recorder {
     pub(super) shared: Arc<Shared>,
-    pub(super) seat: Seat,
+    pub(super) thread_share: ThreadShare,
     /// The finished operations of each shard.
     ops: RefCell<Vec<Vec<Op>>>,
 }
 
-/// An operation whose clock is running. It must be taken before the request is made, and given to [`Desk::close`].
+/// An operation whose clock is running. It must be taken before the request is made, and given to [`Recorder::close`].
 #[must_use]
 pub(super) struct OpenOp {
     pub(super) shard: u32,
     pub(super) op: Op,
 }
 
-impl Desk {
-    pub(super) fn new(shared: Arc<Shared>, seat: Seat) -> Self {
-        Self { ops: RefCell::new(vec![Vec::new(); shared.file.shards as usize]), shared, seat }
+impl Recorder {
+    pub(super) fn new(shared: Arc<Shared>, thread_share: ThreadShare) -> Self {
+        Self { ops: RefCell::new(vec![Vec::new(); shared.file.shards as usize]), shared, thread_share }
     }
 
     pub(super) fn take_ops(&self) -> Vec<Vec<Op>> {
@@ -45,7 +45,7 @@ impl Desk {
     }
 
     pub(super) fn pick_shard(&self) -> u32 {
-        self.shared.keys.pick_shard(self.seat.zone)
+        self.shared.keys.pick_shard(self.thread_share.zone)
     }
 
     pub(super) fn open(&self, caller: Caller, shard: u32, call: Call) -> OpenOp {
@@ -73,10 +73,10 @@ impl Desk {
 
     /// A get from the usual mix.
     pub(super) fn open_read(&self, caller: Caller, shard: u32) -> OpenOp {
-        let Shared { keys, board, .. } = &*self.shared;
+        let Shared { keys, recent_writes, .. } = &*self.shared;
         let key = match fastrand::u8(..100) {
-            0..55 => board.pick_recent(shard).map(|put| Key::Trip(put.id)),
-            55..60 => board.pick_vanished(shard).map(Key::Trip),
+            0..55 => recent_writes.pick_recent(shard).map(|put| Key::Trip(put.id)),
+            55..60 => recent_writes.pick_vanished(shard).map(Key::Trip),
             60..70 => Some(keys.pick_hot()),
             _ => None,
         };
@@ -95,9 +95,9 @@ impl Desk {
         match (op.call, heard) {
             _ if op.caller == Caller::ReadBack => {}
             (Call::Put(Key::Trip(id)), Ok((_, Some(receipt)))) => {
-                self.shared.board.note_acknowledged(shard, Answered { id, receipt });
+                self.shared.recent_writes.note_acknowledged(shard, Answered { id, receipt });
             }
-            (Call::Get(Key::Trip(put)), Ok((Found::Absent, _))) => self.shared.board.note_vanished(shard, put),
+            (Call::Get(Key::Trip(put)), Ok((Found::Absent, _))) => self.shared.recent_writes.note_vanished(shard, put),
             _ => {}
         }
     }
@@ -108,14 +108,14 @@ impl Desk {
 
     /// Calls `act` so many times a second, until the load stops.
     pub(super) fn repeat(self: &Rc<Self>, rate: f64, mut act: impl FnMut(&Rc<Self>) + 'static) {
-        let desk = self.clone();
+        let recorder = self.clone();
         spawn_local(async move {
             let (mut last, mut due) = (Instant::now(), 0.0);
-            while rate > 0.0 && !desk.shared.is_stopped() {
+            while rate > 0.0 && !recorder.shared.is_stopped() {
                 tokio::time::sleep(TICK).await;
                 let now = Instant::now();
                 due += rate * MAX_LAG.min(now - std::mem::replace(&mut last, now)).as_secs_f64();
-                (0..due as u64).for_each(|_| act(&desk));
+                (0..due as u64).for_each(|_| act(&recorder));
                 due = due.fract();
             }
         });

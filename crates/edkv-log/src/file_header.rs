@@ -20,7 +20,7 @@ pub(crate) fn wrap(magic: &Magic, value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-/// The value at the start of `file` and the length of its envelope, or `None` if it is damaged.
+/// The value at the start of `file` and the length of its file header, or `None` if it is damaged.
 pub(crate) fn unwrap<T: DeserializeOwned>(magic: &Magic, file: &[u8]) -> Result<Option<(T, usize)>> {
     match verify(magic, file) {
         Some((FORMAT, value, length)) => Ok(postcard::from_bytes(value).ok().map(|value| (value, length))),

@@ -1,4 +1,4 @@
-//! What clients saw. The tallies of threads, and of machines, add up to exactly that of the whole.
+//! What clients saw. The stats of threads, and of machines, add up to exactly that of the whole.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ pub enum Class {
 
 /// The outcomes of a run's requests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Tally {
+pub struct Stats {
     /// The requests of each class.
     pub series: BTreeMap<Class, Series>,
     /// How long after it was due each request was started. This is part of its latency.
@@ -45,7 +45,7 @@ pub struct Tally {
     pub puts_answered: u64,
 }
 
-impl Tally {
+impl Stats {
     pub(crate) fn record(
         &mut self,
         op: Op,

@@ -13,23 +13,23 @@ use crate::disk::{Disk, File};
 use crate::name::Name;
 
 /// How many old files of one kind may wait.
-const MAX_USED_FILES: usize = 4;
+const MAX_RECYCLED_FILES: usize = 4;
 
-/// The old files of one kind. They are named as drafts, so the next start deletes them. Clones share them.
+/// The old files of one kind. They are named as temp files, so the next start deletes them. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct UsedFiles {
+pub(crate) struct RecycledFiles {
     /// Each one's name and size.
     files: Arc<Mutex<Vec<(String, u64)>>>,
 }
 
-impl UsedFiles {
+impl RecycledFiles {
     /// Keeps a file that is garbage if it is no larger than `max_bytes`, or else deletes it.
     pub(crate) fn discard(&self, disk: &dyn Disk, name: &str, max_bytes: u64) -> io::Result<()> {
-        let (size, used) = (disk.open(name)?.size()?, Name::Draft(name.to_owned()).to_string());
-        if self.files.lock().len() >= MAX_USED_FILES || size > max_bytes {
+        let (size, recycled) = (disk.open(name)?.size()?, Name::Incomplete(name.to_owned()).to_string());
+        if self.files.lock().len() >= MAX_RECYCLED_FILES || size > max_bytes {
             return disk.remove(name);
         }
-        disk.rename(name, &used).map(|()| self.files.lock().push((used, size))).or_else(|_| disk.remove(name))
+        disk.rename(name, &recycled).map(|()| self.files.lock().push((recycled, size))).or_else(|_| disk.remove(name))
     }
 
     pub(crate) fn has_any_over(&self, max_bytes: u64) -> bool {
@@ -43,9 +43,9 @@ impl UsedFiles {
 
     /// Makes the file `name`: from an old one, with whatever that holds, or else empty.
     pub(crate) fn create(&self, disk: &dyn Disk, name: &str) -> io::Result<Box<dyn File>> {
-        let used = self.files.lock().pop();
-        let Some((used, _)) = used else { return disk.create(name) };
-        disk.rename(&used, name).inspect_err(|_| drop(disk.remove(&used)))?;
+        let recycled = self.files.lock().pop();
+        let Some((recycled, _)) = recycled else { return disk.create(name) };
+        disk.rename(&recycled, name).inspect_err(|_| drop(disk.remove(&recycled)))?;
         disk.edit(name)
     }
 }

@@ -15,7 +15,7 @@ use crate::report::{Line, Report};
 /// Judges something about a run once its record has been checked.
 type Expectation = Box<dyn FnOnce(&Report) -> Line>;
 
-pub(super) struct Stage<'a> {
+pub(super) struct Harness<'a> {
     pub(super) cluster: &'a Cluster,
     /// As in [`Setup`].
     pub(super) spell: Duration,
@@ -27,7 +27,7 @@ pub(super) struct Stage<'a> {
     expectations: Vec<Expectation>,
 }
 
-impl<'a> Stage<'a> {
+impl<'a> Harness<'a> {
     pub(super) fn set(cluster: &'a Cluster, setup: &Setup) -> Result<Self> {
         Ok(Self {
             cluster,
@@ -41,7 +41,7 @@ impl<'a> Stage<'a> {
         })
     }
 
-    pub(super) fn play(mut self, script: fn(&mut Stage) -> Result<()>, title: String) -> Result<Report> {
+    pub(super) fn play(mut self, script: fn(&mut Harness) -> Result<()>, title: String) -> Result<Report> {
         thread::sleep(self.spell);
         let played = script(&mut self);
         let record = Record { faults: self.faults, ..self.load.finish(title)? };
@@ -134,8 +134,8 @@ impl<'a> Stage<'a> {
     }
 
     /// Silences `nodes` towards all other nodes. Clients of their own zones still reach them.
-    pub(super) fn cut_off(&self, nodes: &[&Node]) {
-        self.cluster.change_network(|network| network.cut_off(&ids(nodes)));
+    pub(super) fn isolate(&self, nodes: &[&Node]) {
+        self.cluster.change_network(|network| network.isolate(&ids(nodes)));
     }
 
     /// Leaves a node that is down so until the others have taken over, and then brings it back.
@@ -151,7 +151,7 @@ impl<'a> Stage<'a> {
         self.wait_until_ready()
     }
 
-    /// Like [`Stage::revive`], but starts no node: it is for a fault that should have ended none.
+    /// Like [`Harness::revive`], but starts no node: it is for a fault that should have ended none.
     pub(super) fn heal(&self) -> Result<()> {
         self.cluster.heal();
         self.wait_until_ready()
@@ -187,11 +187,11 @@ impl<'a> Stage<'a> {
 
 fn start_load(cluster: &Cluster, workload: Workload) -> Result<Load> {
     let detours_of = |zone| {
-        let detours = cluster.client_detours(zone)?;
-        Ok(detours.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
+        let dial_overrides = cluster.client_detours(zone)?;
+        Ok(dial_overrides.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
     };
-    let detours = cluster.file().zones().into_iter().map(detours_of).collect::<Result<_>>()?;
-    Ok(Load::start(cluster.file(), 0..cluster.file().shards, detours, cluster.credentials(), workload))
+    let dial_overrides = cluster.file().zones().into_iter().map(detours_of).collect::<Result<_>>()?;
+    Ok(Load::start(cluster.file(), 0..cluster.file().shards, dial_overrides, cluster.credentials(), workload))
 }
 
 pub(super) fn ids<'n>(nodes: &[&'n Node]) -> Vec<&'n str> {

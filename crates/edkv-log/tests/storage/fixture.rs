@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use edkv_log::{Batch, Group, Log, MemDisk, Options, Owner, Recovered, Result, Witness, open};
+use edkv_log::{Batch, FreshnessMarker, Group, Log, MemDisk, Options, Owner, Recovered, Result, open};
 use proptest::prelude::*;
 
 pub(crate) type State = BTreeMap<Group, Vec<Vec<u8>>>;
@@ -31,7 +31,7 @@ pub(crate) enum Step {
     Finish(usize),
     Forget(Group),
     Flush,
-    Chores,
+    Maintenance,
     Restart,
 }
 
@@ -43,14 +43,14 @@ pub(crate) fn script(max_steps: usize) -> impl Strategy<Value = Vec<Step>> {
         4 => (0..3usize).prop_map(Step::Finish),
         1 => group().prop_map(Step::Forget),
         10 => Just(Step::Flush),
-        6 => Just(Step::Chores),
+        6 => Just(Step::Maintenance),
         1 => Just(Step::Restart),
     ];
     prop::collection::vec(step, 1..max_steps)
 }
 
 #[derive(Default)]
-pub(crate) struct Rig {
+pub(crate) struct Fixture {
     pub(crate) disk: MemDisk,
     pub(crate) tmpfs: MemDisk,
     log: Option<Log>,
@@ -70,11 +70,11 @@ pub(crate) struct Rig {
     last_item: u64,
 }
 
-impl Rig {
-    pub(crate) fn after(script: &[Step]) -> Rig {
-        let mut rig = Rig::default();
-        rig.run(script).unwrap();
-        rig
+impl Fixture {
+    pub(crate) fn after(script: &[Step]) -> Fixture {
+        let mut fixture = Fixture::default();
+        fixture.run(script).unwrap();
+        fixture
     }
 
     /// Starts, and follows the script until the first error.
@@ -83,12 +83,12 @@ impl Rig {
         script.iter().try_for_each(|&step| self.step(step))
     }
 
-    /// Opens the log, but leaves what the rig expects of it as it is, so that a test can compare the two.
+    /// Opens the log, but leaves what the fixture expects of it as it is, so that a test can compare the two.
     pub(crate) fn open(&mut self) -> Result<Recovered> {
         self.log = None;
         self.last_entropy += 1;
         let disk = Arc::new(self.disk.clone());
-        let (log, recovered) = open(disk, Witness::on(&self.tmpfs), &owner(), TINY, self.last_entropy)?;
+        let (log, recovered) = open(disk, FreshnessMarker::on(&self.tmpfs), &owner(), TINY, self.last_entropy)?;
         self.log = Some(log);
         Ok(recovered)
     }
@@ -125,7 +125,7 @@ impl Rig {
 
     /// Flushes one record to group 0.
     pub(crate) fn put(&mut self) {
-        self.steps(&[Step::Record(0, 40), Step::Flush, Step::Chores]);
+        self.steps(&[Step::Record(0, 40), Step::Flush, Step::Maintenance]);
     }
 
     pub(crate) fn steps(&mut self, steps: &[Step]) {
@@ -156,7 +156,7 @@ impl Rig {
                 self.log().write([&batch])?;
                 self.flushed = self.written.clone();
             }
-            Step::Chores => self.log().chores().map_or(Ok(()), |chores| chores.run())?,
+            Step::Maintenance => self.log().maintenance().map_or(Ok(()), |maintenance| maintenance.run())?,
             Step::Restart => {
                 self.written = self.flushed.clone();
                 let recovered = self.open()?;

@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use ed_raft::Time;
 
 /// Events in order of time, and then of planning.
-pub(crate) struct Agenda<E> {
+pub(crate) struct EventQueue<E> {
     pub(crate) now: Time,
     /// The events stay where they are, because they are large and the heap moves its items about.
     order: BinaryHeap<Reverse<(Time, u32, u32)>>,
@@ -15,7 +15,7 @@ pub(crate) struct Agenda<E> {
     planned: u32,
 }
 
-impl<E> Agenda<E> {
+impl<E> EventQueue<E> {
     pub(crate) fn new() -> Self {
         Self { now: Time::ZERO, order: BinaryHeap::new(), events: Vec::new(), vacant: Vec::new(), planned: 0 }
     }

@@ -16,14 +16,14 @@ use crate::text::{gather, group_names};
 /// How many nodes are asked at once: well within the usual limit of 1,024 open files.
 pub(crate) const MAX_ASKING: usize = 128;
 /// A node that takes longer than this to describe itself counts as down.
-pub(crate) const NODE_PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// NTP keeps clocks far closer than this. The alert `EdkvClockSkew` has the same bound.
 const NOTABLE_SKEW_MS: u64 = 1000;
 /// An order that is still not durable at this age is waiting for more than a flush.
 const PENDING_AFTER_MS: u64 = 1000;
 
 /// What the nodes said, each at a slightly different moment.
-pub(crate) struct Survey {
+pub(crate) struct ClusterStatus {
     pub(crate) nodes: Vec<Node>,
     /// The number of shards, which is also the registry's number as a group.
     pub(crate) shards: u32,
@@ -49,15 +49,15 @@ pub(crate) struct Replica<'a> {
     pub(crate) state: &'a ReplicaStatus,
 }
 
-impl Survey {
+impl ClusterStatus {
     pub(crate) async fn take(client: &Client, timeout: Duration) -> Self {
-        let turns = Arc::new(Semaphore::new(MAX_ASKING));
+        let permits = Arc::new(Semaphore::new(MAX_ASKING));
         let ask = |(place, info): (usize, NodeInfo)| {
-            let (turns, client) = (turns.clone(), client.clone());
+            let (permits, client) = (permits.clone(), client.clone());
             async move {
-                let _turn = turns.acquire().await;
+                let _permit = permits.acquire().await;
                 let asking = async { client.connection_to(&info.address).await?.status().await };
-                let answer = tokio::time::timeout(timeout.min(NODE_PATIENCE), asking)
+                let answer = tokio::time::timeout(timeout.min(NODE_TIMEOUT), asking)
                     .await
                     .unwrap_or_else(|late| Err(late.into()));
                 (

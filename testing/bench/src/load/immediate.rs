@@ -1,4 +1,4 @@
-//! Prompt calls through `edkv-client`: nearly all of its traffic, and so kept as plain data, without an `async fn`.
+//! Immediate calls through `edkv-client`: nearly all of its traffic, and so kept as plain data, without an `async fn`.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -12,12 +12,12 @@ use super::workload::Op;
 use crate::driver::{Driver, Miss};
 
 /// A put or get that waits for no majority. Those of one shard are answered in the order of their sending.
-pub(super) enum Prompt {
+pub(super) enum Immediate {
     Put(OpenPut, Pending<Answer<()>>),
     Get(OpenGet, Pending<Answer<Option<Vec<u8>>>>),
 }
 
-impl Prompt {
+impl Immediate {
     /// Sends the request, if it is of this kind.
     pub(super) fn send(generator: &Generator, op: Op, key: &Key) -> Option<Self> {
         let Driver::Client(client) = &generator.driver else { return None };

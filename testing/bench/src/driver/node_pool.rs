@@ -11,7 +11,7 @@ use super::Miss;
 use super::connection::Connection;
 use super::pool::{Call, Replies};
 
-pub(super) struct Switchboard {
+pub(super) struct NodePool {
     pub(super) address: String,
     credentials: Credentials,
     /// The longest idle goes next, as if each belonged to a client of its own.
@@ -23,7 +23,7 @@ pub(super) struct Switchboard {
     waiting: RefCell<VecDeque<Call>>,
 }
 
-impl Switchboard {
+impl NodePool {
     pub(super) fn new(address: String, credentials: Credentials) -> Self {
         Self {
             address,
@@ -56,7 +56,7 @@ impl Switchboard {
         }
         let (caller, call) = oneshot::channel();
         self.resting.borrow_mut().push(caller);
-        let call = call.await.expect("the switchboard outlives this wait");
+        let call = call.await.expect("the node pool outlives this wait");
         // It had no need to wait for a connection, so unless a node sent it on, it is late by the generator's fault.
         if call.redirects == 0 { Call { started: Instant::now(), ..call } } else { call }
     }

@@ -11,7 +11,7 @@ use crate::support::{Records, Router, receipt, single, small, start};
 
 /// Gives a stopped node the runtime directory of its other host.
 fn change_host(node: &Node) -> Result<()> {
-    let here = node.witness_dir();
+    let here = node.runtime_dir();
     let (there, between) = (here.with_extension("there"), here.with_extension("between"));
     fs::rename(&here, &between)?;
     if there.exists() {
@@ -58,14 +58,14 @@ fn an_old_copy_of_a_disk_is_a_warning() -> Result<()> {
 }
 
 #[test]
-fn a_link_planted_in_place_of_the_witness_is_not_followed() -> Result<()> {
+fn a_link_planted_in_place_of_the_marker_is_not_followed() -> Result<()> {
     let cluster = start(single())?;
     let (node, victim) = (cluster.node("a0"), cluster.dir().join("victim"));
     node.kill();
-    let witness = fs::read_dir(node.witness_dir())?.next().context("there is no witness")??.path();
+    let marker = fs::read_dir(node.runtime_dir())?.next().context("there is no freshness marker")??.path();
     fs::write(&victim, "precious")?;
-    fs::remove_file(&witness)?;
-    symlink(&victim, witness)?;
+    fs::remove_file(&marker)?;
+    symlink(&victim, marker)?;
     node.start()?;
     cluster.wait_ready()?;
     assert_eq!(fs::read(victim)?, b"precious");
@@ -80,11 +80,11 @@ fn check_private(path: &Path) -> Result<()> {
 }
 
 #[test]
-fn data_witness_and_backups_are_private_to_their_owner() -> Result<()> {
+fn data_marker_and_backups_are_private_to_their_owner() -> Result<()> {
     let cluster = start(single())?;
     let (node, backup) = (cluster.node("a0"), cluster.dir().join("backup"));
     Router::new(&cluster).save(&Records::small(0..100))?;
     assert!(cluster.tool(&["backup", &backup.to_string_lossy()])?.output()?.status.success());
     node.stop()?;
-    [node.data_dir(), node.witness_dir(), backup].iter().try_for_each(|path| check_private(path))
+    [node.data_dir(), node.runtime_dir(), backup].iter().try_for_each(|path| check_private(path))
 }

@@ -1,10 +1,10 @@
-//! The floor: a server that only answers.
+//! The null server: a server that only answers.
 //!
 //! It has edkv's layout and wire format, but stores nothing and tells nobody. What it measures is the price
 //! of the machine, the network and the load generator, which no server can beat.
 //!
 //! Its threads poll for a while before they sleep, as edkv's do. Whoever writes to a sleeping thread pays for waking it,
-//! so a floor that slept would hold up the generators, and be beaten.
+//! so a null server that slept would hold up the generators, and be beaten.
 
 use std::io;
 use std::net::TcpListener;
@@ -36,9 +36,9 @@ const READ_BYTES: usize = 16 * 1024;
 
 static FILLER: [u8; LARGE_BYTES] = [b'x'; LARGE_BYTES];
 
-/// One node of the floor.
+/// One node of the null server.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Floor {
+pub struct NullServer {
     /// The cluster file whose layout to imitate
     #[arg(long, value_name = "FILE")]
     pub cluster: PathBuf,
@@ -56,7 +56,7 @@ pub struct Floor {
     pub busy_poll: Duration,
 }
 
-impl Floor {
+impl NullServer {
     /// Answers until the process is ended.
     pub fn serve(&self) -> anyhow::Result<()> {
         let file = ClusterFile::load(&self.cluster)?;

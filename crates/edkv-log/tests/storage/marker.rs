@@ -1,0 +1,195 @@
+//! An old disk never keeps its incarnation, and only a loss that is known is called one.
+
+use std::mem::{swap, take};
+
+use edkv_log::{Disk, MemDisk};
+use proptest::prelude::*;
+
+use crate::fixture::{Fixture, Step, replay, script};
+
+/// Starts, and returns whether the incarnation is the same as before and whether a loss is known.
+fn verdict(fixture: &mut Fixture) -> (bool, bool) {
+    let before = fixture.incarnation;
+    let recovered = fixture.start().unwrap();
+    (Some(recovered.incarnation) == before, recovered.loss.is_some())
+}
+
+const CURRENT: (bool, bool) = (true, false);
+const UNPROVED: (bool, bool) = (false, false);
+const LOST: (bool, bool) = (false, true);
+
+fn started() -> Fixture {
+    Fixture::after(&[Step::Record(0, 10), Step::Flush])
+}
+
+#[test]
+fn a_restart_keeps_the_incarnation_and_a_reboot_does_not() {
+    let mut fixture = started();
+    assert_eq!(verdict(&mut fixture), CURRENT);
+    fixture.reboot(0);
+    assert_eq!(verdict(&mut fixture), UNPROVED);
+    assert_eq!(verdict(&mut fixture), CURRENT);
+}
+
+#[test]
+fn a_damaged_marker_is_as_good_as_none() {
+    let mut fixture = started();
+    fixture.tmpfs.flip_bit(1);
+    assert_eq!(verdict(&mut fixture), UNPROVED);
+    assert_eq!(verdict(&mut fixture), CURRENT);
+}
+
+#[test]
+fn a_copy_that_misses_one_flush_is_a_loss_that_is_never_forgotten() {
+    let mut fixture = started();
+    let copy = fixture.disk.copy();
+    fixture.put();
+    fixture.disk = copy;
+    assert_eq!(verdict(&mut fixture), LOST);
+    let loss = fixture.start().unwrap().loss;
+    fixture.reboot(0);
+    assert_eq!(fixture.start().unwrap().loss, loss);
+
+    fixture.disk.remove("owner").unwrap();
+    assert!(fixture.start().unwrap().loss.is_some_and(|later| Some(later) != loss));
+}
+
+#[test]
+fn a_copy_that_misses_nothing_is_current() {
+    let mut fixture = started();
+    fixture.disk = fixture.disk.copy();
+    assert_eq!(verdict(&mut fixture), CURRENT);
+}
+
+#[test]
+fn a_copy_with_a_longer_log_that_went_another_way_is_a_loss() {
+    let mut fixture = started();
+    let short = fixture.disk.copy();
+    fixture.tmpfs.fail_after(0);
+    fixture.steps(&[Step::Record(0, 5000)]);
+    fixture.step(Step::Flush).unwrap_err();
+    fixture.tmpfs.crash();
+
+    let long = std::mem::replace(&mut fixture.disk, short);
+    assert_eq!(verdict(&mut fixture), CURRENT);
+    fixture.put();
+    fixture.disk = long;
+    assert_eq!(verdict(&mut fixture), LOST);
+}
+
+#[test]
+fn a_disk_that_moves_between_hosts_has_lost_nothing() {
+    let (mut fixture, mut rng) = (started(), fastrand::Rng::with_seed(1));
+    let mut elsewhere = [MemDisk::new(), MemDisk::new(), MemDisk::new()];
+    for _ in 0..100 {
+        swap(&mut fixture.tmpfs, &mut elsewhere[rng.usize(..3)]);
+        assert_eq!(verdict(&mut fixture), UNPROVED);
+        (0..rng.u8(..3)).for_each(|_| fixture.put());
+        if rng.bool() {
+            assert_eq!(verdict(&mut fixture), CURRENT);
+        }
+    }
+}
+
+#[test]
+fn restarts_on_one_host_never_make_it_forget_another_and_the_owner_file_stays_small() {
+    let mut fixture = Fixture::after(&[]);
+    let first_host = take(&mut fixture.tmpfs);
+    for start in 0..3000 {
+        // Every other start dies just before it reaches the freshness marker.
+        fixture.tmpfs.fail_after(if start % 2 == 0 { 3 } else { 0 });
+        assert_eq!(fixture.open().is_ok(), start % 2 == 0);
+    }
+    assert!(fixture.disk.files()["owner"].len() < 20_000);
+    fixture.tmpfs = first_host;
+    assert_eq!(verdict(&mut fixture), UNPROVED);
+}
+
+#[test]
+fn a_copy_that_ran_elsewhere_is_a_loss_to_the_marker_of_any_flush_that_it_missed() {
+    for is_in_a_later_run in [false, true] {
+        let mut fixture = started();
+        let copy = fixture.disk.copy();
+        if is_in_a_later_run {
+            fixture.start().unwrap();
+        }
+        fixture.put();
+        let first_host = take(&mut fixture.tmpfs);
+        fixture.disk = copy;
+        assert_eq!(verdict(&mut fixture), UNPROVED);
+        // Its log grows longer than the one that the first host saw.
+        (0..20).for_each(|_| fixture.put());
+        assert_eq!(verdict(&mut fixture), CURRENT);
+        fixture.tmpfs = first_host;
+        assert_eq!(verdict(&mut fixture), LOST);
+    }
+}
+
+#[test]
+fn only_lost_data_is_a_warning() {
+    let mut fixture = Fixture::default();
+    assert!(!fixture.start().unwrap().is_warning);
+    let copy = fixture.disk.copy();
+    fixture.reboot(0);
+    assert!(!fixture.start().unwrap().is_warning);
+    for disk in [copy, MemDisk::new()] {
+        fixture.disk = disk;
+        assert!(fixture.start().unwrap().is_warning);
+        assert!(!fixture.start().unwrap().is_warning);
+    }
+}
+
+#[test]
+fn a_blank_disk_is_no_known_loss_wherever_its_first_start_crashes() {
+    for steps in 0.. {
+        let mut fixture = started();
+        fixture.disk = MemDisk::new();
+        fixture.disk.fail_after(steps);
+        fixture.tmpfs.fail_after(0);
+        let error = fixture.open().err().unwrap();
+        let reached_the_marker = fixture.disk.sync().is_ok();
+        fixture.disk.power_loss(steps);
+        fixture.tmpfs.crash();
+        assert_eq!(verdict(&mut fixture), UNPROVED, "after {error} at step {steps}");
+        if reached_the_marker {
+            break;
+        }
+    }
+}
+
+proptest! {
+    /// A backup of a running node reads each file at a different time. It may also be restored over newer files.
+    #[test]
+    fn any_mixture_of_old_files_is_either_complete_or_a_known_loss(script in script(120), seed: u64, over: bool) {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (mut fixture, backup) = (Fixture::after(&[]), MemDisk::new());
+        let mut unread = fixture.disk.files().into_keys().collect::<Vec<_>>();
+        let start = rng.usize(..script.len());
+        for (index, &step) in script.iter().enumerate() {
+            fixture.step(step).unwrap();
+            let mut files = fixture.disk.files();
+            if index == start {
+                unread = files.keys().cloned().collect();
+                rng.shuffle(&mut unread);
+            }
+            let count = if index + 1 == script.len() { unread.len() } else { rng.usize(..=unread.len()) };
+            for name in unread.drain(..if index < start { 0 } else { count }) {
+                files.remove(&name).into_iter().for_each(|bytes| backup.put_file(&name, bytes));
+            }
+        }
+        if over {
+            fixture.disk.crash();
+            backup.files().into_iter().for_each(|(name, bytes)| fixture.disk.put_file(&name, bytes));
+        } else {
+            fixture.disk = backup;
+        }
+        let recovered = fixture.open().unwrap();
+        let state = replay(&recovered);
+        prop_assert!(fixture.once_had(&state));
+        if recovered.loss.is_none() {
+            prop_assert_eq!(state, fixture.flushed);
+        } else {
+            prop_assert_ne!(Some(recovered.incarnation), fixture.incarnation);
+        }
+    }
+}
