@@ -231,7 +231,7 @@ tests:
           - exp_labels: { job: edkv, instance: a0, severity: ticket }
             exp_annotations: { summary: "a0 will soon refuse writes for want of memory" }
 
-  - name: a repair that waits for a moment is not reported, and the registry may change its leader meanwhile
+  - name: a repair that waits for a moment is not reported, and the meta group may change its leader meanwhile
     interval: 1m
     input_series:
       - { series: 'edkv_repair_blocked_nodes{job="edkv", instance="a0"}', values: 0 1 1 0 0 2x2 0x12 }

@@ -12,7 +12,7 @@ pub struct Config {
     /// The least time that a campaign is given. Replicas that are freed together start theirs within half of it, at random.
     pub stagger: Duration,
     /// Whether this replica campaigns before the others, because the host would rather see it lead.
-    pub favoured: bool,
+    pub preferred: bool,
     /// The bound on speculation.
     pub window: Window,
     /// The most entry bytes in one message or write, unless a single entry is larger.
@@ -38,13 +38,13 @@ impl Config {
     /// The longest lease that a follower grants. It would have to wait out a longer one at its next start too.
     pub const MAX_LEASE: Duration = Duration::from_secs(60);
 
-    /// For how long pulses may stand in for heartbeats, or a leader that nobody seems able to replace may wait for a
+    /// For how long lease probes may stand in for heartbeats, or a leader that nobody seems able to replace may wait for a
     /// quorum. One that has stopped working must lose the lead in the end.
     pub(crate) fn longest_lapse(&self) -> Duration {
         self.lease * 10
     }
 
-    /// The size of a [probe](crate::Body::Probe).
+    /// The size of a [probe](crate::Body::HealthProbe).
     pub fn probe_bytes(&self) -> u64 {
         self.batch_bytes
     }
@@ -71,7 +71,7 @@ impl Default for Config {
             lease: Duration::from_millis(200),
             heartbeat: Duration::from_millis(25),
             stagger: Duration::from_millis(50),
-            favoured: false,
+            preferred: false,
             window: Window::default(),
             batch_bytes: 256 << 10,
             in_flight_bytes: 2 << 20,

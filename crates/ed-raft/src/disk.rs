@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use crate::log::Log;
-use crate::{HardState, Index, Ledger, Write, WriteId};
+use crate::{CommittedMeta, HardState, Index, Write, WriteId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Disk {
     /// The last hard state handed to the host.
     hard: Option<HardState>,
     /// A snapshot that the next write must install.
-    snapshot: Option<Ledger>,
+    snapshot: Option<CommittedMeta>,
     /// Whether the next write must drop stored entries, even if it adds none.
     truncated: bool,
     /// The log up to here has been handed to the host.
@@ -93,10 +93,10 @@ impl Disk {
         self.under_way.iter_mut().for_each(|(_, vouched)| *vouched = last.min(*vouched));
     }
 
-    /// A snapshot replaced the log, which was the same as the leader's only up to `agreed`.
-    pub(crate) fn install(&mut self, ledger: Ledger, agreed: Index) {
-        self.truncate(agreed);
-        self.written = ledger.last().index;
-        self.snapshot = Some(ledger);
+    /// A snapshot replaced the log, which was the same as the leader's only up to `matched`.
+    pub(crate) fn install(&mut self, committed_meta: CommittedMeta, matched: Index) {
+        self.truncate(matched);
+        self.written = committed_meta.last().index;
+        self.snapshot = Some(committed_meta);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Roster, Term};
+use crate::{Membership, Term};
 
 /// The host's part of an entry. The protocol never looks inside.
 pub type Data = Arc<[u8]>;
@@ -28,8 +28,8 @@ pub enum Payload {
         /// How the epoch before it in the log ended.
         previous: Ending,
     },
-    /// The whole roster, after an admission or a change of members. It holds from the moment it is in a log.
-    Roster(Box<Roster>),
+    /// The whole membership, after an admission or a change of members. It holds from the moment it is in a log.
+    Membership(Box<Membership>),
 }
 
 /// How an epoch ended.
@@ -49,7 +49,7 @@ impl Entry {
     pub fn size(&self) -> u64 {
         match &self.payload {
             Payload::Data(data) => Self::OVERHEAD + data.len() as u64,
-            Payload::Settle { .. } | Payload::Roster(_) => Self::OVERHEAD,
+            Payload::Settle { .. } | Payload::Membership(_) => Self::OVERHEAD,
         }
     }
 

@@ -38,7 +38,7 @@ number! {
 }
 number! {
     /// A random name given to a group's log at its birth. A group that is wiped and created again has another.
-    History(u64)
+    HistoryId(u64)
 }
 number! {
     /// A reading of the host's clock, in nanoseconds from any origin.

@@ -8,13 +8,13 @@
 //!
 //! - A new leader first commits a **settle** entry, and answers nobody until then. Whatever stands before that entry
 //!   is durable, and whatever else earlier leaders acknowledged is lost for good. A term that has settled is an
-//!   **epoch**; it ends **whole** or **cut**, and the [`Ledger`] remembers which, for ever.
+//!   **epoch**; it ends **whole** or **cut**, and the [`CommittedMeta`] remembers which, for ever.
 //! - A leader answers only under a **lease**, so no two epochs serve at once, and only while its uncommitted tail is
 //!   inside the [`Window`], so a failure erases a bounded suffix.
 //! - Every answer can carry a [`Receipt`]. A client that needs certainty waits at a [`Barrier`], which rests on no
-//!   clock, and then asks the ledger about its receipt.
+//!   clock, and then asks the committed metadata about its receipt.
 //!
-//! Disks are not trusted either: see [`Boot`] and [`Roster`].
+//! Disks are not trusted either: see [`Boot`] and [`Membership`].
 //!
 //! # Hosting a replica
 //!
@@ -35,13 +35,13 @@
 //! 3. Apply a proposal to speculative state only, and drop that state whenever [`Replica::leading`] changes.
 //! 4. Call [`Replica::serving`] before showing that state to anyone.
 //! 5. Tell the truth in [`Boot`], and let nobody send a [`Replica::death_notice`] while its process can still run.
-//! 6. Pad each [`Body::Probe`], and call [`Replica::note_received`]. Only the choice of leader depends on these.
+//! 6. Pad each [`Body::HealthProbe`], and call [`Replica::note_received`]. Only the choice of leader depends on these.
 //!
 //! ```
-//! use ed_raft::{Boot, Config, Fate, History, NodeId, Passage, Replica, Stored, Time};
+//! use ed_raft::{Boot, Config, Fate, HistoryId, NodeId, BarrierState, Replica, Stored, Time};
 //!
 //! let (me, mut now) = (NodeId(0), Time::ZERO);
-//! let mut disk = Stored::initial(History(1), [me]);
+//! let mut disk = Stored::initial(HistoryId(1), [me]);
 //! let boot = Boot { disk_incarnation: 1, loss: None, seed: 7 };
 //! let mut replica = Replica::start(me, Config::default(), disk.clone(), boot, now);
 //! let mut collect = |replica: &mut Replica, now| {
@@ -61,37 +61,40 @@
 //!
 //! // The write is acknowledged at once, and is durable later.
 //! let receipt = replica.propose(now, b"driver 7 is at the station"[..].into()).unwrap();
-//! assert_eq!(replica.ledger().fate(receipt), Fate::Open);
+//! assert_eq!(replica.committed_meta().fate(receipt), Fate::Open);
 //! let barrier = replica.barrier().unwrap();
 //! collect(&mut replica, now);
-//! assert_eq!(replica.passage(barrier), Passage::Passed);
-//! assert_eq!(replica.ledger().fate(receipt), Fate::Durable);
+//! assert_eq!(replica.barrier_state(barrier), BarrierState::Passed);
+//! assert_eq!(replica.committed_meta().fate(receipt), Fate::Durable);
 //! ```
 
 mod candidate;
+mod committed_meta;
 mod config;
 mod disk;
 mod entry;
 mod follower;
 mod ids;
 mod leader;
-mod ledger;
-mod local;
 mod log;
+mod membership;
 mod message;
 mod probe;
+mod raft_core;
 mod replica;
 mod role;
-mod roster;
 mod storage;
-mod vetting;
+mod validate;
 
+pub use committed_meta::{CommittedMeta, Cut, Epoch, Fate, Receipt, SyncError};
 pub use config::{Config, Window};
 pub use entry::{Data, Ending, Entry, Payload};
-pub use ids::{History, Incarnation, Index, NodeId, Position, Term, Time};
-pub use leader::{Barrier, Change, ChangeError, FollowerState, Passage, Refusal, Tail};
-pub use ledger::{Cut, Epoch, Fate, Ledger, Receipt, SyncError};
-pub use message::{Answer, Append, Body, Canvass, Header, Message, Offer, Outcome, Phase, Release, StallReport, Stamp};
+pub use ids::{HistoryId, Incarnation, Index, NodeId, Position, Term, Time};
+pub use leader::{Barrier, BarrierState, Change, ChangeError, FollowerState, Refusal, Tail};
+pub use membership::{Admission, DiskState, Member, Membership, Status};
+pub use message::{
+    AppendEntries, AppendResponse, Body, Header, Message, Outcome, Phase, Release, RequestVote, RoundId, SnapshotMeta,
+    StallReport,
+};
 pub use replica::{Replica, RoleName};
-pub use roster::{Admission, Member, Roster, Standing, Status};
 pub use storage::{Boot, Gap, HardState, Stored, Write, WriteId};

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Data, Entry, History, Index, Ledger, Payload, Position, Roster, Stored, Term};
+use crate::{CommittedMeta, Data, Entry, HistoryId, Index, Membership, Payload, Position, Stored, Term};
 
 /// One call forgets at most twice the entries that it applies, and this many more. So a backlog shrinks, but no call
 /// takes long.
@@ -34,9 +34,9 @@ pub(crate) struct Log {
     /// The running total of sizes at `base`.
     base_bytes: u64,
     /// The state at the commit index.
-    ledger: Ledger,
-    /// The latest roster in the log, committed or not.
-    roster: Roster,
+    committed_meta: CommittedMeta,
+    /// The latest membership in the log, committed or not.
+    membership: Membership,
     applied: Index,
 }
 
@@ -48,25 +48,25 @@ struct Item {
 }
 
 impl Log {
-    /// A log with nothing after `ledger`, whose data the host already has.
-    pub(crate) fn after(ledger: Ledger) -> Self {
-        let (base, roster) = (ledger.last(), ledger.roster().clone());
-        Self { base, items: VecDeque::new(), base_bytes: 0, ledger, roster, applied: base.index }
+    /// A log with nothing after `committed_meta`, whose data the host already has.
+    pub(crate) fn after(committed_meta: CommittedMeta) -> Self {
+        let (base, membership) = (committed_meta.last(), committed_meta.membership().clone());
+        Self { base, items: VecDeque::new(), base_bytes: 0, committed_meta, membership, applied: base.index }
     }
 
     pub(crate) fn restore(stored: Stored) -> Self {
-        let mut log = Self::after(stored.ledger);
+        let mut log = Self::after(stored.committed_meta);
         stored.entries.into_iter().for_each(|entry| log.append(entry));
         log.commit_to(stored.commit.min(log.last().index));
         log
     }
 
-    pub(crate) fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub(crate) fn committed_meta(&self) -> &CommittedMeta {
+        &self.committed_meta
     }
 
-    pub(crate) fn roster(&self) -> &Roster {
-        &self.roster
+    pub(crate) fn membership(&self) -> &Membership {
+        &self.membership
     }
 
     pub(crate) fn base(&self) -> Position {
@@ -78,7 +78,7 @@ impl Log {
     }
 
     pub(crate) fn commit(&self) -> Index {
-        self.ledger.last().index
+        self.committed_meta.last().index
     }
 
     pub(crate) fn is_applied(&self) -> bool {
@@ -90,8 +90,8 @@ impl Log {
         self.items.back().map_or(self.base, |item| Position { term: item.entry.term, index })
     }
 
-    pub(crate) fn history(&self) -> Option<History> {
-        self.ledger.history()
+    pub(crate) fn history(&self) -> Option<HistoryId> {
+        self.committed_meta.history()
     }
 
     /// The entry at `index`, if it is in memory or is the base.
@@ -108,7 +108,7 @@ impl Log {
 
     /// The last entry at which this log could agree with another that holds `theirs`, looking no further than that.
     /// If that lies before the base, only its index is known.
-    pub(crate) fn meeting_point(&self, theirs: Position) -> Position {
+    pub(crate) fn last_possible_match(&self, theirs: Position) -> Position {
         let not_later = self.items.partition_point(|item| item.entry.term <= theirs.term);
         let index = (self.base.index + not_later as u64).min(theirs.index);
         match self.position(index) {
@@ -136,28 +136,28 @@ impl Log {
     }
 
     pub(crate) fn append(&mut self, entry: Entry) {
-        if let Payload::Roster(roster) = &entry.payload {
-            self.roster.clone_from(roster);
+        if let Payload::Membership(membership) = &entry.payload {
+            self.membership.clone_from(membership);
         }
         let bytes = self.items.back().map_or(self.base_bytes, |item| item.bytes) + entry.size();
         self.items.push_back(Item { entry, bytes });
     }
 
-    /// Drops every entry after `last`, and with them any roster that they held.
+    /// Drops every entry after `last`, and with them any membership that they held.
     pub(crate) fn truncate(&mut self, last: Index) {
         assert!(last >= self.commit(), "a committed entry is being replaced");
         self.items.truncate(self.count_to(last));
         let latest =
             self.items.range(self.count_to(self.commit())..).rev().find_map(|item| match &item.entry.payload {
-                Payload::Roster(roster) => Some(&**roster),
+                Payload::Membership(membership) => Some(&**membership),
                 _ => None,
             });
-        self.roster = latest.unwrap_or(self.ledger.roster()).clone();
+        self.membership = latest.unwrap_or(self.committed_meta.membership()).clone();
     }
 
     pub(crate) fn commit_to(&mut self, index: Index) {
         let (start, end) = (self.count_to(self.commit()), self.count_to(index));
-        self.items.range(start..end.max(start)).for_each(|item| self.ledger.commit(&item.entry));
+        self.items.range(start..end.max(start)).for_each(|item| self.committed_meta.commit(&item.entry));
     }
 
     pub(crate) fn unapplied(&self) -> impl Iterator<Item = (Index, &Data)> + Clone {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, History, Incarnation, Index, Ledger, NodeId, Position, Standing, Term, Time};
+use crate::{CommittedMeta, DiskState, Entry, HistoryId, Incarnation, Index, NodeId, Position, Term, Time};
 
 /// One message from a replica to another of its group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,22 +25,22 @@ pub struct Header {
     /// Its current term, in a pre-vote too.
     pub term: Term,
     /// Its incarnation and status.
-    pub standing: Standing,
+    pub disk_state: DiskState,
     /// The history of its log, unless it has stored nothing.
-    pub history: Option<History>,
+    pub history: Option<HistoryId>,
 }
 
 /// What a message says.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Body {
     /// From a leader: entries, or just a heartbeat.
-    Append(Append),
+    AppendEntries(AppendEntries),
     /// From a follower: how its log compares with the leader's.
-    Answer(Answer),
+    AppendResponse(AppendResponse),
     /// From a candidate.
-    Canvass(Canvass),
+    RequestVote(RequestVote),
     /// Grants a vote or a pre-vote. Refusals are not sent.
-    Vote {
+    VoteResponse {
         /// Whether this answers a pre-vote.
         pre: bool,
         /// The incarnation that asked. Its successor may have a shorter log, and must not inherit the vote.
@@ -56,12 +56,12 @@ pub enum Body {
         successor: Option<NodeId>,
     },
     /// Tells the sender of an outdated message what the term is now.
-    Outdated,
+    StaleTerm,
     /// From a leader whose last heartbeat is overdue or unanswered, perhaps only because it waits behind entries. A
-    /// pulse says nothing of the log, so it may pass them. It renews the promise and the lease as a heartbeat does.
-    Pulse(Stamp),
+    /// lease probe says nothing of the log, so it may pass them. It renews the promise and the lease as a heartbeat does.
+    LeaseProbe(RoundId),
     /// From a leader to a follower that is retiring: a majority will be left without it.
-    Farewell,
+    ShutdownAck,
     /// From a leader to a follower that is retiring: stay, for the term is ending and its last entries need a majority.
     Draining {
         /// See [`Replica::progress`](crate::Replica::progress).
@@ -74,9 +74,9 @@ pub enum Body {
     /// From a replica that wants to know whether it could lead, with the time at which it began to find out. The host
     /// sends it the way that entries go, behind [`Config::probe_bytes`](crate::Config::probe_bytes) of padding. Probes
     /// that take one connection within a lease may share their padding.
-    Probe(Time),
+    HealthProbe(Time),
     /// The answer to that, once the sender has flushed a write.
-    ProbeAck(Time),
+    HealthProbeAck(Time),
     /// From a leader that has released its term to the receiver: its vote in the *next* term, unasked. It follows the
     /// release, and counts only for a candidate whose log ends there.
     EarlyVote {
@@ -92,7 +92,7 @@ pub enum Body {
 pub struct StallReport {
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub received: u64,
-    /// If the follower has just passed a [probe](Body::Probe), how long that took.
+    /// If the follower has just passed a [probe](Body::HealthProbe), how long that took.
     pub probe_took: Option<Duration>,
 }
 
@@ -101,12 +101,20 @@ impl Body {
     /// long should let these pass the rest, or a group that is merely overloaded will hold elections.
     pub fn is_control(&self) -> bool {
         match self {
-            Self::Pulse(_) | Self::Canvass(_) | Self::Vote { .. } | Self::Outdated | Self::Draining { .. } => true,
+            Self::LeaseProbe(_)
+            | Self::RequestVote(_)
+            | Self::VoteResponse { .. }
+            | Self::StaleTerm
+            | Self::Draining { .. } => true,
             Self::Stalled | Self::StallReport(_) => true,
             // Followers that have not heard it when their promises end would record a cut.
             Self::Release { successor, .. } => successor.is_none(),
-            Self::Answer(answer) => answer.outcome == Outcome::Present,
-            Self::Append(_) | Self::EarlyVote { .. } | Self::Farewell | Self::Probe(_) | Self::ProbeAck(_) => false,
+            Self::AppendResponse(response) => response.outcome == Outcome::Present,
+            Self::AppendEntries(_)
+            | Self::EarlyVote { .. }
+            | Self::ShutdownAck
+            | Self::HealthProbe(_)
+            | Self::HealthProbeAck(_) => false,
         }
     }
 }
@@ -127,7 +135,7 @@ impl Release {
 
 /// When a leader sent a message. Followers echo the latest that they have seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct RoundId {
     /// Counts the leader's rounds of sending in this term. Barriers rest on this alone.
     pub round: u64,
     /// The leader's clock. Leases rest on this.
@@ -136,7 +144,7 @@ pub struct Stamp {
     pub lease: Duration,
 }
 
-impl Stamp {
+impl RoundId {
     /// Until when a leader may rely on an answer with this stamp. The tenth that is given up allows for any two clocks
     /// whose rates differ by less than that.
     pub(crate) fn lease_end(self) -> Time {
@@ -146,9 +154,9 @@ impl Stamp {
 
 /// Extends a follower's log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Append {
+pub struct AppendEntries {
     /// When it was sent.
-    pub stamp: Stamp,
+    pub round_id: RoundId,
     /// The entry that comes before `entries`. The follower must hold it.
     pub previous: Position,
     /// The entries. An append without any is a heartbeat, and is answered without waiting for the disk.
@@ -161,9 +169,9 @@ pub struct Append {
 
 /// A follower's reply to the appends that it has had so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Answer {
+pub struct AppendResponse {
     /// The stamp of the latest of them.
-    pub stamp: Stamp,
+    pub round_id: RoundId,
     /// Whether a handover could rely on the follower.
     pub phase: Phase,
     /// How they fitted.
@@ -177,7 +185,7 @@ pub enum Phase {
     Starting,
     /// It can vote, and could take over.
     Running,
-    /// It can vote, but it stalled as a leader, and has passed no [probe](Body::Probe) since.
+    /// It can vote, but it stalled as a leader, and has passed no [probe](Body::HealthProbe) since.
     Probation,
     /// Its host is about to stop it.
     Retiring,
@@ -195,13 +203,13 @@ pub enum Outcome {
     },
     /// The follower lacks the previous entry. The logs cannot be the same beyond this one of its own.
     Missing(Position),
-    /// The answer to a [pulse](Body::Pulse): the follower is there, and says nothing of its log.
+    /// The answer to a [lease probe](Body::LeaseProbe): the follower is there, and says nothing of its log.
     Present,
 }
 
 /// Asks for a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Canvass {
+pub struct RequestVote {
     /// Whether this only asks if the voter *would* vote in the next term.
     pub pre: bool,
     /// The end of the candidate's log.
@@ -212,9 +220,9 @@ pub struct Canvass {
 
 /// The protocol's part of a snapshot on its way to a follower. The host carries it, together with its own data.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Offer {
+pub struct SnapshotMeta {
     /// The leader that made it.
     pub header: Header,
     /// The committed state that the data belongs to.
-    pub ledger: Ledger,
+    pub committed_meta: CommittedMeta,
 }

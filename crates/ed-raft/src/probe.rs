@@ -12,8 +12,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::local::Local;
-use crate::{Body, Header, NodeId, Phase, Standing, Time};
+use crate::raft_core::RaftCore;
+use crate::{Body, DiskState, Header, NodeId, Phase, Time};
 
 /// The pause between probes doubles with each that fails, so many times at most. Probes load a link that is narrow.
 const MAX_BACKOFF: u32 = 2;
@@ -24,7 +24,7 @@ const PASSES_AFTER_RESIGNING: u32 = 3;
 pub(crate) struct Prober {
     /// When the latest probe began, which also names it.
     began: Time,
-    acknowledged: BTreeMap<NodeId, Standing>,
+    acknowledged: BTreeMap<NodeId, DiskState>,
     /// When the last probe passed, and how long it had taken.
     passed: Option<(Time, Duration)>,
     failures: u32,
@@ -51,24 +51,24 @@ pub(crate) enum Probation {
     MayCampaign,
     /// It is known to be at fault, and its longer log would win it every election. So it campaigns only when the others
     /// have had long enough, since this time or their last leader, to elect one of themselves.
-    StandsBack(Time),
+    Yields(Time),
 }
 
-impl Local {
+impl RaftCore {
     pub(crate) fn begin_probation(&mut self, probation: Probation) {
         self.prober = Prober { probation: Some(probation), ..Prober::default() };
     }
 
     /// For a leader that has resigned. Its probes must pass within `limit`.
     pub(crate) fn begin_recovery(&mut self, now: Time, limit: Duration) {
-        self.begin_probation(Probation::StandsBack(now));
+        self.begin_probation(Probation::Yields(now));
         self.prober.recovery = Some(Recovery { limit, passes: 0 });
     }
 
     /// Whether it should leave campaigning to the others for now.
-    pub(crate) fn stands_back(&self, now: Time) -> bool {
+    pub(crate) fn yields_election(&self, now: Time) -> bool {
         match self.prober.probation {
-            Some(Probation::StandsBack(since)) => now < since.max(self.promised_until()) + self.config.longest_lapse(),
+            Some(Probation::Yields(since)) => now < since.max(self.follower_lease_end()) + self.config.longest_lapse(),
             _ => now < self.prober.yields_until,
         }
     }
@@ -89,7 +89,7 @@ impl Local {
     /// Begins a probe, unless it is too soon after the last.
     pub(crate) fn probe(&mut self, now: Time) {
         let Prober { next_at, failures, .. } = self.prober;
-        if now < next_at || self.retiring || !self.log.roster().is_voter(self.id) {
+        if now < next_at || self.retiring || !self.log.membership().is_voter(self.id) {
             return;
         }
         if let Some(recovery) = self.prober.recovery.as_mut().filter(|_| failures > 0) {
@@ -101,8 +101,8 @@ impl Local {
         self.prober.next_at = (now + pause).next_multiple_of(pause * 2);
         (self.prober.began, self.prober.failures) = (now, failures + 1);
         self.prober.acknowledged.clear();
-        let peers: Vec<NodeId> = self.log.roster().voters().map(|it| it.id).filter(|&id| id != self.id).collect();
-        peers.into_iter().for_each(|id| self.send_after_a_flush(id, Body::Probe(now)));
+        let peers: Vec<NodeId> = self.log.membership().voters().map(|it| it.id).filter(|&id| id != self.id).collect();
+        peers.into_iter().for_each(|id| self.send_after_a_flush(id, Body::HealthProbe(now)));
     }
 
     pub(crate) fn on_probe_ack(&mut self, now: Time, sender: Header, began: Time) {
@@ -110,9 +110,9 @@ impl Local {
         if began != self.prober.began || now - began > limit {
             return;
         }
-        self.prober.acknowledged.extend([(self.id, self.standing()), (sender.from, sender.standing)]);
-        let word = |id| self.prober.acknowledged.get(&id).map(|&standing| (standing, ()));
-        if self.log.roster().agreed(word).is_some() {
+        self.prober.acknowledged.extend([(self.id, self.disk_state()), (sender.from, sender.disk_state)]);
+        let reported = |id| self.prober.acknowledged.get(&id).map(|&disk_state| (disk_state, ()));
+        if self.log.membership().quorum_value(reported).is_some() {
             let next_at = began + self.config.probe_limit() * 2;
             let recovery = self.prober.recovery.map(|it| Recovery { passes: it.passes + 1, ..it });
             let recovery = recovery.filter(|it| it.passes < PASSES_AFTER_RESIGNING);

@@ -12,10 +12,11 @@
 use crate::candidate::{self, Candidate};
 use crate::follower::Follower;
 use crate::leader::Leader;
-use crate::local::Local;
 use crate::probe::Probation;
+use crate::raft_core::RaftCore;
 use crate::{
-    Answer, Body, Canvass, Header, Message, NodeId, Offer, Outcome, Refusal, Release, StallReport, Stamp, Time,
+    AppendResponse, Body, Header, Message, NodeId, Outcome, Refusal, Release, RequestVote, RoundId, SnapshotMeta,
+    StallReport, Time,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -26,138 +27,146 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    pub(crate) fn step(&mut self, local: &mut Local, now: Time, message: Message) {
+    pub(crate) fn step(&mut self, core: &mut RaftCore, now: Time, message: Message) {
         let header = message.header;
-        if message.to != local.id || !shares_history(local, header) {
+        if message.to != core.id || !shares_history(core, header) {
             return;
         }
-        // A replica with no history listens to anyone, but a release or a pulse counts only within its own.
-        let is_own_history = header.history == local.log.history();
+        // A replica with no history listens to anyone, but a release or a lease probe counts only within its own.
+        let is_own_history = header.history == core.log.history();
         // Probes belong to no term, and an early vote belongs to the one after its sender's.
         match (&message.body, &mut *self) {
-            (Body::Probe(_), Self::Leader(leader)) if leader.is_stalled() => return,
-            (&Body::Probe(began), _) if local.log.roster().is_voter(header.from) => {
-                return local.send_after_a_flush(header.from, Body::ProbeAck(began));
+            (Body::HealthProbe(_), Self::Leader(leader)) if leader.is_stalled() => return,
+            (&Body::HealthProbe(began), _) if core.log.membership().is_voter(header.from) => {
+                return core.send_after_a_flush(header.from, Body::HealthProbeAck(began));
             }
-            (Body::Probe(_), _) => return,
-            (&Body::ProbeAck(began), role) => {
+            (Body::HealthProbe(_), _) => return,
+            (&Body::HealthProbeAck(began), role) => {
                 if let Self::Follower(follower) = role {
-                    follower.on_news();
+                    follower.owe_response();
                 }
-                return local.on_probe_ack(now, header, began);
+                return core.on_probe_ack(now, header, began);
             }
             (&Body::EarlyVote { candidate: named, last }, Self::Candidate(candidate))
                 if !candidate.pre
                     && is_own_history
                     && (header.term.next(), named, last)
-                        == (local.term(), local.standing().incarnation, local.log.last()) =>
+                        == (core.term(), core.disk_state().incarnation, core.log.last()) =>
             {
                 candidate.on_vote(header);
-                return self.tally(local, now);
+                return self.count_votes(core, now);
             }
             _ => {}
         }
-        if let Body::Canvass(Canvass { release, .. }) | Body::Vote { release, .. } = message.body {
-            local.learn(release.filter(|_| is_own_history));
+        if let Body::RequestVote(RequestVote { release, .. }) | Body::VoteResponse { release, .. } = message.body {
+            core.learn(release.filter(|_| is_own_history));
         }
-        if matches!((&message.body, &*self), (Body::Canvass(_), Self::Leader(leader)) if !leader.is_handing_over()) {
+        if matches!((&message.body, &*self), (Body::RequestVote(_), Self::Leader(leader)) if !leader.is_handing_over())
+        {
             return;
         }
-        if now < local.may_act_at(&message) {
-            return local.defer(message);
+        if now < core.may_act_at(&message) {
+            return core.defer(message);
         }
-        if self.shares_term(local, now, header) {
-            self.step_in_term(local, now, message, is_own_history);
-        } else if matches!(message.body, Body::Append(_) | Body::Canvass(_)) {
-            local.send(header.from, Body::Outdated);
+        if self.shares_term(core, now, header) {
+            self.step_in_term(core, now, message, is_own_history);
+        } else if matches!(message.body, Body::AppendEntries(_) | Body::RequestVote(_)) {
+            core.send(header.from, Body::StaleTerm);
         }
     }
 
-    fn step_in_term(&mut self, local: &mut Local, now: Time, message: Message, is_own_history: bool) {
+    fn step_in_term(&mut self, core: &mut RaftCore, now: Time, message: Message, is_own_history: bool) {
         let Message { header, body, .. } = message;
         match (body, &mut *self) {
             // A term has one leader, so these cannot be true.
-            (Body::Append(_) | Body::Pulse(_), Self::Leader(_)) => {}
-            (Body::Append(append), _) => {
-                local.note_delay(now, append.stamp);
-                self.follow(local, now, header).on_append(local, now, header.from, append)
+            (Body::AppendEntries(_) | Body::LeaseProbe(_), Self::Leader(_)) => {}
+            (Body::AppendEntries(append), _) => {
+                core.note_delay(now, append.round_id);
+                self.follow(core, now, header).on_append(core, now, header.from, append)
             }
-            (Body::Pulse(stamp), _) if is_own_history => {
-                // An answer would win the leader nothing, and a backlog of such pulses must not put off an election.
-                if local.note_delay(now, stamp) > stamp.lease {
-                    return local.yield_if_unfit(now);
+            (Body::LeaseProbe(round_id), _) if is_own_history => {
+                // An answer would win the leader nothing, and a backlog of such lease probes must not put off an election.
+                if core.note_delay(now, round_id) > round_id.lease {
+                    return core.yield_if_unfit(now);
                 }
-                self.follow(local, now, header);
-                let stamp = Stamp { lease: local.promise(now, stamp.lease), ..stamp };
-                let answer = Answer { stamp, phase: local.phase(now), outcome: Outcome::Present };
-                local.send(header.from, Body::Answer(answer));
+                self.follow(core, now, header);
+                let round_id = RoundId { lease: core.grant_lease(now, round_id.lease), ..round_id };
+                let response = AppendResponse { round_id, phase: core.phase(now), outcome: Outcome::Present };
+                core.send(header.from, Body::AppendResponse(response));
             }
-            (Body::Answer(answer), Self::Leader(leader)) => leader.on_answer(local, now, header, answer),
-            (Body::Canvass(canvass), _) => self.on_canvass(local, now, header, canvass),
-            (Body::Vote { pre, candidate: named, .. }, Self::Candidate(candidate))
-                if pre == candidate.pre && named == local.standing().incarnation =>
+            (Body::AppendResponse(response), Self::Leader(leader)) => {
+                leader.on_append_response(core, now, header, response)
+            }
+            (Body::RequestVote(request), _) => self.on_request_vote(core, now, header, request),
+            (Body::VoteResponse { pre, candidate: named, .. }, Self::Candidate(candidate))
+                if pre == candidate.pre && named == core.disk_state().incarnation =>
             {
                 candidate.on_vote(header);
-                self.tally(local, now);
+                self.count_votes(core, now);
             }
             (Body::Release { release, successor }, Self::Follower(_)) if is_own_history => {
-                self.on_release(local, now, release, successor)
+                self.on_release(core, now, release, successor)
             }
             (Body::Stalled, Self::Follower(_)) => {
-                local.probe(now);
-                local.yield_if_unfit(now);
-                let report = StallReport { received: local.received, probe_took: local.passed_probe(now) };
-                local.send(header.from, Body::StallReport(report));
+                core.probe(now);
+                core.yield_if_unfit(now);
+                let report = StallReport { received: core.received, probe_took: core.passed_probe(now) };
+                core.send(header.from, Body::StallReport(report));
             }
-            (Body::StallReport(it), Self::Leader(leader)) => leader.on_stall_report(local, now, header.from, it),
-            (Body::Farewell, Self::Follower(follower)) => follower.is_spared = true,
+            (Body::StallReport(it), Self::Leader(leader)) => leader.on_stall_report(core, now, header.from, it),
+            (Body::ShutdownAck, Self::Follower(follower)) => follower.has_shutdown_ack = true,
             (Body::Draining { progress }, Self::Follower(follower)) => follower.leaders_progress = Some(progress),
             _ => {}
         }
     }
 
-    pub(crate) fn install(&mut self, local: &mut Local, now: Time, Offer { header, ledger }: Offer) -> bool {
-        shares_history(local, header)
-            && self.shares_term(local, now, header)
+    pub(crate) fn install(
+        &mut self,
+        core: &mut RaftCore,
+        now: Time,
+        SnapshotMeta { header, committed_meta }: SnapshotMeta,
+    ) -> bool {
+        shares_history(core, header)
+            && self.shares_term(core, now, header)
             && !matches!(self, Self::Leader(_))
-            && self.follow(local, now, header).on_snapshot(local, now, ledger)
+            && self.follow(core, now, header).on_snapshot(core, now, committed_meta)
     }
 
-    pub(crate) fn tick(&mut self, local: &mut Local, now: Time) {
-        local.take_deferred().for_each(|message| self.step(local, now, message));
+    pub(crate) fn tick(&mut self, core: &mut RaftCore, now: Time) {
+        core.take_deferred().for_each(|message| self.step(core, now, message));
         match self {
-            Self::Leader(leader) if now >= leader.step_down_at(local) => {
+            Self::Leader(leader) if now >= leader.step_down_at(core) => {
                 // Until a follower's promise has run out and it has campaigned, it would send clients back here.
-                let forgotten_at = now + local.config.patience();
-                local.interregnum.guess = leader.missing_for_quorum(local).map(|id| (local.term(), id, forgotten_at));
-                self.abdicate(local, now)
+                let forgotten_at = now + core.config.patience();
+                core.election.guess = leader.missing_for_quorum(core).map(|id| (core.term(), id, forgotten_at));
+                self.step_down(core, now)
             }
             Self::Leader(leader) => {
-                local.store_lease(now, local.config.lease);
-                if leader.review_stall(local, now) {
-                    let limit = leader.recovery_limit(local);
-                    self.abdicate(local, now);
-                    local.begin_recovery(now, limit);
+                core.store_lease(now, core.config.lease);
+                if leader.review_stall(core, now) {
+                    let limit = leader.recovery_limit(core);
+                    self.step_down(core, now);
+                    core.begin_recovery(now, limit);
                 }
             }
-            _ if now >= local.campaign_at && (local.waits_for_disk() || now < local.interregnum.waits_until) => {
-                self.wait_for_disk(local, now)
+            _ if now >= core.campaign_at && (core.waits_for_disk() || now < core.election.waits_until) => {
+                self.wait_for_disk(core, now)
             }
             // A retiring replica begins no other campaign, so it gives its voters' disks all the time that it can.
-            Self::Candidate(own) if now >= local.campaign_at && !own.pre && local.retiring && local.can_back_off() => {
-                self.wait_for_disk(local, now)
+            Self::Candidate(own) if now >= core.campaign_at && !own.pre && core.retiring && core.can_back_off() => {
+                self.wait_for_disk(core, now)
             }
-            _ if now >= local.campaign_at => self.campaign(local, now, true),
-            Self::Candidate(candidate) if now >= candidate.canvass_at => candidate.canvass(local, now),
+            _ if now >= core.campaign_at => self.campaign(core, now, true),
+            Self::Candidate(candidate) if now >= candidate.resend_at => candidate.request_votes(core, now),
             _ => {}
         }
     }
 
-    pub(crate) fn abdicate(&mut self, local: &mut Local, now: Time) {
+    pub(crate) fn step_down(&mut self, core: &mut RaftCore, now: Time) {
         if let Self::Leader(leader) = self {
-            leader.abdicate(local);
-            self.stand_down(local, now);
-            local.campaign_after(now);
+            leader.step_down(core);
+            self.become_follower(core, now);
+            core.campaign_after(now);
         }
     }
 
@@ -170,123 +179,126 @@ impl Role {
         }
     }
 
-    pub(crate) fn deadline(&self, local: &Local) -> Time {
-        local.deferred_until().min(match self {
-            Self::Follower(_) => local.campaign_at,
-            Self::Candidate(candidate) => local.campaign_at.min(candidate.canvass_at),
-            Self::Leader(leader) => leader.heartbeat_at().min(leader.step_down_at(local)),
+    pub(crate) fn deadline(&self, core: &RaftCore) -> Time {
+        core.deferred_until().min(match self {
+            Self::Follower(_) => core.campaign_at,
+            Self::Candidate(candidate) => core.campaign_at.min(candidate.resend_at),
+            Self::Leader(leader) => leader.heartbeat_at().min(leader.step_down_at(core)),
         })
     }
 
-    pub(crate) fn on_flushed(&mut self, local: &mut Local, now: Time) {
-        local.try_prove();
+    pub(crate) fn on_flushed(&mut self, core: &mut RaftCore, now: Time) {
+        core.try_verify();
         match self {
-            Self::Follower(follower) => follower.on_news(),
-            Self::Candidate(_) => self.tally(local, now),
-            Self::Leader(leader) => leader.advance_commit(local),
+            Self::Follower(follower) => follower.owe_response(),
+            Self::Candidate(_) => self.count_votes(core, now),
+            Self::Leader(leader) => leader.advance_commit(core),
         }
     }
 
     /// Whether a message is of the current term, after moving on to its term if that is later.
-    fn shares_term(&mut self, local: &mut Local, now: Time, header: Header) -> bool {
-        if header.term > local.term() {
-            self.stand_down(local, now);
-            local.enter_term(header.term);
+    fn shares_term(&mut self, core: &mut RaftCore, now: Time, header: Header) -> bool {
+        if header.term > core.term() {
+            self.become_follower(core, now);
+            core.enter_term(header.term);
         }
-        header.term == local.term()
+        header.term == core.term()
     }
 
     /// Becomes a follower of nobody. A leader thereby releases its term, if only to itself: should it win the next
     /// one, its epoch will have ended whole.
-    pub(crate) fn stand_down(&mut self, local: &mut Local, now: Time) {
+    pub(crate) fn become_follower(&mut self, core: &mut RaftCore, now: Time) {
         if let Self::Leader(leader) = self {
-            if let Some(probation) = leader.probation(local, now) {
-                local.begin_probation(probation);
+            if let Some(probation) = leader.probation(core, now) {
+                core.begin_probation(probation);
             }
-            local.learn(Some(Release(local.log.last())));
-            local.await_campaign(now);
+            core.learn(Some(Release(core.log.last())));
+            core.await_campaign(now);
         }
         *self = Self::Follower(Follower::default());
     }
 
-    fn follow(&mut self, local: &mut Local, now: Time, leader: Header) -> &mut Follower {
+    fn follow(&mut self, core: &mut RaftCore, now: Time, leader: Header) -> &mut Follower {
         if let Self::Candidate(_) = self {
-            self.stand_down(local, now);
+            self.become_follower(core, now);
         }
         let Self::Follower(follower) = self else { unreachable!("a leader follows nobody in its own term") };
         follower.hear(leader);
-        local.followed = Some(leader.from);
+        core.followed = Some(leader.from);
         follower
     }
 
-    fn on_canvass(&mut self, local: &mut Local, now: Time, from: Header, canvass: Canvass) {
-        if !candidate::consider(local, from, canvass) {
+    fn on_request_vote(&mut self, core: &mut RaftCore, now: Time, from: Header, request: RequestVote) {
+        if !candidate::grant_vote(core, from, request) {
             return;
         }
-        if !canvass.pre {
-            local.interregnum.waits_until = now + local.config.lease;
+        if !request.pre {
+            core.election.waits_until = now + core.config.lease;
         }
         // Stand back and let it finish. But of two whose pre-votes cross, the one with the better claim goes on.
-        let has_better_claim = (canvass.last, local.id) < (local.log.last(), from.from);
+        let has_better_claim = (request.last, core.id) < (core.log.last(), from.from);
         match self {
             Self::Follower(follower) => {
-                follower.leader_to_be = (!canvass.pre).then_some(from.from);
-                local.await_campaign(now);
+                follower.leader_to_be = (!request.pre).then_some(from.from);
+                core.await_campaign(now);
             }
-            Self::Candidate(own) if own.pre && !(canvass.pre && has_better_claim) => {
-                self.stand_down(local, now);
-                local.await_campaign(now);
+            Self::Candidate(own) if own.pre && !(request.pre && has_better_claim) => {
+                self.become_follower(core, now);
+                core.await_campaign(now);
             }
             _ => {}
         }
     }
 
-    fn on_release(&mut self, local: &mut Local, now: Time, release: Release, successor: Option<NodeId>) {
-        local.learn(Some(release));
+    fn on_release(&mut self, core: &mut RaftCore, now: Time, release: Release, successor: Option<NodeId>) {
+        core.learn(Some(release));
         match successor {
-            Some(id) if id == local.id && release == Release(local.log.last()) => self.campaign(local, now, false),
+            Some(id) if id == core.id && release == Release(core.log.last()) => self.campaign(core, now, false),
             Some(_) => {}
             // Nobody knows who has the best log, so all try at once, and their pre-votes sort it out.
-            None if release == Release::posthumous(local.term()) && local.interregnum.stood_back => {}
-            None if release == Release::posthumous(local.term()) => local.campaign_at = now,
+            None if release == Release::posthumous(core.term()) && core.election.has_yielded => {}
+            None if release == Release::posthumous(core.term()) => core.campaign_at = now,
             None => {
-                local.abdicated = Some(local.term());
-                local.campaign_after(now);
+                core.stepped_down = Some(core.term());
+                core.campaign_after(now);
             }
         }
     }
 
     /// Lets a time limit pass with no campaign, since a new term would need yet another flush from each slow disk. A
     /// candidate waits longer next time. A follower forgets whom it was sending clients to, who may be dead.
-    fn wait_for_disk(&mut self, local: &mut Local, now: Time) {
+    fn wait_for_disk(&mut self, core: &mut RaftCore, now: Time) {
         match self {
-            Self::Candidate(_) => local.interregnum.campaigns += 1,
-            _ => self.stand_down(local, now),
+            Self::Candidate(_) => core.election.campaigns += 1,
+            _ => self.become_follower(core, now),
         }
-        local.await_campaign(now);
+        core.await_campaign(now);
     }
 
-    fn campaign(&mut self, local: &mut Local, now: Time, pre: bool) {
-        let stands_back = pre && local.stands_back(now);
-        if stands_back {
-            local.probe(now);
+    fn campaign(&mut self, core: &mut RaftCore, now: Time, pre: bool) {
+        let yields_election = pre && core.yields_election(now);
+        if yields_election {
+            core.probe(now);
         }
-        if stands_back || now < local.free_at(pre) || (pre && local.retiring) || !local.log.roster().is_voter(local.id)
+        if yields_election
+            || now < core.free_at(pre)
+            || (pre && core.retiring)
+            || !core.log.membership().is_voter(core.id)
         {
             *self = Self::Follower(Follower::default());
-            return local.await_campaign(now);
+            return core.await_campaign(now);
         }
-        *self = Self::Candidate(Candidate::start(local, now, pre));
-        self.tally(local, now);
+        *self = Self::Candidate(Candidate::start(core, now, pre));
+        self.count_votes(core, now);
     }
 
-    fn tally(&mut self, local: &mut Local, now: Time) {
+    fn count_votes(&mut self, core: &mut RaftCore, now: Time) {
         match self {
-            Self::Candidate(candidate) if !candidate.has_won(local) => {}
-            Self::Candidate(candidate) if candidate.pre => self.campaign(local, now, false),
+            Self::Candidate(candidate) if !candidate.has_won(core) => {}
+            Self::Candidate(candidate) if candidate.pre => self.campaign(core, now, false),
             Self::Candidate(_) => {
-                local.prober.probation = local.prober.probation.and(Some(Probation::MayCampaign));
-                *self = Self::Leader(Leader::start(local, now));
+                core.prober.probation = core.prober.probation.and(Some(Probation::MayCampaign));
+                *self = Self::Leader(Leader::start(core, now));
             }
             _ => {}
         }
@@ -294,6 +306,6 @@ impl Role {
 }
 
 /// Whether a message belongs to this replica's history. Any other history is ignored, terms and all.
-fn shares_history(local: &Local, header: Header) -> bool {
-    header.history.zip(local.log.history()).is_none_or(|(theirs, ours)| theirs == ours)
+fn shares_history(core: &RaftCore, header: Header) -> bool {
+    header.history.zip(core.log.history()).is_none_or(|(theirs, ours)| theirs == ours)
 }

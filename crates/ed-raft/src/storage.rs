@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, History, Incarnation, Index, Ledger, NodeId, Release, Roster, Standing, Status, Term};
+use crate::{
+    CommittedMeta, DiskState, Entry, HistoryId, Incarnation, Index, Membership, NodeId, Release, Status, Term,
+};
 
 /// What the host knows about its disk at a start. A disk cannot vouch for itself, so the host needs evidence that is
 /// kept somewhere else, such as a file in memory that every flush updates.
 #[derive(Clone, Copy, Debug)]
 pub struct Boot {
     /// Names an unbroken life of the disk. It may be the same as at the last start **only** if the disk provably holds
-    /// everything that was ever reported flushed. Otherwise it is a new random number, and the replica is unproved.
+    /// everything that was ever reported flushed. Otherwise it is a new random number, and the replica is unverified.
     pub disk_incarnation: u64,
     /// Names the latest occasion on which this disk was *known* to have lost data, however long ago.
     pub loss: Option<u64>,
@@ -31,7 +33,7 @@ pub struct HardState {
     /// No promise not to vote that it has made lasts longer than this, so its next start waits as long.
     pub lease: Duration,
     /// Its incarnation and status.
-    pub standing: Standing,
+    pub disk_state: DiskState,
     /// The [`Boot::disk_incarnation`] under which it took its own.
     pub disk_incarnation: u64,
     /// The [`Boot::loss`] that its status already allows for.
@@ -41,18 +43,18 @@ pub struct HardState {
 impl HardState {
     /// The state in which to start. While the disk's incarnation lasts, the standing stays as it was.
     pub(crate) fn at_start(stored: &Stored, boot: Boot, fresh: Incarnation, lease: Duration) -> Self {
-        let (has_snapshot, stored) = (stored.ledger.history().is_some(), stored.hard);
+        let (has_snapshot, stored) = (stored.committed_meta.history().is_some(), stored.hard);
         let status = match stored {
             Some(stored) if stored.disk_incarnation == boot.disk_incarnation => return stored,
             _ if boot.loss.is_some() && boot.loss != stored.and_then(|stored| stored.loss) => Status::Damaged,
-            Some(stored) if stored.standing.status.has_forgotten() => stored.standing.status,
+            Some(stored) if stored.disk_state.status.has_lost_data() => stored.disk_state.status,
             None if !has_snapshot => Status::Empty,
-            _ => Status::Unproved,
+            _ => Status::Unverified,
         };
         let (term, vote, release) = stored.map(|stored| (stored.term, stored.vote, stored.release)).unwrap_or_default();
-        let standing = Standing { incarnation: fresh, status };
+        let disk_state = DiskState { incarnation: fresh, status };
         let lease = stored.map_or(lease, |stored| stored.lease);
-        Self { term, vote, release, lease, standing, disk_incarnation: boot.disk_incarnation, loss: boot.loss }
+        Self { term, vote, release, lease, disk_state, disk_incarnation: boot.disk_incarnation, loss: boot.loss }
     }
 }
 
@@ -65,8 +67,8 @@ pub struct WriteId(pub u64);
 pub struct Write {
     /// The hard state, if it changed.
     pub hard: Option<HardState>,
-    /// Replaces the whole log. The host's data from the same [`Offer`](crate::Offer) must be stored no later.
-    pub snapshot: Option<Ledger>,
+    /// Replaces the whole log. The host's data from the same [`SnapshotMeta`](crate::SnapshotMeta) must be stored no later.
+    pub snapshot: Option<CommittedMeta>,
     /// The entries that stay. Any stored beyond this index are dropped.
     pub after: Index,
     /// The entries that follow them.
@@ -81,8 +83,8 @@ pub struct Stored {
     /// The last hard state written.
     pub hard: Option<HardState>,
     /// The committed state that the host's snapshot holds, if it has one.
-    pub ledger: Ledger,
-    /// The log after the ledger's last entry.
+    pub committed_meta: CommittedMeta,
+    /// The log after the committed metadata's last entry.
     pub entries: Vec<Entry>,
     /// An index that is known to be committed.
     pub commit: Index,
@@ -96,17 +98,17 @@ pub struct Gap(pub Index);
 impl Stored {
     /// What each of a group's first members must have stored, along with the same first state of the host's, before any
     /// of them starts. Store it once only: a member that has lost it, or joins later, starts from [`Stored::default`].
-    pub fn initial(history: History, voters: impl IntoIterator<Item = NodeId>) -> Self {
-        let ledger = Ledger::initial(history, Roster::of_voters(voters));
-        Self { commit: ledger.last().index, ledger, ..Self::default() }
+    pub fn initial(history: HistoryId, voters: impl IntoIterator<Item = NodeId>) -> Self {
+        let committed_meta = CommittedMeta::initial(history, Membership::of_voters(voters));
+        Self { commit: committed_meta.last().index, committed_meta, ..Self::default() }
     }
 
     /// Adds the next write.
     pub fn apply(&mut self, write: Write) -> Result<(), Gap> {
-        if let Some(ledger) = write.snapshot {
-            *self = Self { hard: self.hard, commit: ledger.last().index, ledger, entries: Vec::new() };
+        if let Some(committed_meta) = write.snapshot {
+            *self = Self { hard: self.hard, commit: committed_meta.last().index, committed_meta, entries: Vec::new() };
         }
-        let base = self.ledger.last().index;
+        let base = self.committed_meta.last().index;
         let end = write.after + write.entries.len() as u64;
         if write.after < self.commit.max(base) || write.after > base + self.entries.len() as u64 || write.commit > end {
             return Err(Gap(write.after));
@@ -119,16 +121,16 @@ impl Stored {
     }
 
     /// Takes out the oldest committed entries, leaving `kept_bytes` of them for followers that lag, and returns the index
-    /// that they follow. The host must apply them: its state is always at [`Self::ledger`].
+    /// that they follow. The host must apply them: its state is always at [`Self::committed_meta`].
     pub fn take_committed(&mut self, kept_bytes: u64) -> (Index, Vec<Entry>) {
-        let base = self.ledger.last().index;
+        let base = self.committed_meta.last().index;
         let (mut count, mut kept) = (self.commit.since(base) as usize, 0);
         while count > 0 && kept + self.entries[count - 1].size() <= kept_bytes {
             count -= 1;
             kept += self.entries[count].size();
         }
         let taken: Vec<_> = self.entries.drain(..count).collect();
-        taken.iter().for_each(|entry| self.ledger.commit(entry));
+        taken.iter().for_each(|entry| self.committed_meta.commit(entry));
         (base, taken)
     }
 }

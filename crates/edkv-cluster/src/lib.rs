@@ -3,7 +3,7 @@
 //! An operator describes the cluster in a [`ClusterFile`]. From it `edkv init` works out the first
 //! [`Placement`], which says where each shard's replicas live.
 //!
-//! Later versions of the placement follow from an operator's [`Order`]s, and from the moves that
+//! Later versions of the placement follow from an operator's [`AdminOp`]s, and from the moves that
 //! [`Placement::advance`] plans to carry them out. They reach the nodes as [`Update`]s.
 //!
 //! ```
@@ -21,17 +21,17 @@
 //!     peer = "127.0.0.1:7100"
 //! "#
 //! .parse()?;
-//! let placement = Placement::founding(&file);
+//! let placement = Placement::initial(&file);
 //! assert_eq!(placement.home_node(3).id, "a0");
 //! # Ok::<(), edkv_cluster::Error>(())
 //! ```
 
+mod admin_op;
 mod drift;
 mod duration;
 mod file;
-mod founding;
 mod homes;
-mod order;
+mod initial;
 mod placement;
 mod plan;
 mod repair;
@@ -40,11 +40,11 @@ mod size;
 mod update;
 mod validate;
 
+pub use admin_op::{AdminOp, BadAdminOp};
 pub use duration::parse_duration;
 pub use file::{ClusterFile, Error, NodeEntry};
 pub use homes::Homes;
-pub use order::{BadOrder, Order};
-pub use placement::{ClusterId, Duty, Node, Placement, RemovedNode, ShardPlacement};
+pub use placement::{ClusterId, Node, NodeState, Placement, RemovedNode, ShardPlacement};
 pub use repair::{Health, NodeHealth, RepairState};
 pub use settings::{Settings, Timing, Window};
 pub use update::Update;

@@ -3,8 +3,8 @@
 //! A placement says where replicas *should* be. Who is in a shard is decided by that shard's own log, so a node whose
 //! placement is out of date may waste some work, but cannot make any answer wrong.
 //!
-//! The placement is itself kept by a replicated group, the **registry**. It is numbered after the last shard, and is
-//! placed and moved like any of them. A **group** is a shard or the registry.
+//! The placement is itself kept by a replicated group, the **meta group**. It is numbered after the last shard, and is
+//! placed and moved like any of them. A **group** is a shard or the meta group.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -55,7 +55,7 @@ pub struct Placement {
     /// Indexed by shard.
     pub shards: Vec<ShardPlacement>,
     /// Where the placement itself is kept.
-    pub registry: ShardPlacement,
+    pub meta_group: ShardPlacement,
 }
 
 /// A member of the cluster.
@@ -74,7 +74,7 @@ pub struct Node {
     /// Where it serves `/health`, `/ready` and `/metrics`, if anywhere.
     pub http: Option<String>,
     /// Whether it should hold replicas.
-    pub duty: Duty,
+    pub state: NodeState,
     /// How many times repair has drained it since it was last steady for long.
     pub repairs: u32,
     /// The version in which this last changed.
@@ -84,7 +84,7 @@ pub struct Node {
 /// What an operator, or repair, wants of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Duty {
+pub enum NodeState {
     /// It takes its share of its zone's replicas.
     Active,
     /// It gives up its replicas.
@@ -123,7 +123,7 @@ pub struct ShardPlacement {
 
 impl Node {
     pub(crate) fn new(number: u32, NodeEntry { id, zone, client, peer, http }: NodeEntry) -> Self {
-        Self { number, id, zone, client, peer, http, duty: Duty::Active, repairs: 0, revision: 0 }
+        Self { number, id, zone, client, peer, http, state: NodeState::Active, repairs: 0, revision: 0 }
     }
 
     /// This node as a cluster file would list it.
@@ -138,7 +138,7 @@ impl Node {
     }
 
     pub(crate) fn is_active(&self) -> bool {
-        self.duty == Duty::Active
+        self.state == NodeState::Active
     }
 }
 
@@ -192,26 +192,26 @@ impl Placement {
 
     /// How many replicas each group has when no move is under way.
     pub fn copies(&self) -> usize {
-        self.registry.replicas.len()
+        self.meta_group.replicas.len()
     }
 
-    /// The registry's number as a group.
-    pub fn registry_number(&self) -> u32 {
+    /// The meta group's number as a group.
+    pub fn meta_group_number(&self) -> u32 {
         self.shards.len() as u32
     }
 
     /// Where the group with this number lives.
     pub fn group(&self, number: u32) -> &ShardPlacement {
-        self.shards.get(number as usize).unwrap_or(&self.registry)
+        self.shards.get(number as usize).unwrap_or(&self.meta_group)
     }
 
     pub(crate) fn group_mut(&mut self, number: u32) -> &mut ShardPlacement {
-        self.shards.get_mut(number as usize).unwrap_or(&mut self.registry)
+        self.shards.get_mut(number as usize).unwrap_or(&mut self.meta_group)
     }
 
     /// Every group, with its number.
     pub fn groups(&self) -> impl Iterator<Item = (u32, &ShardPlacement)> {
-        (0..).zip(self.shards.iter().chain([&self.registry]))
+        (0..).zip(self.shards.iter().chain([&self.meta_group]))
     }
 
     /// The nodes that should hold `group`.

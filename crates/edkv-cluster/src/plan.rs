@@ -8,32 +8,32 @@
 //! 2. a replica into a shard's home zone, if it has none there;
 //! 3. replicas within a zone, until its nodes lead alike and follow alike, give or take one shard.
 //!
-//! A [dead](Duty::Dead) node is drained like any other, but only as [repair](crate::repair) allows.
+//! A [dead](NodeState::Dead) node is drained like any other, but only as [repair](crate::repair) allows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::repair::Repairs;
-use crate::{Duty, Node, Placement, RemovedNode, ShardPlacement};
+use crate::{Node, NodeState, Placement, RemovedNode, ShardPlacement};
 
 impl Placement {
-    /// The next version, if there is anything to do. `has_arrived` says whether a group has *committed* just the
+    /// The next version, if there is anything to do. `is_move_done` says whether a group has *committed* just the
     /// members that it is placed on, which ends its move.
-    pub fn advance(&self, has_arrived: impl Fn(u32, &ShardPlacement) -> bool) -> Option<Self> {
-        self.succeeded_by(self.planned(has_arrived, None))
+    pub fn advance(&self, is_move_done: impl Fn(u32, &ShardPlacement) -> bool) -> Option<Self> {
+        self.succeeded_by(self.planned(is_move_done, None))
     }
 
     /// This placement with the finished moves ended and the next begun. Without `repairs`, no dead node is drained.
     pub(crate) fn planned(
         &self,
-        has_arrived: impl Fn(u32, &ShardPlacement) -> bool,
+        is_move_done: impl Fn(u32, &ShardPlacement) -> bool,
         repairs: Option<&Repairs>,
     ) -> Self {
         let mut draft = self.clone();
-        for (group, _) in self.groups().filter(|(group, placed)| placed.is_moving() && has_arrived(*group, placed)) {
+        for (group, _) in self.groups().filter(|(group, placed)| placed.is_moving() && is_move_done(*group, placed)) {
             let ShardPlacement { joining, leaving, .. } = draft.group_mut(group);
             [joining, leaving].into_iter().for_each(Vec::clear);
         }
-        for node in self.nodes.iter().filter(|node| node.duty == Duty::Removing) {
+        for node in self.nodes.iter().filter(|node| node.state == NodeState::Removing) {
             if draft.groups_on(node.number).next().is_none() {
                 draft.nodes.retain(|other| other.number != node.number);
                 draft.removed.push(RemovedNode { number: node.number, id: node.id.clone(), revision: 0 });
@@ -52,12 +52,12 @@ impl Placement {
 
 /// What a replica is to its node. The two are evened out separately, because a leader costs far more.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Part {
+enum Role {
     Leader,
     Follower,
 }
 
-impl Part {
+impl Role {
     fn of(placed: &ShardPlacement, zone: &str) -> Self {
         if placed.home_zone == zone { Self::Leader } else { Self::Follower }
     }
@@ -67,7 +67,7 @@ struct Planner<'a> {
     draft: Placement,
     repairs: Option<&'a Repairs<'a>>,
     /// For each node and part, the shards that it will hold once the moves so far are done.
-    shares: BTreeMap<(u32, Part), BTreeSet<u32>>,
+    shares: BTreeMap<(u32, Role), BTreeSet<u32>>,
     /// For each node, how many moves it takes part in.
     moves: BTreeMap<u32, u32>,
 }
@@ -77,7 +77,7 @@ impl<'a> Planner<'a> {
         let (mut shares, mut moves) = (BTreeMap::<_, BTreeSet<u32>>::new(), BTreeMap::new());
         for (shard, placed) in (0..).zip(&draft.shards) {
             for node in draft.replicas(shard) {
-                shares.entry((node.number, Part::of(placed, &node.zone))).or_default().insert(shard);
+                shares.entry((node.number, Role::of(placed, &node.zone))).or_default().insert(shard);
             }
         }
         for &node in draft.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving)) {
@@ -92,7 +92,7 @@ impl<'a> Planner<'a> {
         for node in &draining {
             self.evacuate(node, &active);
         }
-        for shard in 0..self.draft.registry_number() {
+        for shard in 0..self.draft.meta_group_number() {
             self.bring_home(shard, &active);
         }
         // Evening out waits for a zone's drains, or some replicas would move twice.
@@ -101,10 +101,10 @@ impl<'a> Planner<'a> {
             zones.remove(&node.zone);
         }
         for zone in zones {
-            let is_repaired = draining.iter().any(|node| node.zone == *zone && node.duty == Duty::Dead);
+            let is_repaired = draining.iter().any(|node| node.zone == *zone && node.state == NodeState::Dead);
             let nodes: Vec<&Node> = active.iter().copied().filter(|node| node.zone == *zone).collect();
-            for part in [Part::Leader, Part::Follower] {
-                while self.even_out(&nodes, part, is_repaired).is_some() {}
+            for role in [Role::Leader, Role::Follower] {
+                while self.even_out(&nodes, role, is_repaired).is_some() {}
             }
         }
         self.draft
@@ -113,15 +113,15 @@ impl<'a> Planner<'a> {
     /// Moves what it can off a draining node, the replicas that lead first.
     fn evacuate(&mut self, from: &Node, active: &[&Node]) {
         let held = self.draft.groups().filter(|(_, placed)| placed.replicas.contains(&from.number));
-        let in_order: BTreeSet<_> = held.map(|(group, placed)| (Part::of(placed, &from.zone), group)).collect();
+        let in_order: BTreeSet<_> = held.map(|(group, placed)| (Role::of(placed, &from.zone), group)).collect();
         for (_, group) in in_order {
             let placed = self.draft.group(group);
             let is_open =
                 |to: &&Node| to.zone == from.zone || self.draft.replicas(group).all(|other| other.zone != to.zone);
             // A node that the group is just leaving has the data already.
             let is_new = |to: &Node| !placed.leaving.contains(&to.number);
-            let cost = |to: &&Node| (to.zone != from.zone, is_new(to), self.share(to, Part::of(placed, &to.zone)));
-            let is_allowed = |to: &&Node| from.duty != Duty::Dead || self.may_repair(group, from, to);
+            let cost = |to: &&Node| (to.zone != from.zone, is_new(to), self.share(to, Role::of(placed, &to.zone)));
+            let is_allowed = |to: &&Node| from.state != NodeState::Dead || self.may_repair(group, from, to);
             let Some(to) = active.iter().copied().filter(is_open).filter(is_allowed).min_by_key(cost) else { continue };
             // A move to this node that has not finished is redirected whatever the pace. The node may be dead, and its
             // moves would then never end and make room.
@@ -139,7 +139,7 @@ impl<'a> Planner<'a> {
 
     /// Whether `node` can take `group` besides its share, as far as is known.
     fn has_room(&self, node: &Node, group: u32) -> bool {
-        let shares = self.shares.range((node.number, Part::Leader)..=(node.number, Part::Follower));
+        let shares = self.shares.range((node.number, Role::Leader)..=(node.number, Role::Follower));
         let groups = shares.flat_map(|(_, shards)| shards).copied().chain([group]);
         self.repairs.is_none_or(|repairs| repairs.health.can_hold(node, groups))
     }
@@ -151,27 +151,27 @@ impl<'a> Planner<'a> {
             return None;
         }
         let at_home = active.iter().filter(|node| node.zone == placed.home_zone);
-        let to = at_home.min_by_key(|node| self.share(node, Part::Leader))?;
-        let from = self.draft.replicas(shard).max_by_key(|node| self.share(node, Part::Follower))?.clone();
+        let to = at_home.min_by_key(|node| self.share(node, Role::Leader))?;
+        let from = self.draft.replicas(shard).max_by_key(|node| self.share(node, Role::Follower))?.clone();
         (self.is_free(&from) && self.is_free(to)).then(|| self.begin_move(shard, &from, to))
     }
 
     /// Begins one move from a node that has more than its share to one that has less, if there is such a pair.
     /// In a zone that `is_repaired`, that must not fill a node that repair has passed over for want of room.
-    fn even_out(&mut self, nodes: &[&Node], part: Part, is_repaired: bool) -> Option<()> {
-        let total: usize = nodes.iter().map(|node| self.share(node, part)).sum();
-        let free = || nodes.iter().filter(|node| self.is_free(node)).map(|node| (self.share(node, part), *node));
+    fn even_out(&mut self, nodes: &[&Node], role: Role, is_repaired: bool) -> Option<()> {
+        let total: usize = nodes.iter().map(|node| self.share(node, role)).sum();
+        let free = || nodes.iter().filter(|node| self.is_free(node)).map(|node| (self.share(node, role), *node));
         let (most, from) = free().max_by_key(|(share, _)| *share)?;
         let (least, to) = free().min_by_key(|(share, _)| *share)?;
         if most <= least + 1 || most <= total / nodes.len() || least >= total.div_ceil(nodes.len()) {
             return None;
         }
-        let shard = *self.shares[&(from.number, part)].iter().find(|&&shard| !self.draft.group(shard).is_moving())?;
+        let shard = *self.shares[&(from.number, role)].iter().find(|&&shard| !self.draft.group(shard).is_moving())?;
         (!is_repaired || self.has_room(to, shard)).then(|| self.begin_move(shard, from, to))
     }
 
-    fn share(&self, node: &Node, part: Part) -> usize {
-        self.shares.get(&(node.number, part)).map_or(0, BTreeSet::len)
+    fn share(&self, node: &Node, role: Role) -> usize {
+        self.shares.get(&(node.number, role)).map_or(0, BTreeSet::len)
     }
 
     /// Whether the pace lets `node` take part in one more move.
@@ -182,7 +182,7 @@ impl<'a> Planner<'a> {
     fn begin_move(&mut self, group: u32, from: &Node, to: &Node) {
         let placed = self.draft.group_mut(group);
         placed.begin_move(from.number, to.number);
-        let share_of = |node: &Node| (node.number, Part::of(placed, &node.zone));
+        let share_of = |node: &Node| (node.number, Role::of(placed, &node.zone));
         if self.shares.entry(share_of(from)).or_default().remove(&group) {
             self.shares.entry(share_of(to)).or_default().insert(group);
         }

@@ -1,12 +1,12 @@
 //! Repair: draining a node that has long been silent, and giving it work again when it returns.
 //!
-//! Repair only changes a node's [`Duty`], and limits the moves that the [planner](crate::plan) may begin. A move is safe
+//! Repair only changes a node's [`NodeState`], and limits the moves that the [planner](crate::plan) may begin. A move is safe
 //! whether its nodes are dead or alive, so a wrong [`Health`] costs copying and never data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::{Duty, Node, Placement, ShardPlacement};
+use crate::{Node, NodeState, Placement, ShardPlacement};
 
 /// More than one in so many of a zone's nodes, and more than one node, is an outage.
 const OUTAGE_ONE_IN: usize = 3;
@@ -88,16 +88,16 @@ impl Placement {
     pub fn advance_repairing(
         &self,
         health: &Health,
-        has_arrived: impl Fn(u32, &ShardPlacement) -> bool,
+        is_move_done: impl Fn(u32, &ShardPlacement) -> bool,
     ) -> Option<Self> {
         let (mut draft, mut to_drain) = (self.clone(), BTreeSet::new());
         for (node, state) in self.repair_states(health) {
             let drafted = draft.node_mut(&node.id).expect("the draft is a copy");
             match state {
                 RepairState::Due(Duration::ZERO) => {
-                    (drafted.duty, drafted.repairs) = (Duty::Dead, node.repairs.saturating_add(1));
+                    (drafted.state, drafted.repairs) = (NodeState::Dead, node.repairs.saturating_add(1));
                 }
-                RepairState::Returned(Duration::ZERO) => drafted.duty = Duty::Active,
+                RepairState::Returned(Duration::ZERO) => drafted.state = NodeState::Active,
                 RepairState::Rebuilding => _ = to_drain.insert(node.number),
                 _ => {}
             }
@@ -105,7 +105,7 @@ impl Placement {
         for node in draft.nodes.iter_mut().filter(|node| self.has_long_been_steady(node, health)) {
             node.repairs = 0;
         }
-        self.succeeded_by(draft.planned(has_arrived, Some(&Repairs { health, to_drain })))
+        self.succeeded_by(draft.planned(is_move_done, Some(&Repairs { health, to_drain })))
     }
 
     /// Whether [`Self::advance_repairing`] may do more than [`Self::advance`]. This is far cheaper.
@@ -116,7 +116,7 @@ impl Placement {
     /// The nodes that are silent or were drained for their silence. A node that an operator drains is left out.
     pub fn repair_states(&self, health: &Health) -> Vec<(&Node, RepairState)> {
         let outages = self.outages(health);
-        let is_concerned = |node: &&Node| node.duty == Duty::Dead || (node.is_active() && health.is_silent(node));
+        let is_concerned = |node: &&Node| node.state == NodeState::Dead || (node.is_active() && health.is_silent(node));
         let state = |node| Some((node, self.repair_state(node, health, &outages)?));
         self.nodes.iter().filter(is_concerned).filter_map(state).collect()
     }
@@ -125,7 +125,7 @@ impl Placement {
     /// silent, the cause may be the listener, so that is every zone.
     pub fn outages(&self, health: &Health) -> BTreeSet<&str> {
         let mut zones = BTreeMap::<&str, (usize, usize)>::new();
-        for node in self.nodes.iter().filter(|node| matches!(node.duty, Duty::Active | Duty::Dead)) {
+        for node in self.nodes.iter().filter(|node| matches!(node.state, NodeState::Active | NodeState::Dead)) {
             let (silent, all) = zones.entry(&node.zone).or_default();
             (*silent, *all) = (*silent + usize::from(health.is_silent(node)), *all + 1);
         }
@@ -145,7 +145,7 @@ impl Placement {
             (NodeHealth::Up { steady_for, .. }, _) => {
                 RepairState::Returned(self.probation(node.repairs).saturating_sub(steady_for))
             }
-            _ if node.duty == Duty::Dead && self.groups_on(node.number).next().is_none() => RepairState::Done,
+            _ if node.state == NodeState::Dead && self.groups_on(node.number).next().is_none() => RepairState::Done,
             (_, None) => RepairState::Off,
             _ if outages.contains(node.zone.as_str()) => RepairState::Outage,
             _ if others().next().is_none() => RepairState::NoOtherNode,

@@ -10,7 +10,7 @@ use crate::{Node, Placement, RemovedNode, Settings, ShardPlacement};
 /// No cluster ever gets this far, so there is always room for the next version.
 const UNREACHABLE_VERSION: u64 = 1 << 62;
 
-/// A version's lowest bits count changes. The next are random, and the rest are the generation of the registry's history.
+/// A version's lowest bits count changes. The next are random, and the rest are the generation of the meta group's history.
 const CHANGE_BITS: u32 = 24;
 const RANDOM_BITS: u32 = 12;
 
@@ -21,7 +21,7 @@ pub struct Update(Contents);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Contents {
     Changes(Changes),
-    /// For a version from before a recovery of the registry, which may have changes that this one never had.
+    /// For a version from before a recovery of the meta group, which may have changes that this one never had.
     Whole(Placement),
 }
 
@@ -41,7 +41,7 @@ impl Placement {
     /// How many generations fit in a version.
     pub const GENERATIONS: u64 = UNREACHABLE_VERSION >> (CHANGE_BITS + RANDOM_BITS);
 
-    /// The generation of the last recovery of the registry, or zero.
+    /// The generation of the last recovery of the meta group, or zero.
     pub fn generation(&self) -> u64 {
         Self::generation_of(self.version)
     }
@@ -51,19 +51,19 @@ impl Placement {
         version >> (CHANGE_BITS + RANDOM_BITS)
     }
 
-    /// The first version after a recovery of the registry, unless this is later. It outranks whatever a node that was out
+    /// The first version after a recovery of the meta group, unless this is later. It outranks whatever a node that was out
     /// of reach has had from the old history. `random` tells apart two recoveries that knew nothing of each other.
     pub fn recovered_in(&self, generation: u64, random: u64) -> Option<Self> {
         let version = ((generation << RANDOM_BITS) | (random % (1 << RANDOM_BITS))) << CHANGE_BITS;
         let mut next = (generation > self.generation()).then(|| Self { version, ..self.clone() })?;
-        next.shards.iter_mut().chain([&mut next.registry]).for_each(|placed| placed.revision = version);
+        next.shards.iter_mut().chain([&mut next.meta_group]).for_each(|placed| placed.revision = version);
         Some(next)
     }
 
     /// `later`, unless that is no news, or impossible, or of another cluster.
     pub fn replaced_by(&self, later: Self) -> Option<Self> {
         let is_ours = later.cluster_id == self.cluster_id && later.shards.len() == self.shards.len();
-        (is_ours && later.version > self.version && later.is_possible()).then_some(later)
+        (is_ours && later.version > self.version && later.is_valid()).then_some(later)
     }
 
     /// What a node that has version `since` lacks, if anything.
@@ -110,11 +110,11 @@ impl Placement {
         for (number, placed) in update.groups {
             *next.group_mut(number) = placed;
         }
-        next.is_possible().then_some(next)
+        next.is_valid().then_some(next)
     }
 
     /// Whether a planner could have made it. One that none could would be saved, and then stop every start.
-    pub fn is_possible(&self) -> bool {
+    pub fn is_valid(&self) -> bool {
         let is_placed = |placed: &ShardPlacement| {
             !placed.replicas.is_empty() && placed.holders().all(|number| self.node(number).is_some())
         };

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use edkv_cluster::{ClusterFile, Duty, Node, NodeEntry, Order, Placement};
+use edkv_cluster::{AdminOp, ClusterFile, Node, NodeEntry, NodeState, Placement};
 
 /// A cluster with `zone_sizes[0]` nodes in zone `a`, and so on.
 fn cluster(shards: u32, replicas: usize, zone_sizes: &[usize], leader_zones: &[&str]) -> ClusterFile {
@@ -46,7 +46,7 @@ fn spread(counts: impl Iterator<Item = usize> + Clone) -> usize {
 #[test]
 fn each_shard_has_its_replicas_in_different_zones_and_one_at_home() {
     for file in shapes() {
-        let placement = Placement::founding(&file);
+        let placement = Placement::initial(&file);
         let homes: Vec<&str> = match file.leader_zones.as_slice() {
             [] => file.zones(),
             named => named.iter().map(String::as_str).collect(),
@@ -62,7 +62,7 @@ fn each_shard_has_its_replicas_in_different_zones_and_one_at_home() {
 #[test]
 fn the_nodes_of_a_zone_share_its_replicas_and_its_leaders_evenly() {
     for file in shapes() {
-        let placement = Placement::founding(&file);
+        let placement = Placement::initial(&file);
         let leaders = |node| placement.shards_on(node).filter(|&s| placement.home_node(s).number == node).count();
         for zone in file.zones() {
             let nodes = placement.nodes.iter().filter(|node| node.zone == zone).map(|node| node.number);
@@ -75,7 +75,7 @@ fn the_nodes_of_a_zone_share_its_replicas_and_its_leaders_evenly() {
 #[test]
 fn the_nodes_of_a_zone_would_take_over_a_lost_zones_shards_evenly() {
     for file in shapes() {
-        let placement = Placement::founding(&file);
+        let placement = Placement::initial(&file);
         for (lost, zone) in file.zones().iter().flat_map(|&lost| file.zones().into_iter().map(move |zone| (lost, zone)))
         {
             let orphans = |node: &Node| {
@@ -88,22 +88,22 @@ fn the_nodes_of_a_zone_would_take_over_a_lost_zones_shards_evenly() {
 
 #[test]
 fn spare_zones_share_the_load_by_their_size() {
-    let placement = Placement::founding(&cluster(120, 3, &[2, 2, 2, 1, 1], &["a", "b", "c"]));
+    let placement = Placement::initial(&cluster(120, 3, &[2, 2, 2, 1, 1], &["a", "b", "c"]));
     assert!(spread(placement.nodes.iter().map(|node| placement.shards_on(node.number).count())) <= 1);
 }
 
 #[test]
 fn the_order_of_the_file_makes_no_difference() {
     for mut file in shapes() {
-        let placement = Placement::founding(&file);
+        let placement = Placement::initial(&file);
         file.nodes.reverse();
-        assert_eq!(Placement::founding(&file), placement);
+        assert_eq!(Placement::initial(&file), placement);
     }
 }
 
 #[test]
 fn one_of_a_thousand_nodes_has_a_handful_of_peers() {
-    let placement = Placement::founding(&cluster(1024, 3, &[334, 333, 333], &[]));
+    let placement = Placement::initial(&cluster(1024, 3, &[334, 333, 333], &[]));
     for node in &placement.nodes {
         assert!((2..=8).contains(&placement.peers_of(node.number).len()), "{}", node.id);
     }
@@ -115,18 +115,18 @@ fn any_run_of_orders_keeps_zones_apart_and_ends_even() {
     for seed in 0..300 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let shapes = shapes();
-        let mut placement = Placement::founding(&shapes[rng.usize(..shapes.len() - 1)]);
+        let mut placement = Placement::initial(&shapes[rng.usize(..shapes.len() - 1)]);
         let mut heard = placement.clone();
         for step in 0..60 {
             let arrivals = rng.u64(..);
             let next = match rng.u8(..4) {
-                0 => placement.obey(&some_order(&placement, step, &mut rng)).unwrap_or_default(),
+                0 => placement.apply(&some_order(&placement, step, &mut rng)).unwrap_or_default(),
                 _ => placement.advance(|group, _| arrivals >> (group % 64) & 1 == 1),
             };
             placement = next.unwrap_or(placement);
             for (group, placed) in placement.groups() {
                 let zones: HashSet<_> = placement.replicas(group).map(|node| &node.zone).collect();
-                assert_eq!(zones.len(), heard.registry.replicas.len(), "seed {seed}: {placed:?}");
+                assert_eq!(zones.len(), heard.meta_group.replicas.len(), "seed {seed}: {placed:?}");
                 assert_eq!(placement.holders(group).count(), placed.holders().count(), "seed {seed}");
             }
             if let Some(update) = placement.since(rng.u64(..=heard.version)).filter(|_| rng.bool()) {
@@ -141,10 +141,12 @@ fn any_run_of_orders_keeps_zones_apart_and_ends_even() {
 /// The node that they were going to may be dead, and then they would never end.
 #[test]
 fn moves_to_another_zone_turn_back_when_their_order_is_undone() {
-    let obey = |placement: Placement, order| placement.obey(&order).unwrap().unwrap();
-    let home = |zone: &str| Order::Home { shards: vec![0], zone: zone.to_owned() };
-    let before = obey(Placement::founding(&cluster(2, 3, &[1; 3], &["a"])), Order::Add(newcomer("d", 0)));
-    for (order, undoing) in [(home("d"), home("a")), (Order::Drain("b0".to_owned()), Order::Undrain("b0".to_owned()))] {
+    let obey = |placement: Placement, order| placement.apply(&order).unwrap().unwrap();
+    let home = |zone: &str| AdminOp::Home { shards: vec![0], zone: zone.to_owned() };
+    let before = obey(Placement::initial(&cluster(2, 3, &[1; 3], &["a"])), AdminOp::Add(newcomer("d", 0)));
+    for (order, undoing) in
+        [(home("d"), home("a")), (AdminOp::Drain("b0".to_owned()), AdminOp::Undrain("b0".to_owned()))]
+    {
         let moving = obey(before.clone(), order).advance(|_, _| false).unwrap();
         assert_ne!(moving.shards[0].replicas, before.shards[0].replicas);
         let undone = obey(moving, undoing);
@@ -152,15 +154,15 @@ fn moves_to_another_zone_turn_back_when_their_order_is_undone() {
     }
 }
 
-fn some_order(placement: &Placement, step: u32, rng: &mut fastrand::Rng) -> Order {
+fn some_order(placement: &Placement, step: u32, rng: &mut fastrand::Rng) -> AdminOp {
     let Node { id, zone, .. } = rng.choice(&placement.nodes).unwrap().clone();
     match rng.u8(..6) {
-        0 => Order::Add(newcomer(&zone, step)),
-        1 => Order::Replace { old: id, new: newcomer(&zone, step) },
-        2 => Order::Drain(id),
-        3 => Order::Undrain(id),
-        4 => Order::Remove(id),
-        _ => Order::Home { shards: (0..rng.u32(..3)).collect(), zone },
+        0 => AdminOp::Add(newcomer(&zone, step)),
+        1 => AdminOp::Replace { old: id, new: newcomer(&zone, step) },
+        2 => AdminOp::Drain(id),
+        3 => AdminOp::Undrain(id),
+        4 => AdminOp::Remove(id),
+        _ => AdminOp::Home { shards: (0..rng.u32(..3)).collect(), zone },
     }
 }
 
@@ -171,9 +173,9 @@ fn newcomer(zone: &str, n: u32) -> NodeEntry {
 
 fn assert_is_even(placement: &Placement, seed: u64) {
     for node in &placement.nodes {
-        let active = placement.nodes.iter().filter(|other| other.zone == node.zone && other.duty == Duty::Active);
-        if node.duty != Duty::Active && active.clone().next().is_some() {
-            assert_eq!((node.duty, placement.groups_on(node.number).count()), (Duty::Draining, 0), "seed {seed}");
+        let active = placement.nodes.iter().filter(|other| other.zone == node.zone && other.state == NodeState::Active);
+        if node.state != NodeState::Active && active.clone().next().is_some() {
+            assert_eq!((node.state, placement.groups_on(node.number).count()), (NodeState::Draining, 0), "seed {seed}");
         }
         for leads in [true, false] {
             let is_alike = |&shard: &u32| (placement.group(shard).home_zone == node.zone) == leads;
@@ -186,14 +188,14 @@ fn assert_is_even(placement: &Placement, seed: u64) {
 #[test]
 fn a_founding_placement_needs_no_move() {
     for file in shapes() {
-        assert_eq!(Placement::founding(&file).advance(|_, _| true), None);
+        assert_eq!(Placement::initial(&file).advance(|_, _| true), None);
     }
 }
 
 #[test]
 fn a_drain_moves_leaders_first_within_their_zone_and_at_the_pace() {
-    let founding = Placement::founding(&cluster(24, 3, &[3, 3, 3, 3], &[]));
-    let mut placement = founding.obey(&Order::Drain("a0".to_owned())).unwrap().unwrap();
+    let initial = Placement::initial(&cluster(24, 3, &[3, 3, 3, 3], &[]));
+    let mut placement = initial.apply(&AdminOp::Drain("a0".to_owned())).unwrap().unwrap();
     let mut were_leaders = Vec::new();
     while let Some(next) = placement.advance(|_, _| true) {
         placement = next;
@@ -204,7 +206,7 @@ fn a_drain_moves_leaders_first_within_their_zone_and_at_the_pace() {
             were_leaders.push(placed.home_zone == "a");
         }
     }
-    assert_eq!(were_leaders.len(), founding.groups_on(0).count());
+    assert_eq!(were_leaders.len(), initial.groups_on(0).count());
     assert_eq!(were_leaders[..2], [true, true]);
 }
 
@@ -212,9 +214,9 @@ fn a_drain_moves_leaders_first_within_their_zone_and_at_the_pace() {
 fn the_other_zones_share_the_leaders_of_one_that_is_drained() {
     let (three, five) = (&[1; 3][..], &[1; 5][..]);
     for (zones, homes) in [(three, &[][..]), (three, &["a"]), (three, &["a", "b"]), (five, &[]), (five, &["a"])] {
-        let founding = Placement::founding(&cluster(64, zones.len(), zones, homes));
-        let drained = founding.obey(&Order::Drain("a0".to_owned())).unwrap().unwrap().outcome();
-        let orphans = || (0..64).filter(|&shard| founding.home_node(shard).id == "a0");
+        let initial = Placement::initial(&cluster(64, zones.len(), zones, homes));
+        let drained = initial.apply(&AdminOp::Drain("a0".to_owned())).unwrap().unwrap().outcome();
+        let orphans = || (0..64).filter(|&shard| initial.home_node(shard).id == "a0");
         let taken_by = |node: &Node| orphans().filter(|&shard| drained.home_node(shard) == node).count();
         assert_eq!(taken_by(&drained.nodes[0]), 0);
         assert!(spread(drained.nodes[1..].iter().map(taken_by)) <= 1, "{zones:?}, at home in {homes:?}");
@@ -223,8 +225,8 @@ fn the_other_zones_share_the_leaders_of_one_that_is_drained() {
 
 #[test]
 fn the_stand_in_for_a_drained_home_does_not_depend_on_what_was_asked_before() {
-    let drain = |placement: Placement, id: &str| placement.obey(&Order::Drain(id.to_owned())).unwrap().unwrap();
-    let drained = ["a0", "c0"].into_iter().fold(Placement::founding(&cluster(64, 5, &[1; 5], &[])), drain);
+    let drain = |placement: Placement, id: &str| placement.apply(&AdminOp::Drain(id.to_owned())).unwrap().unwrap();
+    let drained = ["a0", "c0"].into_iter().fold(Placement::initial(&cluster(64, 5, &[1; 5], &[])), drain);
     let mut homes = drained.homes();
     for group in (0..=64).chain((0..=64).rev()).chain((0..=64).step_by(7)) {
         assert_eq!(homes.node_of(group), drained.home_node(group), "group {group}");
@@ -233,25 +235,25 @@ fn the_stand_in_for_a_drained_home_does_not_depend_on_what_was_asked_before() {
 
 #[test]
 fn a_new_node_among_a_thousand_gets_its_share_and_nothing_else_moves() {
-    let founding = Placement::founding(&cluster(4096, 3, &[334, 333, 333], &[]));
-    let outcome = founding.obey(&Order::Add(newcomer("b", 0))).unwrap().unwrap().outcome();
-    let moved = outcome.groups().filter(|(group, placed)| placed.replicas != founding.group(*group).replicas);
+    let initial = Placement::initial(&cluster(4096, 3, &[334, 333, 333], &[]));
+    let outcome = initial.apply(&AdminOp::Add(newcomer("b", 0))).unwrap().unwrap().outcome();
+    let moved = outcome.groups().filter(|(group, placed)| placed.replicas != initial.group(*group).replicas);
     assert_eq!([moved.count(), outcome.shards_on(1000).count()], [12, 12]);
 }
 
 #[test]
 fn a_removed_nodes_number_and_id_are_never_used_again() {
-    let founding = Placement::founding(&cluster(4, 3, &[1, 1, 1], &[]));
-    let obey = |placement: &Placement, order| placement.obey(&order).map(|next| next.unwrap().outcome());
-    let added = obey(&founding, Order::Add(newcomer("a", 0))).unwrap();
-    let removed = obey(&added, Order::Remove("new0".to_owned())).unwrap();
-    assert!(obey(&removed, Order::Add(newcomer("a", 0))).is_err());
-    assert_eq!(obey(&removed, Order::Add(newcomer("a", 1))).unwrap().node_named("new1").unwrap().number, 4);
+    let initial = Placement::initial(&cluster(4, 3, &[1, 1, 1], &[]));
+    let obey = |placement: &Placement, order| placement.apply(&order).map(|next| next.unwrap().outcome());
+    let added = obey(&initial, AdminOp::Add(newcomer("a", 0))).unwrap();
+    let removed = obey(&added, AdminOp::Remove("new0".to_owned())).unwrap();
+    assert!(obey(&removed, AdminOp::Add(newcomer("a", 0))).is_err());
+    assert_eq!(obey(&removed, AdminOp::Add(newcomer("a", 1))).unwrap().node_named("new1").unwrap().number, 4);
 }
 
 #[test]
 fn news_that_would_leave_a_shard_on_an_unknown_node_is_refused() {
-    let known = Placement::founding(&cluster(4, 3, &[1, 1, 1], &[]));
+    let known = Placement::initial(&cluster(4, 3, &[1, 1, 1], &[]));
     let mut impossible = Placement { version: 1, ..known.clone() };
     (impossible.shards[0].replicas, impossible.shards[0].revision) = (vec![7], 1);
     assert_eq!(known.updated(impossible.since(0).unwrap()), None);

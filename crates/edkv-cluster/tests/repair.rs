@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edkv_cluster::{ClusterFile, Duty, Health, NodeHealth, Order, Placement, RepairState};
+use edkv_cluster::{AdminOp, ClusterFile, Health, NodeHealth, NodeState, Placement, RepairState};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const SHARD_BYTES: u64 = 1000;
@@ -12,7 +12,7 @@ fn cluster(per_zone: u32) -> Placement {
     let node = |id: String, zone| format!("[[node]]\nid='{id}'\nzone='{zone}'\nclient='{id}:1'\npeer='{id}:2'\n");
     let nodes = ["a", "b", "c"].iter().flat_map(|zone| (0..per_zone).map(move |n| node(format!("{zone}{n}"), zone)));
     let text = format!("name='test'\nshards={}\nreplicas=3\n{}", 4 * per_zone, nodes.collect::<String>());
-    Placement::founding(&text.parse::<ClusterFile>().unwrap())
+    Placement::initial(&text.parse::<ClusterFile>().unwrap())
 }
 
 /// Every group has a leader, and every node has room, but the `silent` have not been heard for a minute.
@@ -22,7 +22,7 @@ fn health(placement: &Placement, silent: &[&str]) -> Health {
     Health {
         nodes: placement.nodes.iter().map(|node| (node.number, of(&node.id))).collect(),
         led: placement.groups().map(|(group, _)| group).collect(),
-        sizes: (0..placement.registry_number()).map(|shard| (shard, SHARD_BYTES)).collect(),
+        sizes: (0..placement.meta_group_number()).map(|shard| (shard, SHARD_BYTES)).collect(),
     }
 }
 
@@ -117,6 +117,6 @@ fn a_node_waits_twice_as_long_for_work_after_each_repair_until_it_has_long_been_
 #[test]
 fn a_node_that_an_operator_has_drained_stays_drained() {
     let repaired = settle(&cluster(3), &health(&cluster(3), &["a1"]));
-    let drained = repaired.obey(&Order::Drain("a1".into())).unwrap().unwrap();
-    assert_eq!(settle(&drained, &health(&drained, &[])).node_named("a1").unwrap().duty, Duty::Draining);
+    let drained = repaired.apply(&AdminOp::Drain("a1".into())).unwrap().unwrap();
+    assert_eq!(settle(&drained, &health(&drained, &[])).node_named("a1").unwrap().state, NodeState::Draining);
 }

@@ -4,8 +4,8 @@ use edkv_cluster::NodeEntry;
 use serde::{Deserialize, Serialize};
 
 use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
-use crate::rebalance::{Ages, News};
-use crate::replica::Letter;
+use crate::rebalance::{Ages, GossipUpdate};
+use crate::replica::PeerMessage;
 
 /// Raised whenever a frame's encoding changes. Nodes of different versions refuse each other.
 pub const VERSION: u32 = 8;
@@ -16,19 +16,19 @@ const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// From one replica of a shard to another.
-    Letter {
+    PeerMessage {
         /// The shard.
         shard: u32,
         /// What it says.
-        letter: Letter,
+        peer_message: PeerMessage,
     },
     /// Of leaders and of the placement.
-    News(News),
+    Gossip(GossipUpdate),
     /// How lately each shard has served.
     Served(Ages),
-    /// The sender's own addresses, for the registry's leader.
+    /// The sender's own addresses, for the meta group's leader.
     Addresses(NodeEntry),
-    /// Makes the [probes](Letter::is_probe) behind it as hard to deliver as entries are.
+    /// Makes the [probes](PeerMessage::is_health_probe) behind it as hard to deliver as entries are.
     Padding(Vec<u8>),
 }
 

@@ -12,7 +12,7 @@
 //! Each shard sits behind a lock of its own (`node`). The thread that reads a put takes that lock, changes the keys,
 //! appends to the log in memory, and writes the reply: no other thread, no disk and no peer is on its path. Afterwards
 //! the shard's *worker* collects what is new, sends it to the peers and hands it to the log thread. Only the few
-//! letters that keep or find a leader go another way, by the `control` thread.
+//! peer messages that keep or find a leader go another way, by the `control` thread.
 //!
 //! Which shards a node holds can change while it runs. Each node keeps a copy of the placement on its disk, and its
 //! `reconciler` acts on it. Before all that, `startup` makes the node a member of a cluster.

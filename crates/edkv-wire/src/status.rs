@@ -17,7 +17,7 @@ pub struct NodeStatus {
     pub node: String,
     /// The node's zone.
     pub zone: String,
-    /// Whether each of its replicas is proved and caught up, and its disk works, so that it is safe to restart another node.
+    /// Whether each of its replicas is verified and caught up, and its disk works, so that it is safe to restart another node.
     pub ready: bool,
     /// Whether it has been told to give up its replicas.
     pub draining: bool,
@@ -41,17 +41,17 @@ pub struct NodeStatus {
     pub syncs: Timings,
     /// The replicas that it holds.
     pub replicas: Vec<ReplicaStatus>,
-    /// Its replica of the registry, which keeps the placement, if it has one.
-    pub registry: Option<ReplicaStatus>,
+    /// Its replica of the meta group, which keeps the placement, if it has one.
+    pub meta_group: Option<ReplicaStatus>,
     /// The version of the latest durable placement that it has heard of.
     pub placement_version: u64,
-    /// That of a placement which its replica of the registry holds, and does not know to be durable.
+    /// That of a placement which its replica of the meta group holds, and does not know to be durable.
     pub unconfirmed_version: Option<u64>,
     /// How many replicas the cluster keeps of each shard.
     pub copies: usize,
     /// What is wrong with the node as a whole, and what an operator can do about it.
     pub problems: Vec<String>,
-    /// If it leads the registry: each node that is silent, or that repair has drained.
+    /// If it leads the meta group: each node that is silent, or that repair has drained.
     pub repairs: Vec<RepairStatus>,
 }
 
@@ -143,17 +143,17 @@ pub struct ReplicaStatus {
     /// Whether it answers clients at this moment.
     pub serving: bool,
     /// Whether its disk is known to be current, so that it counts towards a majority.
-    pub proved: bool,
+    pub verified: bool,
     /// Whether its disk is known to have lost data, which it may not have got back.
-    pub has_forgotten: bool,
+    pub has_lost_data: bool,
     /// The ids of the nodes that make up its quorums, as far as it knows.
     pub voters: Vec<String>,
     /// Its history, as in a receipt, once it knows of a commit.
     pub history: Option<String>,
     /// The generation of the recovery that began that history, if one did. It is the history's first term.
-    pub refounded_in: Option<u64>,
+    pub recovery_generation: Option<u64>,
     /// It accepts no further recovery of this generation or an earlier one.
-    pub promised: u64,
+    pub fence_generation: u64,
     /// Whether it has promised itself to a recovery's history, which has not reached it yet.
     pub fenced: bool,
     /// Whether it holds a recovery's history, which has too few voters to serve yet.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edkv_client::{Client, NodeInfo};
-use edkv_core::recovery::{Outlook, is_pending};
+use edkv_core::recovery::{QuorumStatus, is_pending};
 use edkv_wire::status::{DiskStatus, NodeStatus, RepairStatus, ReplicaStatus};
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -25,7 +25,7 @@ const PENDING_AFTER_MS: u64 = 1000;
 /// What the nodes said, each at a slightly different moment.
 pub(crate) struct ClusterStatus {
     pub(crate) nodes: Vec<Node>,
-    /// The number of shards, which is also the registry's number as a group.
+    /// The number of shards, which is also the meta group's number as a group.
     pub(crate) shards: u32,
     /// For each group, the places in `nodes` of those that have a replica of it.
     holders: Vec<Vec<usize>>,
@@ -113,12 +113,12 @@ impl ClusterStatus {
         self.replicas(group).filter(|replica| replica.state.serving).max_by_key(|replica| replica.state.epoch)
     }
 
-    fn outlook(&self, group: u32) -> Outlook {
+    fn quorum_status(&self, group: u32) -> QuorumStatus {
         // A node that waits to join has lost whatever it held.
-        let lost = ReplicaStatus { has_forgotten: true, ..ReplicaStatus::default() };
+        let lost = ReplicaStatus { has_lost_data: true, ..ReplicaStatus::default() };
         let waiting = self.nodes.iter().filter(|node| node.status.as_ref().is_some_and(|it| it.cluster_id.is_none()));
         let replicas = self.replicas(group).map(|replica| (replica.node.id.as_str(), replica.state));
-        Outlook::of(&replicas.chain(waiting.map(|node| (node.info.id.as_str(), &lost))).collect::<Vec<_>>())
+        QuorumStatus::of(&replicas.chain(waiting.map(|node| (node.info.id.as_str(), &lost))).collect::<Vec<_>>())
     }
 
     /// The groups that a recovery has reached, and has neither finished nor been cancelled for.
@@ -126,8 +126,8 @@ impl ClusterStatus {
         (0..=self.shards).filter(|&group| self.replicas(group).any(|replica| is_pending(replica.state))).collect()
     }
 
-    /// Whether the registry holds a change that is not known to be durable, and is not about to be.
-    pub(crate) fn has_pending_order(&self) -> bool {
+    /// Whether the meta group holds a change that is not known to be durable, and is not about to be.
+    pub(crate) fn has_pending_admin_op(&self) -> bool {
         let statuses = || self.nodes.iter().filter_map(|node| node.status.as_ref());
         statuses().filter_map(|it| it.unconfirmed_version).max() > statuses().map(|it| it.placement_version).max()
             && self.leader(self.shards).is_none_or(|leader| leader.state.window_age_ms > PENDING_AFTER_MS)
@@ -135,28 +135,31 @@ impl ClusterStatus {
 
     /// What a replica says is wrong, unless it has not seen that disks are lost, and would say to start running nodes.
     fn remark(&self, replica: &ReplicaStatus) -> Option<String> {
-        let is_misled = || !replica.suspects_data_loss && matches!(self.outlook(replica.shard), Outlook::DisksLost);
+        let is_misled =
+            || !replica.suspects_data_loss && matches!(self.quorum_status(replica.shard), QuorumStatus::DisksLost);
         replica.problem.clone().filter(|_| !is_misled())
     }
 
     /// All that is wrong, and what to do about it.
     pub(crate) fn problems(&self) -> Vec<String> {
         let unserved = (0..self.shards).filter(|&shard| self.leader(shard).is_none());
-        let advised = unserved.map(|shard| (shard, advice(self.outlook(shard))));
+        let advised = unserved.map(|shard| (shard, advice(self.quorum_status(shard))));
         let mut problems: Vec<_> = gather(advised).map(|advice| format!("Nobody serves {advice}")).collect();
         if self.leader(self.shards).is_none() {
-            let advice = match self.outlook(self.shards) {
-                Outlook::NoCopy => "no running node has a replica of it. Start its nodes with their disks if you can. \
+            let advice = match self.quorum_status(self.shards) {
+                QuorumStatus::NoCopy => {
+                    "no running node has a replica of it. Start its nodes with their disks if you can. \
                     If not, `edkv recover` rebuilds it from the placement that every node keeps."
-                    .into(),
-                outlook => advice(outlook),
+                        .into()
+                }
+                quorum_status => advice(quorum_status),
             };
             problems
-                .push(format!("Nobody leads the registry, so nodes cannot be added, removed or repaired: {advice}"));
+                .push(format!("Nobody leads the meta group, so nodes cannot be added, removed or repaired: {advice}"));
         }
-        if self.has_pending_order() {
+        if self.has_pending_admin_op() {
             problems.push(
-                "An order is pending: the registry holds a change that is not known to be durable, and that may take \
+                "An order is pending: the meta group holds a change that is not known to be durable, and that may take \
                  effect later. Give the order again to finish it, or the opposite order to cancel it."
                     .into(),
             );
@@ -184,14 +187,14 @@ impl ClusterStatus {
             }
             let remarks = node.replicas().filter_map(|replica| Some((replica.shard, self.remark(replica)?)));
             problems.extend(gather(remarks).map(|remark| format!("On {id}, {remark}")));
-            let registry = node.status.iter().filter_map(|status| self.remark(status.registry.as_ref()?));
-            problems.extend(registry.map(|problem| format!("On {id}, the registry: {problem}")));
+            let meta_group = node.status.iter().filter_map(|status| self.remark(status.meta_group.as_ref()?));
+            problems.extend(meta_group.map(|problem| format!("On {id}, the meta group: {problem}")));
         }
         problems.extend(self.repairs().iter().map(|repair| repair.text.clone()));
         problems
     }
 
-    /// What the registry's leader says about repair.
+    /// What the meta group's leader says about repair.
     pub(crate) fn repairs(&self) -> &[RepairStatus] {
         let leader = self.leader(self.shards).and_then(|it| self.nodes.iter().find(|node| node.info.id == it.node.id));
         leader.and_then(|node| node.status.as_ref()).map_or(&[], |status| &status.repairs)
@@ -203,24 +206,30 @@ impl ClusterStatus {
 }
 
 /// For a group that nobody serves.
-fn advice(outlook: Outlook) -> String {
-    match outlook {
-        Outlook::Led | Outlook::Lapsing => "its leader is not serving at the moment; see what its replicas say.".into(),
-        Outlook::Electing => {
+fn advice(quorum_status: QuorumStatus) -> String {
+    match quorum_status {
+        QuorumStatus::Led | QuorumStatus::Lapsing => {
+            "its leader is not serving at the moment; see what its replicas say.".into()
+        }
+        QuorumStatus::Electing => {
             "enough replicas are running to elect a leader. If this lasts, check the network between them.".into()
         }
-        Outlook::Recovering => "a recovery is pending.".into(),
-        Outlook::Waiting(missing) => format!(
+        QuorumStatus::Recovering => "a recovery is pending.".into(),
+        QuorumStatus::Waiting(missing) => format!(
             "too few replicas are running with disks known to be current. Start {}. If those disks are gone for \
              good, `edkv recover` goes on without them, and may lose synced puts.",
             missing.join(" and ")
         ),
-        Outlook::DisksLost => "half or more of its disks have lost data. Put one of them back if you can. If not, \
+        QuorumStatus::DisksLost => {
+            "half or more of its disks have lost data. Put one of them back if you can. If not, \
             `edkv recover` goes on from what is left, and may lose synced puts."
-            .into(),
-        Outlook::NoCopy => "no running node has a copy. Start its nodes with their disks if you can. If every copy is \
+                .into()
+        }
+        QuorumStatus::NoCopy => {
+            "no running node has a copy. Start its nodes with their disks if you can. If every copy is \
             gone, it stays down until you choose what it holds: `edkv recover --from BACKUP`, or `--empty`."
-            .into(),
+                .into()
+        }
     }
 }
 
@@ -280,6 +289,6 @@ impl Node {
     }
 
     fn groups(&self) -> impl Iterator<Item = &ReplicaStatus> {
-        self.replicas().chain(self.status.iter().flat_map(|status| &status.registry))
+        self.replicas().chain(self.status.iter().flat_map(|status| &status.meta_group))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use edkv_cluster::Order;
+use edkv_cluster::AdminOp;
 use serde_json::json;
 
 use crate::node::placement::PlacementClient;
@@ -40,8 +40,8 @@ pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
         let settings = match change {
             Some((name, value)) => {
                 let before = cluster.fetch().await?.0.settings;
-                cluster.submit(&Order::Set { name: name.clone(), value: value.clone() }).await?;
-                // Once the order is durable, nothing may fail: a command that reports failure has had no effect.
+                cluster.submit(&AdminOp::Set { name: name.clone(), value: value.clone() }).await?;
+                // Once the operation is durable, nothing may fail: a command that reports failure has had no effect.
                 let after = before.with(&name, &value).unwrap_or(before);
                 after.list().into_iter().filter(|(listed, _)| *listed == name).collect()
             }

@@ -62,14 +62,14 @@ fn describe(found: &Inspection) -> String {
     lines.join("\n")
 }
 
-fn row(replica: &ReplicaStatus, registry: Option<u32>) -> Vec<String> {
-    let standing = match (replica.proved, replica.has_forgotten) {
-        (true, _) => "proved",
+fn row(replica: &ReplicaStatus, meta_group: Option<u32>) -> Vec<String> {
+    let standing = match (replica.verified, replica.has_lost_data) {
+        (true, _) => "verified",
         (_, true) => "lost data",
-        _ => "unproved",
+        _ => "unverified",
     };
     vec![
-        if Some(replica.shard) == registry { "registry".to_owned() } else { replica.shard.to_string() },
+        if Some(replica.shard) == meta_group { "meta group".to_owned() } else { replica.shard.to_string() },
         replica.history.clone().unwrap_or("none".to_owned()),
         replica.epoch.to_string(),
         replica.cuts.to_string(),

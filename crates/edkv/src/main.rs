@@ -12,8 +12,8 @@ mod keys;
 mod memory_holder;
 mod node;
 mod receipts;
+mod recovery;
 mod remote;
-mod salvage;
 mod secrets;
 mod serve;
 mod status;
@@ -68,9 +68,9 @@ enum Command {
     /// Show the cluster's settings, or change one while the cluster serves
     Config(config::Args),
     /// Copy every shard's durable state to a directory, while the cluster serves
-    Backup(salvage::backup::Args),
+    Backup(recovery::backup::Args),
     /// Force shards that have lost their quorum for good to go on. This may lose synced puts
-    Recover(salvage::recover::Args),
+    Recover(recovery::recover::Args),
     /// Show what a stopped node's data directory holds
     Inspect(inspect::Args),
     /// Print a script that completes these commands in a shell
@@ -108,8 +108,8 @@ fn main() -> ExitCode {
         Command::Node(command) => node::run(command),
         Command::Home(args) => node::home(args),
         Command::Config(args) => config::run(args),
-        Command::Backup(args) => salvage::backup::run(args),
-        Command::Recover(args) => salvage::recover::run(args),
+        Command::Backup(args) => recovery::backup::run(args),
+        Command::Recover(args) => recovery::recover::run(args),
         Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => completions(shell),
         Command::Watchdog(args) => serve::run_watchdog(&args).map(|()| ExitCode::SUCCESS),

@@ -41,7 +41,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let pending = cluster_status.pending_recoveries();
         let is_whole = cluster_status.leader(cluster_status.shards).is_some() && shards.iter().all(|shard| shard.is_whole(&cluster_status));
         let has_room = !nodes.iter().any(Node::is_disk_full);
-        let is_settled = pending.is_empty() && !cluster_status.has_pending_order();
+        let is_settled = pending.is_empty() && !cluster_status.has_pending_admin_op();
         let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room && is_settled) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
@@ -61,7 +61,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         parts.extend(args.shards.then(|| shard_table(&shards)));
         parts.extend((!problems.is_empty()).then(|| problems.join("\n")));
         let json =
-            json!({ "cluster": cluster, "cluster_id": cluster_status.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_order": cluster_status.has_pending_order(), "repairs": cluster_status.repairs(), "problems": problems });
+            json!({ "cluster": cluster, "cluster_id": cluster_status.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_admin_op": cluster_status.has_pending_admin_op(), "repairs": cluster_status.repairs(), "problems": problems });
         Ok(Report { exit, text: line(parts.join("\n\n")), advice: String::new(), json })
     })
 }

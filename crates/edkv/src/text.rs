@@ -33,10 +33,10 @@ pub(crate) fn list(shards: &[u32]) -> String {
     format!("shard{} {}", if shards.len() == 1 { "" } else { "s" }, runs.collect::<Vec<_>>().join(", "))
 }
 
-/// Some groups, in order, as `shards 0-3 and the registry`.
-pub(crate) fn group_names<'a>(groups: impl IntoIterator<Item = &'a u32>, registry: u32) -> String {
-    let (shards, registry): (Vec<u32>, Vec<u32>) = groups.into_iter().partition(|&&group| group != registry);
-    let parts = [(!shards.is_empty()).then(|| list(&shards)), registry.first().map(|_| "the registry".into())];
+/// Some groups, in order, as `shards 0-3 and the meta group`.
+pub(crate) fn group_names<'a>(groups: impl IntoIterator<Item = &'a u32>, meta_group: u32) -> String {
+    let (shards, meta_group): (Vec<u32>, Vec<u32>) = groups.into_iter().partition(|&&group| group != meta_group);
+    let parts = [(!shards.is_empty()).then(|| list(&shards)), meta_group.first().map(|_| "the meta group".into())];
     parts.into_iter().flatten().collect::<Vec<_>>().join(" and ")
 }
 

@@ -65,7 +65,7 @@ impl NullServer {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         // With the default backlog, hundreds of clients that connect at once are left to TCP's retries for seconds.
         rustix::net::listen(&listener, BACKLOG)?;
-        let placement = Arc::new(Placement::founding(&file));
+        let placement = Arc::new(Placement::initial(&file));
         let threads: Vec<_> =
             (0..self.threads.get()).map(|_| start_thread(placement.clone(), self.busy_poll)).collect();
         for (stream, thread) in listener.incoming().zip(threads.iter().cycle()) {

@@ -16,7 +16,7 @@ static FILE: LazyLock<ClusterFile> = LazyLock::new(|| {
     let node = |zone| format!("[[node]]\nid = '{zone}0'\nzone = '{zone}'\nclient = '{zone}:1'\npeer = '{zone}:2'\n");
     format!("name = 'fuzz'\nshards = 2\nreplicas = 3\n{}", ['a', 'b', 'c'].map(node).concat()).parse().unwrap()
 });
-static FOUNDING: LazyLock<Arc<Placement>> = LazyLock::new(|| Placement::founding(&FILE).into());
+static INITIAL: LazyLock<Arc<Placement>> = LazyLock::new(|| Placement::initial(&FILE).into());
 
 /// A node of a new cluster, which holds no replica and only takes in news.
 struct Listener(Leaders, Detector);
@@ -35,7 +35,7 @@ impl Host for Listener {
     }
 
     fn placement(&self) -> Arc<Placement> {
-        FOUNDING.clone()
+        INITIAL.clone()
     }
 
     fn learn(&self, placement: Placement) {
@@ -84,7 +84,7 @@ fuzz_target!(|body: &[u8]| {
     let (twin, _) = Frame::decode(&again).expect("what was encoded is valid").expect("and whole");
     assert_eq!(encoded(&twin), again);
 
-    if let Frame::News(news) = frame {
-        news.tell(&Listener(Leaders::new(FOUNDING.groups().count()), Detector::default()));
+    if let Frame::Gossip(gossip_update) = frame {
+        gossip_update.apply(&Listener(Leaders::new(INITIAL.groups().count()), Detector::default()));
     }
 });

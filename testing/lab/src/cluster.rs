@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_cluster::{ClusterFile, Duty, Placement};
+use edkv_cluster::{ClusterFile, NodeState, Placement};
 use edkv_secure::Credentials;
 use edkv_server::MAX_WORKERS;
 use rustix::process::Signal;
@@ -86,7 +86,7 @@ impl Cluster {
             // In a cluster that exists, a node may have been removed.
             let have_all_exited = self.nodes.iter().all(|node| node.pid().is_none());
             let needed =
-                self.nodes().iter().filter(|node| have_all_exited || !node.data_dir().join("charter").exists());
+                self.nodes().iter().filter(|node| have_all_exited || !node.data_dir().join("cluster_meta").exists());
             if let Err(exited) = Self::check_running(needed) {
                 child.kill().and_then(|()| child.wait())?;
                 return Err(exited);
@@ -106,7 +106,7 @@ impl Cluster {
         let fixture = Arc::new(Fixture::set_up(options)?);
         let file = fixture.cluster_file();
         file.validate()?;
-        let placement = Placement::founding(&file);
+        let placement = Placement::initial(&file);
         if fixture.cluster_path.exists() {
             ensure_same_shape(&ClusterFile::load(&fixture.cluster_path)?, &file, &fixture.dir)?;
         }
@@ -241,17 +241,17 @@ impl Cluster {
         let (placement, mut leaders) = (self.placement_at_rest()?, HashMap::new());
         for entry in &placement.nodes {
             let (node, is_dead) = (self.node(&entry.id), dead.iter().any(|node| node.id() == entry.id));
-            ensure!((entry.duty == Duty::Dead) == is_dead, "the duty of {} is {:?}", entry.id, entry.duty);
+            ensure!((entry.state == NodeState::Dead) == is_dead, "the state of {} is {:?}", entry.id, entry.state);
             if is_dead {
                 ensure!(placement.groups_on(entry.number).next().is_none(), "{} still has replicas", entry.id);
                 continue;
             }
             node.check_ready()?;
             let status = node.status()?;
-            let groups = status.replicas.iter().chain(&status.registry);
+            let groups = status.replicas.iter().chain(&status.meta_group);
             leaders.extend(groups.filter(|replica| replica.serving).map(|replica| (replica.shard, node)));
         }
-        // The registry too: until it is at home, a handover is to come.
+        // The meta group too: until it is at home, a handover is to come.
         for shard in 0..=self.file.shards {
             let leader = leaders.get(&shard).with_context(|| format!("no node serves shard {shard}"))?;
             ensure!(
@@ -327,7 +327,7 @@ impl Drop for Cluster {
 
 /// Data is kept from one run to the next, and means something only to a cluster that places its shards alike.
 fn ensure_same_shape(old: &ClusterFile, new: &ClusterFile, dir: &Path) -> Result<()> {
-    let shape = |file: &ClusterFile| (file.name.clone(), file.nodes.len(), Placement::founding(file).shards);
+    let shape = |file: &ClusterFile| (file.name.clone(), file.nodes.len(), Placement::initial(file).shards);
     ensure!(
         shape(old) == shape(new),
         "{} holds the data of a cluster of another shape ({:?}: {} shards, {} replicas, {} nodes, leader zones {:?}). \

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use edkv_cluster::{Order, Placement};
+use edkv_cluster::{AdminOp, Placement};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
@@ -21,7 +21,7 @@ impl Cluster {
         self.nodes.iter().enumerate().filter(is_member).map(|(_, node)| node).collect()
     }
 
-    /// Starts the next spare of `zone`, which then waits for an [`Order::Add`] of its [`Node::entry`].
+    /// Starts the next spare of `zone`, which then waits for an [`AdminOp::Add`] of its [`Node::entry`].
     pub fn start_spare(&self, zone: &str) -> Result<&Node> {
         ensure!(self.file().zones().contains(&zone), "there is no zone {zone:?}");
         let spare = self.spares().iter().find(|node| node.zone() == zone && node.state() == State::Unstarted);
@@ -32,11 +32,11 @@ impl Cluster {
     /// Starts the next spare of `zone`, and adds it to the cluster.
     pub fn add_node(&self, zone: &str) -> Result<&Node> {
         let node = self.start_spare(zone)?;
-        self.order(&Order::Add(node.entry())).map(|()| node)
+        self.admin(&AdminOp::Add(node.entry())).map(|()| node)
     }
 
-    /// Gives an order until it is durable. [`Cluster::wait_ready`] waits until it has been carried out.
-    pub fn order(&self, order: &Order) -> Result<()> {
+    /// Gives an operation until it is durable. [`Cluster::wait_ready`] waits until it has been carried out.
+    pub fn admin(&self, order: &AdminOp) -> Result<()> {
         let order = serde_json::to_string(order)?;
         let verdict = |node: &&Node| match node.ask(&["ED.PLACE", &order]) {
             Ok(Reply::Int(version)) => Some(Ok(version.unsigned_abs())),
@@ -44,7 +44,7 @@ impl Cluster {
             _ => None,
         };
         let give = || self.members().iter().find_map(verdict).context("no node has confirmed it");
-        self.ordered.fetch_max(wait_for(&format!("the order {order}"), give)??, Ordering::Relaxed);
+        self.ordered.fetch_max(wait_for(&format!("the operation {order}"), give)??, Ordering::Relaxed);
         Ok(())
     }
 
@@ -56,14 +56,14 @@ impl Cluster {
         Ok(command)
     }
 
-    /// The placement as the first node to answer has it, of those that have heard of every order.
+    /// The placement as the first node to answer has it, of those that have heard of every operation.
     pub fn current_placement(&self) -> Result<Placement> {
         let ordered = self.ordered.load(Ordering::Relaxed);
         let mut trouble = anyhow!("it has no node");
         for node in self.members() {
             match node.placement() {
                 Ok(placement) if placement.version >= ordered => return Ok(placement),
-                Ok(_) => trouble = anyhow!("{} has not heard of the last order", node.id()),
+                Ok(_) => trouble = anyhow!("{} has not heard of the last operation", node.id()),
                 Err(error) => trouble = error,
             }
         }

@@ -42,8 +42,8 @@ pub enum Target {
     /// The node's shards, store, log and freshness marker, on disks in memory.
     Node,
     /// The same, with an operator who backs a shard up, restores it and recovers it.
-    Salvage,
-    /// A cluster of such nodes, with the registry, the planner and the gossip, and an operator who changes it.
+    Recovery,
+    /// A cluster of such nodes, with the meta group, the planner and the gossip, and an operator who changes it.
     Cluster,
 }
 
@@ -65,7 +65,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
     let (violations, stats) = match target {
         Target::Raft => World::<Bare>::new(seed, trace, identity).run(),
         Target::Node => World::<Node>::new(seed, trace, identity).run(),
-        Target::Salvage => World::<Node>::new(seed, trace, Scenario::for_salvage).run_salvage(),
+        Target::Recovery => World::<Node>::new(seed, trace, Scenario::for_recovery).run_recovery(),
         Target::Cluster => cluster::run(seed, trace),
     };
     Report { target, seed, violations, stats }

@@ -23,14 +23,14 @@ pub(crate) struct Scenario {
     /// Whether the hosts change the members themselves, to follow a placement. Otherwise they are told each step.
     pub(crate) moves: bool,
     /// Whether an operator gives the shard new histories.
-    pub(crate) salvage: bool,
+    pub(crate) recovery: bool,
     pub(crate) shards: usize,
     pub(crate) config: Config,
     /// Without it, all values are small, and no message or flush takes longer for its size.
     pub(crate) hardware: Option<Hardware>,
     /// What happens to the group once it has recovered.
     pub(crate) trial: Option<Trial>,
-    /// The machines whose wall clocks may be wrong: a minority of any roster.
+    /// The machines whose wall clocks may be wrong: a minority of any membership.
     pub(crate) wrong_wall_clocks: Vec<NodeId>,
     /// Whether those may be wrong by less than a round trip can show. Otherwise they are right, or seconds wrong at least.
     pub(crate) has_small_clock_errors: bool,
@@ -100,7 +100,7 @@ impl Scenario {
             machines: founders + if changes_members { rng.u32(1..=2) } else { 0 },
             fewest_voters: if changes_members && rng.percent(30) { rng.u32(1..=founders) } else { founders },
             moves: is_node && changes_members && rng.bool(),
-            salvage: false,
+            recovery: false,
             hardware: None,
             trial: None,
             wrong_wall_clocks: Vec::new(),
@@ -158,13 +158,13 @@ impl Scenario {
     }
 
     /// One shard that stays where it is, honest clocks, and no loss of data but what the operator's story has.
-    pub(crate) fn for_salvage(mut self) -> Self {
+    pub(crate) fn for_recovery(mut self) -> Self {
         use Fault::{ChangeMembers, DamagedDisk, Disaster, EmptyDisk, OldDisk, Replace};
         self.faults
             .retain(|(it, _)| !matches!(it, OldDisk | EmptyDisk | DamagedDisk | Replace | ChangeMembers | Disaster));
         (self.machines, self.fewest_voters) = (self.founders, self.founders);
         Self {
-            salvage: true,
+            recovery: true,
             moves: true,
             shards: 1,
             wild_clocks: false,
@@ -194,7 +194,7 @@ fn draw_config(rng: &mut Rng) -> Config {
         lease,
         heartbeat: lease / rng.pick(&[3, 4, 8]),
         stagger: lease / rng.pick(&[2, 4, 16]),
-        favoured: false,
+        preferred: false,
         window: Window {
             age: rng.scaled(lease * 2, 3),
             entries: rng.pick(&[1, 4, 16, 50_000]),

@@ -9,7 +9,7 @@ use std::process::Command;
 use edkv_sim::{Count, Stats, Target, Until, run, sweep};
 
 const TARGETS: [(Target, u64); 4] =
-    [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Salvage, 1_000), (Target::Cluster, 200)];
+    [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Recovery, 1_000), (Target::Cluster, 200)];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn pass(target: Target, first: u64, seeds: u64) -> Stats {
@@ -23,13 +23,13 @@ fn pass(target: Target, first: u64, seeds: u64) -> Stats {
 fn must_reach(target: Target, count: Count) -> bool {
     use Count::*;
     let is_of_cluster =
-        matches!(count, Orders | Removals | FaultsAmidMoves | Inits | Joins | SettingsChanged | Unmounts)
+        matches!(count, AdminOps | Removals | FaultsAmidMoves | Inits | Joins | SettingsChanged | Unmounts)
             || matches!(
                 count,
                 OtherClusterDisks | OtherClusterCalls | KilledCommands | PendingRecoveries | Cancellations
             );
     let is_of_cluster = is_of_cluster || matches!(count, Repairs | RepairTrials | RestraintTrials);
-    let is_of_salvage = matches!(count, Backups | Restores | Recoveries | Supersessions);
+    let is_of_recovery = matches!(count, Backups | Restores | Recoveries | Supersessions);
     let is_of_node = matches!(
         count,
         FullDisks
@@ -43,12 +43,12 @@ fn must_reach(target: Target, count: Count) -> bool {
             | ThrottledWrites
     );
     match target {
-        Target::Raft => !is_of_cluster && !is_of_salvage && !is_of_node,
-        Target::Node => !is_of_cluster && !is_of_salvage,
-        Target::Salvage => is_of_salvage || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
+        Target::Raft => !is_of_cluster && !is_of_recovery && !is_of_node,
+        Target::Node => !is_of_cluster && !is_of_recovery,
+        Target::Recovery => is_of_recovery || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
         Target::Cluster => {
             is_of_cluster
-                || is_of_salvage
+                || is_of_recovery
                 || matches!(count, Moves | Puts | Syncs | Gets | OldDisks | Disasters | Relocations)
         }
     }

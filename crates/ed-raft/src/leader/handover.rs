@@ -14,8 +14,8 @@
 //! and otherwise the release. Votes then carry that release to whoever leads next.
 
 use super::Leader;
-use crate::local::Local;
-use crate::{Append, Body, ChangeError, Message, NodeId, Phase, Release, Time};
+use crate::raft_core::RaftCore;
+use crate::{AppendEntries, Body, ChangeError, Message, NodeId, Phase, Release, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Handover {
@@ -26,31 +26,31 @@ pub(super) struct Handover {
 
 impl Leader {
     /// The voters that could take over at once, the best placed first: the least behind, and of those the nearest.
-    pub(crate) fn successors(&self, local: &Local, now: Time) -> Vec<NodeId> {
-        let roster = local.log.roster();
-        if self.serving(local, now).is_err() || !self.has_fit_majority(local, now, roster) {
+    pub(crate) fn successors(&self, core: &RaftCore, now: Time) -> Vec<NodeId> {
+        let membership = core.log.membership();
+        if self.serving(core, now).is_err() || !self.has_fit_majority(core, now, membership) {
             return Vec::new();
         }
-        let fit = roster.voters().filter(|member| member.id != local.id && self.is_fit(local, now, member));
+        let fit = membership.voters().filter(|member| member.id != core.id && self.is_fit(core, now, member));
         let mut successors: Vec<NodeId> = fit.map(|member| member.id).collect();
         successors.retain(|id| self.followers[id].phase == Phase::Running);
-        successors.sort_by_key(|&id| (self.lag(local, id), self.followers[&id].round_trip));
+        successors.sort_by_key(|&id| (self.lag(core, id), self.followers[&id].round_trip));
         successors
     }
 
-    pub(crate) fn hand_over(&mut self, local: &mut Local, now: Time, successor: NodeId) -> Result<(), ChangeError> {
-        self.serving(local, now)?;
+    pub(crate) fn hand_over(&mut self, core: &mut RaftCore, now: Time, successor: NodeId) -> Result<(), ChangeError> {
+        self.serving(core, now)?;
         if self.draining.is_some() {
             return Err(ChangeError::Busy);
         }
-        if successor == local.id || !local.log.roster().is_voter(successor) {
+        if successor == core.id || !core.log.membership().is_voter(successor) {
             return Err(ChangeError::Inapplicable);
         }
-        if !self.successors(local, now).contains(&successor) {
+        if !self.successors(core, now).contains(&successor) {
             return Err(ChangeError::NotReady);
         }
         self.draining = Some(Handover { successor, waiting_since: now });
-        self.review_handover(local, now);
+        self.review_handover(core, now);
         Ok(())
     }
 
@@ -58,21 +58,21 @@ impl Leader {
     ///
     /// The successor has a limited time, but that runs only once the tail has committed. To give up earlier would leave
     /// the tail to an election.
-    pub(super) fn review_handover(&mut self, local: &mut Local, now: Time) {
+    pub(super) fn review_handover(&mut self, core: &mut RaftCore, now: Time) {
         if let Some(handover) = self.draining.as_mut().or(self.handover.as_mut())
-            && !local.log.is_all_committed()
+            && !core.log.is_all_committed()
         {
             handover.waiting_since = now;
         }
         let Some(draining) = self.draining else { return };
         let running = self.followers.get(&draining.successor).filter(|it| it.phase == Phase::Running);
-        let standing = running.and_then(|it| it.standing);
-        if let Some(standing) = standing.filter(|_| self.may_release(local, draining.successor)) {
+        let disk_state = running.and_then(|it| it.disk_state);
+        if let Some(disk_state) = disk_state.filter(|_| self.may_release(core, draining.successor)) {
             self.handover = self.draining.take();
             self.round_wanted = true;
-            local.learn(Some(Release(local.log.last())));
-            local.vote_early(draining.successor, standing.incarnation);
-        } else if standing.is_none() || now >= draining.waiting_since + local.config.patience() {
+            core.learn(Some(Release(core.log.last())));
+            core.vote_early(draining.successor, disk_state.incarnation);
+        } else if disk_state.is_none() || now >= draining.waiting_since + core.config.patience() {
             self.draining = None;
         }
     }
@@ -81,42 +81,41 @@ impl Leader {
     ///
     /// The successor campaigns, and so deposes this leader, only once it holds the whole log. If the two are a majority,
     /// every winner needs the vote of one of them, and there is nothing to wait for. That saves a round trip.
-    fn may_release(&self, local: &Local, successor: NodeId) -> bool {
-        let are_a_majority = local.log.roster().voters().count() <= 3;
-        let is_tail_short = local.log.bytes(local.log.commit(), local.log.last().index) <= local.config.batch_bytes;
-        (are_a_majority && is_tail_short) || (local.log.is_all_committed() && self.lag(local, successor) == Some(0))
+    fn may_release(&self, core: &RaftCore, successor: NodeId) -> bool {
+        let are_a_majority = core.log.membership().voters().count() <= 3;
+        let is_tail_short = core.log.bytes(core.log.commit(), core.log.last().index) <= core.config.batch_bytes;
+        (are_a_majority && is_tail_short) || (core.log.is_all_committed() && self.lag(core, successor) == Some(0))
     }
 
-    pub(crate) fn is_deserted(&self, local: &Local, now: Time) -> bool {
+    pub(crate) fn is_quorum_leaving(&self, core: &RaftCore, now: Time) -> bool {
         let (mut staying, mut retiring) = (0, 0);
-        for voter in local.log.roster().voters() {
-            let (is_retiring, heard) = self.followers.get(&voter.id).map_or((local.retiring, now), |progress| {
-                (progress.phase == Phase::Retiring, progress.answered.map_or(self.elected_at, |stamp| stamp.sent))
+        for voter in core.log.membership().voters() {
+            let (is_retiring, heard) = self.followers.get(&voter.id).map_or((core.retiring, now), |progress| {
+                (progress.phase == Phase::Retiring, progress.answered.map_or(self.elected_at, |round_id| round_id.sent))
             });
-            if now - heard < local.config.lease {
+            if now - heard < core.config.lease {
                 *(if is_retiring { &mut retiring } else { &mut staying }) += 1;
             }
         }
-        retiring > 0 && 2 * staying <= local.log.roster().voters().count()
+        retiring > 0 && 2 * staying <= core.log.membership().voters().count()
     }
 
     /// Tells each follower that is retiring whether the group can do without it, or is draining with its help.
-    pub(super) fn farewells(&self, local: &Local, now: Time) -> impl Iterator<Item = Message> {
+    pub(super) fn shutdown_acks(&self, core: &RaftCore, now: Time) -> impl Iterator<Item = Message> {
         let retiring = self.followers.iter().filter(|(_, progress)| progress.phase == Phase::Retiring);
         retiring.filter_map(move |(&id, progress)| {
-            if self.draining.or(self.handover).is_some() || self.is_deserted(local, now) {
-                return Some(local.message(id, Body::Draining { progress: self.progress(local) }));
+            if self.draining.or(self.handover).is_some() || self.is_quorum_leaving(core, now) {
+                return Some(core.message(id, Body::Draining { progress: self.progress(core) }));
             }
-            let can_spare = progress.is_alive(local, now) && self.has_fit_majority(local, now, local.log.roster());
-            can_spare.then(|| local.message(id, Body::Farewell))
+            let can_spare = progress.is_alive(core, now) && self.has_fit_majority(core, now, core.log.membership());
+            can_spare.then(|| core.message(id, Body::ShutdownAck))
         })
     }
 
     /// Changes as the log reaches followers and disks. Once the leader takes no more writes, it can change only so often.
-    pub(crate) fn progress(&self, local: &Local) -> u64 {
-        let followers =
-            self.followers.values().flat_map(|it| [it.flushed.0, it.carried / local.config.trickle_bytes()]);
-        followers.fold(local.disk.flushed().0, u64::wrapping_add)
+    pub(crate) fn progress(&self, core: &RaftCore) -> u64 {
+        let followers = self.followers.values().flat_map(|it| [it.flushed.0, it.carried / core.config.trickle_bytes()]);
+        followers.fold(core.disk.flushed().0, u64::wrapping_add)
     }
 
     pub(crate) fn is_handing_over(&self) -> bool {
@@ -124,26 +123,29 @@ impl Leader {
     }
 
     /// The release for the successor, once every entry has been sent to it. It is repeated with every round.
-    pub(super) fn release_message(&self, local: &Local) -> Option<Message> {
-        let (successor, last) = (self.handover?.successor, local.log.last());
+    pub(super) fn release_message(&self, core: &RaftCore) -> Option<Message> {
+        let (successor, last) = (self.handover?.successor, core.log.last());
         let body = Body::Release { release: Release(last), successor: Some(successor) };
-        (self.followers.get(&successor)?.sent >= last.index).then(|| local.message(successor, body))
+        (self.followers.get(&successor)?.sent >= last.index).then(|| core.message(successor, body))
     }
 
-    pub(crate) fn death_notice(&self, local: &Local) -> Vec<Message> {
-        let body = Body::Release { release: Release::posthumous(local.term()), successor: None };
-        self.followers.keys().map(|&id| local.message(id, body.clone())).collect()
+    pub(crate) fn death_notice(&self, core: &RaftCore) -> Vec<Message> {
+        let body = Body::Release { release: Release::posthumous(core.term()), successor: None };
+        self.followers.keys().map(|&id| core.message(id, body.clone())).collect()
     }
 
     /// Tells the followers that it is giving up, so that any that can still hear it need not wait out their promises.
-    pub(crate) fn abdicate(&self, local: &mut Local) {
-        let (previous, commit, floor) = (local.log.last(), local.log.commit(), self.floor(local));
+    pub(crate) fn step_down(&self, core: &mut RaftCore) {
+        let (previous, commit, floor) = (core.log.last(), core.log.commit(), self.floor(core));
         for &id in self.followers.keys() {
             // The previous leader may be waiting to stop until it hears that this epoch began.
-            if let Some(stamp) = self.confirmed.filter(|_| self.round_wanted) {
-                local.send(id, Body::Append(Append { stamp, previous, entries: Vec::new(), commit, floor }));
+            if let Some(round_id) = self.confirmed.filter(|_| self.round_wanted) {
+                core.send(
+                    id,
+                    Body::AppendEntries(AppendEntries { round_id, previous, entries: Vec::new(), commit, floor }),
+                );
             }
-            local.send(id, Body::Release { release: Release(previous), successor: None });
+            core.send(id, Body::Release { release: Release(previous), successor: None });
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A leader settles, and then serves for as long as a quorum keeps answering it.
 //!
 //! This file holds what clients see: the lease, the window and barriers. [`replication`] sends the log, using a
-//! [`progress`] for each follower. [`membership`] changes the roster, and [`handover`] ends the term in good order.
+//! [`progress`] for each follower. [`membership`] changes the membership, and [`handover`] ends the term in good order.
 //! [`stall`] ends it if a follower would do better.
 
 mod handover;
@@ -18,8 +18,8 @@ pub use self::membership::{Change, ChangeError};
 pub use self::progress::FollowerState;
 use self::progress::Progress;
 use self::stall::Stall;
-use crate::local::{Interregnum, Local};
-use crate::{Data, Ending, Entry, Index, NodeId, Payload, Receipt, Stamp, Standing, Term, Time};
+use crate::raft_core::{ElectionState, RaftCore};
+use crate::{Data, DiskState, Ending, Entry, Index, NodeId, Payload, Receipt, RoundId, Term, Time};
 
 /// Why a replica will not answer a client just now. Nothing has been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -54,10 +54,10 @@ pub struct Barrier {
 
 /// How a [`Barrier`] stands. Those of one term pass in the order in which they were set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Passage {
+pub enum BarrierState {
     /// Not yet.
     Waiting,
-    /// The ledger now holds the fate of all that any leader acknowledged before the barrier was set.
+    /// The committed metadata now holds the fate of all that any leader acknowledged before the barrier was set.
     Passed,
     /// Its term is over, and its index may come to hold other entries. Ask the next leader.
     Void,
@@ -76,12 +76,12 @@ pub struct Tail {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leader {
-    /// One for every other member of the latest roster.
+    /// One for every other member of the latest membership.
     followers: BTreeMap<NodeId, Progress>,
     /// The round last sent. Rounds count from 1.
     round: u64,
     /// The latest stamp that a quorum has answered.
-    confirmed: Option<Stamp>,
+    confirmed: Option<RoundId>,
     /// Until when the promises of a quorum let it serve.
     lease_end: Time,
     elected_at: Time,
@@ -91,7 +91,7 @@ pub(crate) struct Leader {
     /// The round of the last heartbeat.
     heartbeat_round: u64,
     /// When it last pulsed in a lapse. If each answer could set off a round, the rounds would multiply.
-    pulsed_at: Time,
+    probed_at: Time,
     /// When each uncommitted write was acknowledged, oldest first.
     speculation: VecDeque<(Index, Time)>,
     stall: Stall,
@@ -102,7 +102,7 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn start(local: &mut Local, now: Time) -> Self {
+    pub(crate) fn start(core: &mut RaftCore, now: Time) -> Self {
         let mut leader = Self {
             followers: BTreeMap::new(),
             round: 0,
@@ -110,52 +110,52 @@ impl Leader {
             lease_end: Time::ZERO,
             elected_at: now,
             round_wanted: true,
-            heartbeat_at: now.next_multiple_of(local.config.heartbeat),
+            heartbeat_at: now.next_multiple_of(core.config.heartbeat),
             heartbeat_round: 0,
-            pulsed_at: Time::ZERO,
+            probed_at: Time::ZERO,
             speculation: VecDeque::new(),
             stall: Stall::default(),
             draining: None,
             handover: None,
         };
-        leader.track_members(local);
+        leader.track_members(core);
 
         // Only its own leader can say where an epoch ended, and only a log that ends just there has all of it.
-        let previous = if local.holds_a_whole_term() { Ending::Whole } else { Ending::Cut };
-        local.append(Payload::Settle { previous });
+        let previous = if core.holds_a_whole_term() { Ending::Whole } else { Ending::Cut };
+        core.append(Payload::Settle { previous });
 
-        local.interregnum = Interregnum::default();
-        leader.admit(local, local.id, local.standing().incarnation);
+        core.election = ElectionState::default();
+        leader.admit(core, core.id, core.disk_state().incarnation);
         leader
     }
 
     /// A receipt for the committed state, if this is the term's epoch and it is not over.
-    fn settled(&self, local: &Local) -> Result<Receipt, Refusal> {
+    fn settled(&self, core: &RaftCore) -> Result<Receipt, Refusal> {
         if self.handover.is_some() {
             return Err(Refusal::HandingOver);
         }
-        local.log.ledger().receipt().filter(|receipt| receipt.epoch == local.term()).ok_or(Refusal::Settling)
+        core.log.committed_meta().receipt().filter(|receipt| receipt.epoch == core.term()).ok_or(Refusal::Settling)
     }
 
-    pub(crate) fn serving(&self, local: &Local, now: Time) -> Result<Receipt, Refusal> {
-        let receipt = self.settled(local)?;
+    pub(crate) fn serving(&self, core: &RaftCore, now: Time) -> Result<Receipt, Refusal> {
+        let receipt = self.settled(core)?;
         let has_lease = now < self.lease_end;
         if has_lease { Ok(receipt) } else { Err(Refusal::NoLease) }
     }
 
-    pub(crate) fn tail(&self, local: &Local, now: Time) -> Tail {
-        let (commit, last) = (local.log.commit(), local.log.last().index);
+    pub(crate) fn tail(&self, core: &RaftCore, now: Time) -> Tail {
+        let (commit, last) = (core.log.commit(), core.log.last().index);
         let age = self.speculation.front().map_or(Duration::ZERO, |&(_, acknowledged)| now - acknowledged);
-        Tail { age, entries: last.since(commit), bytes: local.log.bytes(commit, last) }
+        Tail { age, entries: last.since(commit), bytes: core.log.bytes(commit, last) }
     }
 
-    pub(crate) fn room(&self, local: &Local, now: Time) -> usize {
+    pub(crate) fn room(&self, core: &RaftCore, now: Time) -> usize {
         if self.draining.is_some() || self.stall.is_resigning {
             return 0;
         }
-        let (tail, window) = (self.tail(local, now), local.config.window);
+        let (tail, window) = (self.tail(core, now), core.config.window);
         // The followers can commit without this replica's own disk, which must not fall behind without limit.
-        let unflushed = local.log.bytes(local.disk.flushed(), local.log.last().index);
+        let unflushed = core.log.bytes(core.disk.flushed(), core.log.last().index);
         if tail.age >= window.age || tail.entries >= window.entries || unflushed >= window.bytes {
             0
         } else if tail.entries == 0 {
@@ -165,55 +165,55 @@ impl Leader {
         }
     }
 
-    pub(crate) fn propose(&mut self, local: &mut Local, now: Time, data: Data) -> Result<Receipt, Refusal> {
-        let receipt = self.serving(local, now)?;
-        if data.len().max(1) > self.room(local, now) {
+    pub(crate) fn propose(&mut self, core: &mut RaftCore, now: Time, data: Data) -> Result<Receipt, Refusal> {
+        let receipt = self.serving(core, now)?;
+        if data.len().max(1) > self.room(core, now) {
             return Err(Refusal::WindowFull);
         }
-        let index = local.append(Payload::Data(data));
+        let index = core.append(Payload::Data(data));
         self.speculation.push_back((index, now));
         Ok(Receipt { index, ..receipt })
     }
 
-    pub(crate) fn barrier(&mut self, local: &Local) -> Result<Barrier, Refusal> {
-        self.settled(local)?;
+    pub(crate) fn barrier(&mut self, core: &RaftCore) -> Result<Barrier, Refusal> {
+        self.settled(core)?;
         self.round_wanted = true;
-        Ok(Barrier { term: local.term(), index: local.log.last().index, round: self.round + 1 })
+        Ok(Barrier { term: core.term(), index: core.log.last().index, round: self.round + 1 })
     }
 
-    pub(crate) fn passage(&self, local: &Local, barrier: Barrier) -> Passage {
-        let still_led = self.confirmed.is_some_and(|stamp| stamp.round >= barrier.round);
-        if barrier.term != local.term() {
-            Passage::Void
-        } else if still_led && local.log.commit() >= barrier.index {
-            Passage::Passed
+    pub(crate) fn barrier_state(&self, core: &RaftCore, barrier: Barrier) -> BarrierState {
+        let still_led = self.confirmed.is_some_and(|round_id| round_id.round >= barrier.round);
+        if barrier.term != core.term() {
+            BarrierState::Void
+        } else if still_led && core.log.commit() >= barrier.index {
+            BarrierState::Passed
         } else {
-            Passage::Waiting
+            BarrierState::Waiting
         }
     }
 
     /// When it will step down, unless a quorum answers or its successor takes over first.
-    pub(crate) fn step_down_at(&self, local: &Local) -> Time {
-        let last_contact = self.confirmed.map_or(self.elected_at, |stamp| stamp.sent);
-        let is_replaceable = self.was_replaceable(local, last_contact);
-        let limit = if is_replaceable { local.config.patience() } else { local.config.longest_lapse() };
-        let handover = self.handover.filter(|_| local.log.is_all_committed());
-        (last_contact + limit).min(handover.map_or(Time::NEVER, |it| it.waiting_since + local.config.patience()))
+    pub(crate) fn step_down_at(&self, core: &RaftCore) -> Time {
+        let last_contact = self.confirmed.map_or(self.elected_at, |round_id| round_id.sent);
+        let is_replaceable = self.was_replaceable(core, last_contact);
+        let limit = if is_replaceable { core.config.patience() } else { core.config.longest_lapse() };
+        let handover = self.handover.filter(|_| core.log.is_all_committed());
+        (last_contact + limit).min(handover.map_or(Time::NEVER, |it| it.waiting_since + core.config.patience()))
     }
 
     /// Whether the followers were a quorum by themselves at some time in the lease before `then`. If not, to step down
     /// would most likely free nobody to lead, and only add an election to a stall. They may just be out of this
     /// replica's reach, though, so it cannot stay for ever.
-    fn was_replaceable(&self, local: &Local, then: Time) -> bool {
-        let answered = |id| self.followers.get(&id).and_then(|progress| progress.standing.zip(progress.answered));
-        let without_it = local.log.roster().agreed(answered).map_or(self.elected_at, |stamp| stamp.sent);
-        then - without_it < local.config.lease
+    fn was_replaceable(&self, core: &RaftCore, then: Time) -> bool {
+        let answered = |id| self.followers.get(&id).and_then(|progress| progress.disk_state.zip(progress.answered));
+        let without_it = core.log.membership().quorum_value(answered).map_or(self.elected_at, |round_id| round_id.sent);
+        then - without_it < core.config.lease
     }
 
     /// The follower whose silence has cost this leader its majority. Those that answered later may be on this side of
     /// a partition, and those that answered earlier may have been down before it.
-    pub(crate) fn missing_for_quorum(&self, local: &Local) -> Option<NodeId> {
-        let voters = || local.log.roster().voters();
+    pub(crate) fn missing_for_quorum(&self, core: &RaftCore) -> Option<NodeId> {
+        let voters = || core.log.membership().voters();
         let answered = |id| Some((self.followers.get(&id)?.answered?.sent, id));
         let mut by_last_answer: Vec<_> = voters().filter_map(|member| answered(member.id)).collect();
         by_last_answer.sort_unstable();
@@ -225,25 +225,30 @@ impl Leader {
     }
 
     /// How many voters say that their disks have lost data.
-    fn losses(&self, local: &Local) -> usize {
-        let standing = |id| self.followers.get(&id).map_or(Some(local.standing()), |progress| progress.standing);
-        let standings = local.log.roster().voters().filter_map(|member| standing(member.id));
-        standings.filter(|standing| standing.status.has_forgotten()).count()
+    fn losses(&self, core: &RaftCore) -> usize {
+        let disk_state = |id| self.followers.get(&id).map_or(Some(core.disk_state()), |progress| progress.disk_state);
+        let disk_states = core.log.membership().voters().filter_map(|member| disk_state(member.id));
+        disk_states.filter(|disk_state| disk_state.status.has_lost_data()).count()
     }
 
     /// What a quorum has reached, given this replica's own value and a way to read each follower's.
-    fn agreed<T: Copy + Ord>(&self, local: &Local, own: T, theirs: impl Fn(&Progress) -> Option<T>) -> Option<T> {
+    fn quorum_value<T: Copy + Ord>(
+        &self,
+        core: &RaftCore,
+        own: T,
+        theirs: impl Fn(&Progress) -> Option<T>,
+    ) -> Option<T> {
         // With half of the disks lost, all who knew of a later term may have forgotten it. Agreement shows nothing.
-        if 2 * self.losses(local) >= local.log.roster().voters().count() {
+        if 2 * self.losses(core) >= core.log.membership().voters().count() {
             return None;
         }
-        let word = |id| -> Option<(Standing, T)> {
-            if id == local.id {
-                return Some((local.standing(), own));
+        let reported = |id| -> Option<(DiskState, T)> {
+            if id == core.id {
+                return Some((core.disk_state(), own));
             }
             let progress = self.followers.get(&id)?;
-            progress.standing.zip(theirs(progress))
+            progress.disk_state.zip(theirs(progress))
         };
-        local.log.roster().agreed(word)
+        core.log.membership().quorum_value(reported)
     }
 }

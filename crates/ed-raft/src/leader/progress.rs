@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::stall::Reported;
-use crate::local::Local;
 use crate::log::Log;
-use crate::{Config, Index, NodeId, Phase, Position, Stamp, Standing, Time};
+use crate::raft_core::RaftCore;
+use crate::{Config, DiskState, Index, NodeId, Phase, Position, RoundId, Time};
 
 /// A follower's progress, as a host needs it for flow control.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,18 +26,18 @@ pub struct FollowerState {
     pub round_trip: Duration,
     /// When the latest message that it has answered was sent.
     pub answered: Time,
-    /// The same, leaving out pulses.
+    /// The same, leaving out lease probes.
     pub answered_append: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Progress {
     /// What it last said of itself. Everything else here is about that incarnation.
-    pub(super) standing: Option<Standing>,
+    pub(super) disk_state: Option<DiskState>,
     /// The latest stamp that it has answered.
-    pub(super) answered: Option<Stamp>,
-    /// The same, leaving out pulses. It falls behind when the log's way there or back is slow.
-    pub(super) followed: Stamp,
+    pub(super) answered: Option<RoundId>,
+    /// The same, leaving out lease probes. It falls behind when the log's way there or back is slow.
+    pub(super) followed: RoundId,
     pub(super) phase: Phase,
     /// The least time that it has taken to answer.
     pub(super) round_trip: Duration,
@@ -74,9 +74,9 @@ impl Progress {
     /// Hopes that the follower holds the log up to `sent`.
     pub(super) fn new(sent: Index, met_in_round: u64) -> Self {
         Self {
-            standing: None,
+            disk_state: None,
             answered: None,
-            followed: Stamp::default(),
+            followed: RoundId::default(),
             phase: Phase::Starting,
             round_trip: Duration::MAX,
             flushed: Index(0),
@@ -94,13 +94,13 @@ impl Progress {
     }
 
     /// Whether it has answered an append that was sent within half a lease.
-    pub(super) fn is_alive(&self, local: &Local, now: Time) -> bool {
-        self.followed != Stamp::default() && now - self.followed.sent < local.config.lease / 2
+    pub(super) fn is_alive(&self, core: &RaftCore, now: Time) -> bool {
+        self.followed != RoundId::default() && now - self.followed.sent < core.config.lease / 2
     }
 
     /// Whether it has answered an append lately enough to be sent a snapshot. Its link may be slow.
-    pub(super) fn can_take_snapshot(&self, local: &Local, now: Time) -> bool {
-        self.followed != Stamp::default() && now - self.followed.sent < local.config.longest_lapse() / 2
+    pub(super) fn can_take_snapshot(&self, core: &RaftCore, now: Time) -> bool {
+        self.followed != RoundId::default() && now - self.followed.sent < core.config.longest_lapse() / 2
     }
 
     pub(super) fn state(&self, id: NodeId) -> FollowerState {
@@ -110,7 +110,7 @@ impl Progress {
     }
 
     /// Whether the next entries that it needs are no longer in memory.
-    pub(super) fn is_stranded(&self, log: &Log) -> bool {
+    pub(super) fn needs_snapshot(&self, log: &Log) -> bool {
         self.sent < log.base().index
     }
 
@@ -146,7 +146,7 @@ impl Progress {
     /// The follower could not use an append of round `rejected`; the current round is `round`.
     pub(super) fn on_missing(&mut self, log: &Log, theirs: Position, rejected: u64, round: u64) {
         if rejected > self.rewound_in_round {
-            self.sent = log.meeting_point(theirs).index.max(self.flushed);
+            self.sent = log.last_possible_match(theirs).index.max(self.flushed);
             self.in_flight.clear();
             self.in_flight_bytes = 0;
             self.rewound_in_round = round;
@@ -159,7 +159,7 @@ impl Progress {
         let (floor, allowance) = match self.transfer {
             // Up to the snapshot's own size, keeping the log is cheaper than sending another snapshot.
             Some(transfer) => (transfer.last.max(self.flushed), buffer_bytes + transfer.bytes),
-            None if self.is_stranded(log) => return None,
+            None if self.needs_snapshot(log) => return None,
             None => (self.flushed, buffer_bytes),
         };
         (log.bytes(floor, log.commit()) <= allowance).then_some(floor)

@@ -2,61 +2,63 @@
 
 use super::Leader;
 use super::progress::{FollowerState, Progress, Transfer};
-use crate::local::Local;
 use crate::log::trim;
-use crate::{Answer, Append, Body, Entry, Header, Index, Message, NodeId, Offer, Outcome, Stamp, Time};
+use crate::raft_core::RaftCore;
+use crate::{
+    AppendEntries, AppendResponse, Body, Entry, Header, Index, Message, NodeId, Outcome, RoundId, SnapshotMeta, Time,
+};
 
 impl Leader {
     /// Sends a round: new entries to each follower that can take them, and heartbeats if they are due or wanted.
-    pub(crate) fn poll_messages(&mut self, local: &mut Local, now: Time, out: &mut Vec<Message>) {
-        // A host that is behind may have read its clock before the pulses. A later round must not win a shorter lease.
-        let now = now.max(self.pulsed_at);
-        self.review_handover(local, now);
+    pub(crate) fn poll_messages(&mut self, core: &mut RaftCore, now: Time, out: &mut Vec<Message>) {
+        // A host that is behind may have read its clock before the lease probes. A later round must not win a shorter lease.
+        let now = now.max(self.probed_at);
+        self.review_handover(core, now);
         let is_heartbeat = now >= self.heartbeat_at;
         if is_heartbeat {
-            self.heartbeat_at = now.next_multiple_of(local.config.heartbeat);
+            self.heartbeat_at = now.next_multiple_of(core.config.heartbeat);
         }
         let wanted = std::mem::take(&mut self.round_wanted);
-        let stamp = Stamp { round: self.round + 1, sent: now, lease: local.config.lease };
-        let (floor, before) = (self.floor(local), out.len());
+        let round_id = RoundId { round: self.round + 1, sent: now, lease: core.config.lease };
+        let (floor, before) = (self.floor(core), out.len());
 
         for (&id, progress) in &mut self.followers {
             let mut send = |after: Index, entries: Vec<Entry>| {
-                let previous = local.log.position(after).unwrap_or(local.log.base());
-                let append = Append { stamp, previous, entries, commit: local.log.commit(), floor };
-                out.push(local.message(id, Body::Append(append)));
+                let previous = core.log.position(after).unwrap_or(core.log.base());
+                let append = AppendEntries { round_id, previous, entries, commit: core.log.commit(), floor };
+                out.push(core.message(id, Body::AppendEntries(append)));
             };
-            let sent_entries = stream(local, id, progress, &mut send);
+            let sent_entries = stream(core, id, progress, &mut send);
             // Entries are answered only once they are flushed, and the lease must not depend on anybody's disk.
             if is_heartbeat || (wanted && !sent_entries) {
                 send(progress.sent, Vec::new());
             }
             // Voters give a new leader little time, and its first append may wait behind other groups' entries.
             if self.round == 0 || (is_heartbeat && progress.followed.round < self.heartbeat_round) {
-                out.push(local.message(id, Body::Pulse(stamp)));
+                out.push(core.message(id, Body::LeaseProbe(round_id)));
             }
         }
         if is_heartbeat {
-            self.heartbeat_round = stamp.round;
-            out.extend(self.farewells(local, now));
+            self.heartbeat_round = round_id.round;
+            out.extend(self.shutdown_acks(core, now));
         }
 
         if is_heartbeat || wanted || out.len() > before {
-            self.round = stamp.round;
-            self.confirm(local, stamp);
-            out.extend(self.release_message(local));
+            self.round = round_id.round;
+            self.confirm(core, round_id);
+            out.extend(self.release_message(core));
         }
     }
 
-    /// Sends a round of pulses, if the host has let a whole heartbeat go by.
-    pub(crate) fn pulse(&mut self, local: &mut Local, now: Time) {
-        let is_lapse = (local.config.heartbeat..local.config.longest_lapse()).contains(&(now - self.heartbeat_at));
-        if is_lapse && now >= self.pulsed_at + local.config.heartbeat {
-            self.pulsed_at = now;
+    /// Sends a round of lease probes, if the host has let a whole heartbeat go by.
+    pub(crate) fn send_lease_probes(&mut self, core: &mut RaftCore, now: Time) {
+        let is_lapse = (core.config.heartbeat..core.config.longest_lapse()).contains(&(now - self.heartbeat_at));
+        if is_lapse && now >= self.probed_at + core.config.heartbeat {
+            self.probed_at = now;
             self.round += 1;
-            let stamp = Stamp { round: self.round, sent: now, lease: local.config.lease };
-            self.followers.keys().for_each(|&id| local.send(id, Body::Pulse(stamp)));
-            self.confirm(local, stamp);
+            let round_id = RoundId { round: self.round, sent: now, lease: core.config.lease };
+            self.followers.keys().for_each(|&id| core.send(id, Body::LeaseProbe(round_id)));
+            self.confirm(core, round_id);
         }
     }
 
@@ -68,90 +70,95 @@ impl Leader {
         self.followers.entry(id).and_modify(|progress| progress.limit = bytes);
     }
 
-    pub(crate) fn on_answer(&mut self, local: &mut Local, now: Time, sender: Header, answer: Answer) {
+    pub(crate) fn on_append_response(
+        &mut self,
+        core: &mut RaftCore,
+        now: Time,
+        sender: Header,
+        response: AppendResponse,
+    ) {
         // An answer to a round that was never sent would pass barriers that nobody has heard of.
-        if answer.stamp.round > self.round {
+        if response.round_id.round > self.round {
             return;
         }
         let Some(progress) = self.followers.get_mut(&sender.from) else { return };
-        let incarnation = sender.standing.incarnation;
-        if progress.standing.is_none_or(|known| known.incarnation != incarnation) {
-            if answer.stamp.round <= progress.met_in_round {
+        let incarnation = sender.disk_state.incarnation;
+        if progress.disk_state.is_none_or(|known| known.incarnation != incarnation) {
+            if response.round_id.round <= progress.met_in_round {
                 return;
             }
             // Nothing that another incarnation said holds for this one.
-            if progress.standing.is_some() {
-                *progress = Progress::new(local.log.last().index, self.round);
+            if progress.disk_state.is_some() {
+                *progress = Progress::new(core.log.last().index, self.round);
             }
             progress.met_in_round = self.round;
         }
-        if Some(answer.stamp) >= progress.answered {
-            progress.standing = Some(sender.standing);
-            progress.answered = Some(answer.stamp);
-            progress.phase = answer.phase;
-            progress.round_trip = progress.round_trip.min(now - answer.stamp.sent);
+        if Some(response.round_id) >= progress.answered {
+            progress.disk_state = Some(sender.disk_state);
+            progress.answered = Some(response.round_id);
+            progress.phase = response.phase;
+            progress.round_trip = progress.round_trip.min(now - response.round_id.sent);
         }
-        if answer.outcome != Outcome::Present {
-            progress.followed = progress.followed.max(answer.stamp);
+        if response.outcome != Outcome::Present {
+            progress.followed = progress.followed.max(response.round_id);
         }
-        match answer.outcome {
-            Outcome::Matched { held, flushed } => progress.on_matched(&local.log, held, flushed),
-            Outcome::Missing(theirs) => progress.on_missing(&local.log, theirs, answer.stamp.round, self.round),
+        match response.outcome {
+            Outcome::Matched { held, flushed } => progress.on_matched(&core.log, held, flushed),
+            Outcome::Missing(theirs) => progress.on_missing(&core.log, theirs, response.round_id.round, self.round),
             Outcome::Present => {}
         }
-        self.admit(local, sender.from, incarnation);
-        self.advance_commit(local);
-        self.review_handover(local, now);
-        self.confirm(local, Stamp { round: self.round, sent: now, lease: local.config.lease });
+        self.admit(core, sender.from, incarnation);
+        self.advance_commit(core);
+        self.review_handover(core, now);
+        self.confirm(core, RoundId { round: self.round, sent: now, lease: core.config.lease });
     }
 
     /// Whether the next round would send anything but heartbeats that are due.
-    pub(crate) fn has_unsent(&self, local: &Local) -> bool {
-        self.round_wanted || self.followers.values().any(|progress| progress.sent < local.log.last().index)
+    pub(crate) fn has_unsent(&self, core: &RaftCore) -> bool {
+        self.round_wanted || self.followers.values().any(|progress| progress.sent < core.log.last().index)
     }
 
     /// Commits what a quorum has flushed. This replica too counts only for what it has flushed.
-    pub(crate) fn advance_commit(&mut self, local: &mut Local) {
-        let flushed = self.agreed(local, local.disk.flushed(), |progress| Some(progress.flushed));
+    pub(crate) fn advance_commit(&mut self, core: &mut RaftCore) {
+        let flushed = self.quorum_value(core, core.disk.flushed(), |progress| Some(progress.flushed));
         // An entry of an earlier term can be on a quorum and still be replaced, so it commits only behind one of ours.
-        let ours = flushed.and_then(|index| local.log.position(index)).filter(|entry| entry.term == local.term());
+        let ours = flushed.and_then(|index| core.log.position(index)).filter(|entry| entry.term == core.term());
         if let Some(entry) = ours {
             // Tell the followers at once that the epoch has begun: the previous leader's clients are waiting to know.
-            self.round_wanted |= local.log.ledger().epoch() != local.term();
-            local.log.commit_to(entry.index);
+            self.round_wanted |= core.log.committed_meta().epoch() != core.term();
+            core.log.commit_to(entry.index);
             while self.speculation.pop_front_if(|(index, _)| *index <= entry.index).is_some() {}
             trim(&mut self.speculation);
         }
-        local.try_prove();
+        core.try_verify();
     }
 
     /// Renews the lease, and lets barriers through. This replica agrees with itself up to `own`.
-    fn confirm(&mut self, local: &Local, own: Stamp) {
-        self.confirmed = self.confirmed.max(self.agreed(local, own, |progress| progress.answered));
-        let promised = self.agreed(local, own.lease_end(), |progress| progress.answered.map(Stamp::lease_end));
-        self.lease_end = self.lease_end.max(promised.unwrap_or(Time::ZERO));
+    fn confirm(&mut self, core: &RaftCore, own: RoundId) {
+        self.confirmed = self.confirmed.max(self.quorum_value(core, own, |progress| progress.answered));
+        let granted = self.quorum_value(core, own.lease_end(), |progress| progress.answered.map(RoundId::lease_end));
+        self.lease_end = self.lease_end.max(granted.unwrap_or(Time::ZERO));
     }
 
     /// The index after which entries must stay in memory: for some follower, or for this replica should it crash.
-    pub(crate) fn floor(&self, local: &Local) -> Index {
-        let floors =
-            self.followers.values().filter_map(|follower| follower.floor(&local.log, local.config.buffer_bytes));
-        floors.fold(local.log.commit().min(local.disk.flushed()), Index::min)
+    pub(crate) fn floor(&self, core: &RaftCore) -> Index {
+        let floors = self.followers.values().filter_map(|follower| follower.floor(&core.log, core.config.buffer_bytes));
+        floors.fold(core.log.commit().min(core.disk.flushed()), Index::min)
     }
 
     /// How many committed entries a follower has yet to flush.
-    pub(crate) fn lag(&self, local: &Local, id: NodeId) -> Option<u64> {
-        self.followers.get(&id).map(|progress| local.log.commit().since(progress.flushed))
+    pub(crate) fn lag(&self, core: &RaftCore, id: NodeId) -> Option<u64> {
+        self.followers.get(&id).map(|progress| core.log.commit().since(progress.flushed))
     }
 
-    pub(crate) fn snapshot_wanted(&self, local: &Local, now: Time) -> Option<NodeId> {
-        let wants = |progress: &Progress| progress.is_stranded(&local.log) && !progress.is_awaiting_snapshot();
-        self.followers.iter().find(|(_, it)| wants(it) && it.can_take_snapshot(local, now)).map(|(&id, _)| id)
+    pub(crate) fn snapshot_wanted(&self, core: &RaftCore, now: Time) -> Option<NodeId> {
+        let wants = |progress: &Progress| progress.needs_snapshot(&core.log) && !progress.is_awaiting_snapshot();
+        self.followers.iter().find(|(_, it)| wants(it) && it.can_take_snapshot(core, now)).map(|(&id, _)| id)
     }
 
-    pub(crate) fn offer_snapshot(&mut self, local: &Local, to: NodeId, bytes: u64) -> Option<Offer> {
-        self.followers.get_mut(&to)?.transfer = Some(Transfer { last: local.log.commit(), bytes, arrived: false });
-        Some(Offer { header: local.header(), ledger: local.log.ledger().clone() })
+    pub(crate) fn begin_snapshot(&mut self, core: &RaftCore, to: NodeId, bytes: u64) -> Option<SnapshotMeta> {
+        self.followers.get_mut(&to)?.transfer = Some(Transfer { last: core.log.commit(), bytes, arrived: false });
+        Some(SnapshotMeta { header: core.header(), committed_meta: core.log.committed_meta().clone() })
     }
 
     pub(crate) fn has_transfer(&self) -> bool {
@@ -170,15 +177,15 @@ impl Leader {
 }
 
 /// Sends one follower as many entries as it has credit for. Returns whether there were any.
-fn stream(local: &Local, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Vec<Entry>)) -> bool {
+fn stream(core: &RaftCore, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Vec<Entry>)) -> bool {
     // A learner cannot campaign, so it must never hold the best log: an election that needs every vote would be stuck.
-    let end = if local.log.roster().is_voter(id) { local.log.last().index } else { local.log.commit() };
+    let end = if core.log.membership().is_voter(id) { core.log.last().index } else { core.log.commit() };
     let start = progress.sent;
-    while progress.sent < end && !progress.is_stranded(&local.log) && progress.credit(&local.config) > 0 {
+    while progress.sent < end && !progress.needs_snapshot(&core.log) && progress.credit(&core.config) > 0 {
         let after = progress.sent;
-        let entries = local.log.batch(after, end, local.config.batch_bytes.min(progress.credit(&local.config)));
+        let entries = core.log.batch(after, end, core.config.batch_bytes.min(progress.credit(&core.config)));
         let last = after + entries.len() as u64;
-        progress.on_sent(last, local.log.bytes(after, last));
+        progress.on_sent(last, core.log.bytes(after, last));
         send(after, entries);
     }
     progress.sent > start

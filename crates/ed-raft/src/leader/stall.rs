@@ -1,6 +1,6 @@
 //! A leader that makes no progress gives way to a follower that could.
 //!
-//! Pulses keep a leader's lease while its entries wait, and that is right in an overload: an election would erase writes
+//! Lease probes keep a leader's lease while its entries wait, and that is right in an overload: an election would erase writes
 //! and cure nothing. So a leader resigns only on evidence of both kinds.
 //!
 //! - **It is stalled.** An entry has waited eight leases, either for the leader's own disk, or to commit while hardly
@@ -14,8 +14,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Leader;
-use crate::local::Local;
 use crate::probe::Probation;
+use crate::raft_core::RaftCore;
 use crate::{Body, Index, NodeId, StallReport, Time};
 
 /// A leader asks its followers for reports once an entry has waited so many leases.
@@ -82,16 +82,16 @@ impl Wait {
 
 impl Leader {
     /// Returns whether it should resign now.
-    pub(crate) fn review_stall(&mut self, local: &mut Local, now: Time) -> bool {
-        let (lease, last) = (local.config.lease, local.log.last().index);
-        let commit_wait = self.stall.commit.update(now, lease, local.log.commit(), last);
-        let flush_wait = self.stall.flush.update(now, lease, local.disk.flushed(), last).max(local.disk_wait);
+    pub(crate) fn review_stall(&mut self, core: &mut RaftCore, now: Time) -> bool {
+        let (lease, last) = (core.config.lease, core.log.last().index);
+        let commit_wait = self.stall.commit.update(now, lease, core.log.commit(), last);
+        let flush_wait = self.stall.flush.update(now, lease, core.disk.flushed(), last).max(core.disk_wait);
         if commit_wait.max(flush_wait) < lease * LEASES_BEFORE_ASKING {
             if self.stall.inquiry.take().is_some() {
                 self.followers.values_mut().for_each(|progress| progress.reported = None);
             }
             // Its disk may have crawled on, but the tail is about to commit.
-            return self.stall.is_resigning && local.log.is_all_committed();
+            return self.stall.is_resigning && core.log.is_all_committed();
         }
 
         let inquiry =
@@ -101,7 +101,7 @@ impl Leader {
         }
         if now >= inquiry.next_question {
             inquiry.next_question = now + lease / 2;
-            self.followers.keys().for_each(|&id| local.send(id, Body::Stalled));
+            self.followers.keys().for_each(|&id| core.send(id, Body::Stalled));
         }
         let is_link_stalled = now - inquiry.moved_at >= lease * LEASES_OF_ASKING;
         let is_disk_alone = now - inquiry.slow_commit_at >= lease * LEASES_OF_ASKING;
@@ -109,15 +109,15 @@ impl Leader {
         let has_better = passes.any(|(since, _)| now - since >= lease * LEASES_SINCE_THE_PROBE);
         let is_too_long = |wait| has_better && wait >= lease * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING);
         self.stall.is_resigning |= is_too_long(flush_wait) && is_disk_alone;
-        (self.stall.is_resigning && local.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
+        (self.stall.is_resigning && core.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
     }
 
     /// What follows if it loses the lead now. A link that is too narrow can starve the lease too, before any inquiry
     /// has ended, so a leader that loses two terms in quick succession is taken to be at fault.
-    pub(crate) fn probation(&self, local: &Local, now: Time) -> Option<Probation> {
-        let is_again = local.prober.probation.is_some() && now - self.elected_at < local.config.longest_lapse();
-        let probation = if is_again { Probation::StandsBack(now) } else { Probation::MayCampaign };
-        (!local.log.is_all_committed() && !self.is_handing_over()).then_some(probation)
+    pub(crate) fn probation(&self, core: &RaftCore, now: Time) -> Option<Probation> {
+        let is_again = core.prober.probation.is_some() && now - self.elected_at < core.config.longest_lapse();
+        let probation = if is_again { Probation::Yields(now) } else { Probation::MayCampaign };
+        (!core.log.is_all_committed() && !self.is_handing_over()).then_some(probation)
     }
 
     /// Whether it is asking for reports. It then acknowledges no probe, since its followers must do without it.
@@ -125,7 +125,7 @@ impl Leader {
         self.stall.inquiry.is_some()
     }
 
-    pub(crate) fn on_stall_report(&mut self, local: &Local, now: Time, from: NodeId, report: StallReport) {
+    pub(crate) fn on_stall_report(&mut self, core: &RaftCore, now: Time, from: NodeId, report: StallReport) {
         let Some(progress) = self.followers.get_mut(&from).filter(|_| self.stall.inquiry.is_some()) else { return };
         let (earlier, received) = (progress.reported, report.received);
         if let Some(earlier) = earlier.filter(|_| progress.held < progress.sent || progress.is_awaiting_snapshot()) {
@@ -137,8 +137,9 @@ impl Leader {
             passing: report.probe_took.map(|took| (earlier.and_then(|it| it.passing).map_or(now, |it| it.0), took)),
         });
 
-        let moved = self.agreed(local, u64::MAX, |it| it.reported.map(|it| it.received.saturating_sub(it.baseline)));
-        let enough = self.enough_bytes(local);
+        let moved =
+            self.quorum_value(core, u64::MAX, |it| it.reported.map(|it| it.received.saturating_sub(it.baseline)));
+        let enough = self.enough_bytes(core);
         if let Some(inquiry) = self.stall.inquiry.as_mut().filter(|_| moved >= Some(enough)) {
             inquiry.moved_at = now;
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
@@ -148,10 +149,10 @@ impl Leader {
 
     /// How many bytes must reach a quorum in five leases: half of what a follower's probe shows that it could send. By
     /// default that lies between 256 KiB and 1 MiB.
-    fn enough_bytes(&self, local: &Local) -> u64 {
-        let config = &local.config;
+    fn enough_bytes(&self, core: &RaftCore) -> u64 {
+        let config = &core.config;
         // A leader that is being stopped soon takes no more writes, so it can afford to crawl to the end of its tail.
-        if local.retiring {
+        if core.retiring {
             return config.trickle_bytes();
         }
         let probes = config.probe_limit().as_nanos() / self.quickest_probe().as_nanos().max(1);
@@ -159,8 +160,8 @@ impl Leader {
     }
 
     /// How soon its own probes must pass if it resigns now. A link that is so fast carries [enough](Self::enough_bytes).
-    pub(crate) fn recovery_limit(&self, local: &Local) -> Duration {
-        let limit = local.config.probe_limit();
+    pub(crate) fn recovery_limit(&self, core: &RaftCore) -> Duration {
+        let limit = core.config.probe_limit();
         (self.quickest_probe() * 2).clamp(limit / MOST_PROBES, limit)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ed_raft::{Barrier, Config, History, NodeId, Passage, Receipt, Replica, RoleName, Stored, Term};
+use ed_raft::{Barrier, BarrierState, Config, HistoryId, NodeId, Receipt, Replica, RoleName, Stored, Term};
 
 use crate::host::{Host, Packet};
 use crate::network::Network;
@@ -64,11 +64,11 @@ impl Group {
 
     /// Starts the first members of a new history, each on its first snapshot.
     pub(crate) fn create(&mut self, ids: &[NodeId]) {
-        let initial = Stored::initial(History(self.hosts_made), ids.iter().copied());
+        let initial = Stored::initial(HistoryId(self.hosts_made), ids.iter().copied());
         ids.iter().for_each(|&id| self.add_host(id, initial.clone()));
     }
 
-    /// Creates a group, and leaves its first member serving term 1, with every member proved.
+    /// Creates a group, and leaves its first member serving term 1, with every member verified.
     pub(crate) fn establish(&mut self, ids: &[NodeId]) {
         self.create(ids);
         self.campaign(ids[0], RoleName::Leader);
@@ -97,7 +97,7 @@ impl Group {
                 host.clock = host.clock + STEP;
                 let is_ticked = |replica: &Replica| replica.leading().is_some() || may_campaign(*id);
                 if self.behind.contains(id) {
-                    host.call(Replica::pulse);
+                    host.call(Replica::send_lease_probes);
                 } else if !self.paused.contains_key(id) && host.replica().is_some_and(is_ticked) {
                     host.call(Replica::tick);
                 }
@@ -153,10 +153,10 @@ impl Group {
     fn answer_syncs(&mut self) {
         self.syncs.retain(|sync| {
             let Some(replica) = self.hosts[&sync.at].replica() else { return false };
-            let verdict = match replica.passage(sync.barrier) {
-                Passage::Waiting => return true,
-                Passage::Void => "must be asked again".to_owned(),
-                Passage::Passed => match replica.ledger().sync(sync.from) {
+            let verdict = match replica.barrier_state(sync.barrier) {
+                BarrierState::Waiting => return true,
+                BarrierState::Void => "must be asked again".to_owned(),
+                BarrierState::Passed => match replica.committed_meta().sync(sync.from) {
                     Ok(_) => "succeeds".to_owned(),
                     Err(error) => format!("fails: {error}"),
                 },

@@ -3,14 +3,15 @@
 use std::collections::VecDeque;
 
 use ed_raft::{
-    Boot, Config, Data, Index, Message, NodeId, Offer, Receipt, Refusal, Replica, Stored, Term, Time, Write, WriteId,
+    Boot, Config, Data, Index, Message, NodeId, Receipt, Refusal, Replica, SnapshotMeta, Stored, Term, Time, Write,
+    WriteId,
 };
 
 /// What travels between hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Packet {
     Message(Message),
-    Snapshot { to: NodeId, offer: Offer, values: Vec<Data> },
+    Snapshot { to: NodeId, snapshot_meta: SnapshotMeta, values: Vec<Data> },
 }
 
 impl Packet {
@@ -18,7 +19,7 @@ impl Packet {
     pub(crate) fn link(&self) -> (NodeId, NodeId) {
         match self {
             Self::Message(message) => (message.header.from, message.to),
-            Self::Snapshot { to, offer, .. } => (offer.header.from, *to),
+            Self::Snapshot { to, snapshot_meta, .. } => (snapshot_meta.header.from, *to),
         }
     }
 }
@@ -26,7 +27,7 @@ impl Packet {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Disk {
     pub(crate) stored: Stored,
-    /// The state machine at `stored.ledger`.
+    /// The state machine at `stored.committed_meta`.
     pub(crate) snapshot: Vec<Data>,
 }
 
@@ -145,8 +146,8 @@ impl Host {
         let Some(process) = &mut self.process else { return false };
         match packet {
             Packet::Message(message) => process.replica.step(self.clock, message),
-            Packet::Snapshot { offer, values, .. } => {
-                if process.replica.install(self.clock, offer) {
+            Packet::Snapshot { snapshot_meta, values, .. } => {
+                if process.replica.install(self.clock, snapshot_meta) {
                     process.committed = values;
                     return true;
                 }
@@ -200,11 +201,11 @@ impl Process {
         self.committed.extend(self.replica.unapplied().map(|(_, value)| value.clone()));
         self.replica.applied();
         let still_leads = std::mem::replace(&mut self.leading, self.replica.leading()) == self.leading;
-        self.speculative.retain(|(index, _)| still_leads && *index > self.replica.ledger().last().index);
+        self.speculative.retain(|(index, _)| still_leads && *index > self.replica.committed_meta().last().index);
 
         while let Some(to) = self.replica.snapshot_wanted(now) {
-            let offer = self.replica.offer_snapshot(to, 0).expect("the replica asked for it");
-            packets.push(Packet::Snapshot { to, offer, values: self.committed.clone() });
+            let snapshot_meta = self.replica.begin_snapshot(to, 0).expect("the replica asked for it");
+            packets.push(Packet::Snapshot { to, snapshot_meta, values: self.committed.clone() });
         }
     }
 }

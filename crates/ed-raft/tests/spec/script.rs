@@ -70,8 +70,9 @@ impl Group {
             ["sync", "at", host, "from", value] => self.sync(id(host), Some(self.receipts[*value])),
             [attitude @ ("ignore" | "heed"), "syncs"] => self.ignores_syncs = *attitude == "ignore",
             ["fate", values @ .., "at", host] => {
-                let ledger = self.replica(id(host)).ledger();
-                let fate = |value: &&str| format!("{value} is {}", show::fate(ledger.fate(self.receipts[*value])));
+                let committed_meta = self.replica(id(host)).committed_meta();
+                let fate =
+                    |value: &&str| format!("{value} is {}", show::fate(committed_meta.fate(self.receipts[*value])));
                 self.story.push(values.iter().map(fate).collect::<Vec<_>>().join(", "));
             }
             ["forge", forgery, "from", value, "with", "index", index] => {
@@ -95,7 +96,7 @@ impl Group {
                     host.call(|replica, _| replica.configure(config));
                 }
             }
-            ["abdicate", host] => _ = self.host(id(host)).call(Replica::abdicate),
+            ["step_down", host] => _ = self.host(id(host)).call(Replica::step_down),
             ["retire", host] => _ = self.host(id(host)).call(|replica, _| replica.retire()),
             ["add", member, "at", host] => self.ask(host, change(Change::Add(id(member)))),
             ["promote", member, "at", host] => self.ask(host, change(Change::Promote(id(member)))),
@@ -122,7 +123,7 @@ impl Group {
     fn network(&mut self, words: &[&str]) -> bool {
         let network = &mut self.network;
         match words {
-            ["cut", side @ .., "off"] => {
+            ["partition", side @ ..] => {
                 for other in self.hosts.keys().copied().filter(|other| ids(side).all(|id| id != *other)) {
                     let links = ids(side).flat_map(|id| [(id, other), (other, id)]);
                     network.losing.extend(links.map(|link| Filter { kind: "messages", link }));
@@ -198,8 +199,8 @@ impl Group {
                 "status" => running(show::status),
                 "log" => running(show::log),
                 "epochs" => running(show::epochs),
-                "roster" => running(show::roster),
-                "parting" => show::parting(self.replica(host.id), host.clock).to_owned(),
+                "membership" => running(show::membership),
+                "shutdown" => show::shutdown(self.replica(host.id), host.clock).to_owned(),
                 "disk" => show::disk(host),
                 "redirect" => show::redirection(host),
                 _ => return false,

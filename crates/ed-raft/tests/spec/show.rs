@@ -33,21 +33,21 @@ pub(crate) fn status(Process { replica, .. }: &Process) -> String {
         RoleName::Candidate => "candidate",
         RoleName::Leader => "leader",
     };
-    let standing = match replica.standing().status {
-        Status::Proved(_) if replica.is_proved() => "proved",
-        Status::Proved(_) => "superseded",
-        Status::Unproved => "unproved",
+    let disk_state = match replica.disk_state().status {
+        Status::Verified(_) if replica.is_verified() => "verified",
+        Status::Verified(_) => "superseded",
+        Status::Unverified => "unverified",
         Status::Empty => "empty",
         Status::Damaged => "damaged",
     };
     let alarm = if replica.suspects_data_loss() { ", suspects data loss" } else { "" };
-    format!("{role} in term {}, {standing}{alarm}", replica.term())
+    format!("{role} in term {}, {disk_state}{alarm}", replica.term())
 }
 
 /// Where it stands in the stopping of its group.
-pub(crate) fn parting(replica: &Replica, now: Time) -> &'static str {
-    match (replica.is_deserted(now), replica.may_stop()) {
-        (true, _) => "deserted",
+pub(crate) fn shutdown(replica: &Replica, now: Time) -> &'static str {
+    match (replica.is_quorum_leaving(now), replica.may_stop()) {
+        (true, _) => "quorum leaving",
         (false, true) => "may stop",
         (false, false) => "needed",
     }
@@ -75,7 +75,7 @@ pub(crate) fn redirection(host: &Host) -> String {
 }
 
 pub(crate) fn epochs(Process { replica, .. }: &Process) -> String {
-    let epochs = replica.ledger().epochs().iter().map(|epoch| match epoch.ending {
+    let epochs = replica.committed_meta().epochs().iter().map(|epoch| match epoch.ending {
         Some(Ending::Whole) => format!("{} whole", epoch.term),
         Some(Ending::Cut) => format!("{} cut", epoch.term),
         None => format!("{} current", epoch.term),
@@ -83,14 +83,14 @@ pub(crate) fn epochs(Process { replica, .. }: &Process) -> String {
     format!("epochs {}", epochs.collect::<Vec<_>>().join(", "))
 }
 
-/// The roster in force.
-pub(crate) fn roster(Process { replica, .. }: &Process) -> String {
-    let members = replica.roster().members().iter().map(|member| {
+/// The membership in force.
+pub(crate) fn membership(Process { replica, .. }: &Process) -> String {
+    let members = replica.membership().members().iter().map(|member| {
         let part = if member.voter { "" } else { " (learner)" };
         format!("{}{part}", name(member.id))
     });
-    let pending = if replica.roster() == replica.ledger().roster() { "" } else { ", uncommitted" };
-    format!("roster {}{pending}", members.collect::<Vec<_>>().join(" "))
+    let pending = if replica.membership() == replica.committed_meta().membership() { "" } else { ", uncommitted" };
+    format!("membership {}{pending}", members.collect::<Vec<_>>().join(" "))
 }
 
 pub(crate) fn packet(packet: &Packet) -> String {
@@ -98,9 +98,9 @@ pub(crate) fn packet(packet: &Packet) -> String {
     let cargo = match packet {
         Packet::Snapshot { values: snapshot, .. } => format!("a snapshot of {}", values(snapshot)),
         Packet::Message(message) => match &message.body {
-            Body::Append(append) => format!("an append of {}", values(data(&append.entries))),
-            Body::Vote { .. } => "a vote".to_owned(),
-            Body::Canvass(_) => "a canvass".to_owned(),
+            Body::AppendEntries(append) => format!("an append of {}", values(data(&append.entries))),
+            Body::VoteResponse { .. } => "a vote".to_owned(),
+            Body::RequestVote(_) => "a vote request".to_owned(),
             _ => "a message".to_owned(),
         },
     };

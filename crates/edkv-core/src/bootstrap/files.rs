@@ -1,6 +1,6 @@
 //! The two files that say which cluster a data directory belongs to. Each is a line with a CRC-32 in hex, and then JSON.
 //!
-//! `identity` follows a node through an init, and never changes once the node is sealed. `charter` is the latest
+//! `identity` follows a node through an init, and never changes once the node is sealed. `cluster_meta` is the latest
 //! placement, which only a sealed node writes. Each has a placement, so either is enough to start from.
 
 use std::io;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Stage;
 
 const IDENTITY: &str = "identity";
-const CHARTER: &str = "charter";
+const CLUSTER_META: &str = "cluster_meta";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Identity {
@@ -40,7 +40,7 @@ impl Identity {
 
 /// The latest placement in a data directory, if its node is sealed.
 pub fn load_placement(disk: &dyn Disk) -> io::Result<Option<Placement>> {
-    if let Some(placement) = load(disk, CHARTER)? {
+    if let Some(placement) = load(disk, CLUSTER_META)? {
         return Ok(Some(placement));
     }
     let sealed = Identity::load(disk)?.filter(|identity| matches!(identity.stage, Stage::Sealed(_)));
@@ -49,7 +49,7 @@ pub fn load_placement(disk: &dyn Disk) -> io::Result<Option<Placement>> {
 
 /// Replaces the placement of a sealed node, atomically and durably.
 pub fn save_placement(disk: &dyn Disk, placement: &Placement) -> io::Result<()> {
-    save(disk, CHARTER, placement)
+    save(disk, CLUSTER_META, placement)
 }
 
 fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {

@@ -73,7 +73,7 @@ pub enum Outcome {
 impl Init {
     /// Makes a cluster of `file`, from the backup with this checksum if there is one. `entropy` must be fresh.
     pub fn new(file: &ClusterFile, backup: Option<u32>, entropy: u64) -> Self {
-        let placement = Placement::founding(file);
+        let placement = Placement::initial(file);
         let checksum = crc32fast::hash(&postcard::to_stdvec(&placement).expect("plain data can be written to memory"));
         Self {
             claim: Claim { id: placement.cluster_id, file: checksum, backup },

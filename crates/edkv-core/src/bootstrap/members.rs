@@ -92,7 +92,7 @@ pub(super) fn agree<'a>(
 ///
 /// That group is down whether or not the node joins. But to join moves the freshness marker on, so if the node's volume is only
 /// unmounted, the disk that could have saved the group would count as lost.
-pub(super) fn find_stranded_group(placement: &Placement, me: &str, answers: &[Answer]) -> Option<Shortfall> {
+pub(super) fn find_group_without_quorum(placement: &Placement, me: &str, answers: &[Answer]) -> Option<Shortfall> {
     let (number, heard) = (placement.node_named(me)?.number, other_members(placement, me, answers));
     let mut held =
         placement.groups().filter(|(_, placed)| placed.is_held_by(number) && !placed.joining.contains(&number));

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use ed_raft::{History, NodeId};
+use ed_raft::{HistoryId, NodeId};
 use edkv_cluster::{ClusterId, Placement};
 use serde_bytes::ByteBuf;
 
 use super::files::{Identity, load_placement};
-use super::members::{agree, find_stranded_group};
+use super::members::{agree, find_group_without_quorum};
 use super::{Answer, Error, Request, Shortfall, Stage, Volume, owner};
 use crate::replica::{FirstReplica, create_replicas};
 
@@ -90,7 +90,7 @@ impl Newcomer {
         let stage = self.stage(volume)?;
         match agree(&self.node, stage.cluster_id(), answers) {
             _ if matches!(stage, Stage::Sealed(_)) => Ok(None),
-            Ok(placement) => match find_stranded_group(placement, &self.node, answers) {
+            Ok(placement) => match find_group_without_quorum(placement, &self.node, answers) {
                 Some(shortfall) if matches!(stage, Stage::Empty { .. }) => Ok(Some(shortfall)),
                 _ => self.join(volume, stage, Arc::new(placement.clone())).map(|_| None),
             },
@@ -136,7 +136,7 @@ impl Newcomer {
                 cluster_name.as_deref().unwrap_or_default(),
                 placement.name
             ))),
-            Some(me) if placement.is_possible() => Ok(me.number),
+            Some(me) if placement.is_valid() => Ok(me.number),
             _ if placement.has_removed(node) => Err(Error::Removed(node.clone())),
             _ => Err(Error::BadRequest(format!("node {node} cannot run with that placement"))),
         }
@@ -159,7 +159,7 @@ impl Newcomer {
             voters: placement.group(shard).replicas.iter().copied().map(NodeId).collect(),
             chunks: chunks.remove(&shard).unwrap_or_default(),
         });
-        Ok(create_replicas(&mut log, History(placement.cluster_id.0), replicas)?)
+        Ok(create_replicas(&mut log, HistoryId(placement.cluster_id.0), replicas)?)
     }
 
     /// Seals the node in a cluster that has been sealed elsewhere. It creates no replica, since that cluster may have served.

@@ -10,7 +10,7 @@ use ed_raft::{Body, Config, FollowerState, Time};
 pub(crate) struct Packets {
     /// The last round that the follower took part in.
     round_at: Time,
-    pulsed_at: Time,
+    probed_at: Time,
     is_paused: bool,
 }
 
@@ -39,13 +39,15 @@ impl Packets {
         config: &Config,
     ) -> bool {
         match body {
-            Body::Append(_) if self.is_paused => false,
+            Body::AppendEntries(_) if self.is_paused => false,
             // Entries stand in for a heartbeat while the follower's disk keeps up, which saves one answer of two.
-            Body::Append(it) if it.entries.is_empty() => after.sent == before.sent || before.flushed < before.sent,
-            // Pulses exist to overtake entries. In a queue that both connections share, they only double the packets.
-            Body::Pulse(_) => {
-                let passes = after.answered > after.answered_append || now - self.pulsed_at >= config.lease / 2;
-                self.pulsed_at = if passes { now } else { self.pulsed_at };
+            Body::AppendEntries(it) if it.entries.is_empty() => {
+                after.sent == before.sent || before.flushed < before.sent
+            }
+            // Lease probes exist to overtake entries. In a queue that both connections share, they only double the packets.
+            Body::LeaseProbe(_) => {
+                let passes = after.answered > after.answered_append || now - self.probed_at >= config.lease / 2;
+                self.probed_at = if passes { now } else { self.probed_at };
                 passes
             }
             _ => true,

@@ -29,7 +29,7 @@ impl Rounds {
                 }
                 self.awaited_at
             }
-            Urgency::News => Time::ZERO,
+            Urgency::Immediate => Time::ZERO,
         }
     }
 

@@ -121,7 +121,7 @@ impl Detector {
         };
         let nodes = heard.nodes.into_iter().filter(|&(number, _)| placement.node(number).is_some());
         nodes.for_each(|heartbeat| hear(&mut state.nodes, heartbeat));
-        let groups = heard.groups.into_iter().filter(|&(group, _)| group <= placement.registry_number());
+        let groups = heard.groups.into_iter().filter(|&(group, _)| group <= placement.meta_group_number());
         groups.for_each(|heartbeat| hear(&mut state.groups, heartbeat));
     }
 
@@ -170,7 +170,7 @@ mod tests {
     #[test]
     fn the_delay_of_gossip_does_not_count_as_time_up() {
         let file = "name='t'\nshards=1\nreplicas=1\n[[node]]\nid='a'\nzone='a'\nclient='a:1'\npeer='a:2'";
-        let mut placement = Placement::founding(&file.parse::<ClusterFile>().unwrap());
+        let mut placement = Placement::initial(&file.parse::<ClusterFile>().unwrap());
         placement.settings.repair_after = Some(Duration::from_secs(2));
         let (node, sender, hearer) = (placement.nodes[0].number, Detector::default(), Detector::default());
         let at = |millis| Time::default() + Duration::from_millis(millis);

@@ -2,16 +2,16 @@
 //! I/O, so the simulator runs it too.
 //!
 //! ```text
-//!  an order ──▶ registry ──▶ news ──▶ replicas ──▶ a shard moves ──▶ leaders ──▶ news ──▶ registry
+//!  an order ──▶ meta group ──▶ news ──▶ replicas ──▶ a shard moves ──▶ leaders ──▶ news ──▶ meta group
 //!               begins a     of the   are started                    hears that           ends the
 //!               move         placement  and aimed                    it has arrived       move
 //! ```
 
 mod availability;
 mod detector;
+mod gossip;
 mod leaders;
-mod news;
-mod registry;
+mod meta_group;
 mod repair_status;
 mod replicas;
 
@@ -23,9 +23,9 @@ use edkv_cluster::Placement;
 pub use self::availability::Ages;
 pub use self::availability::Availability;
 pub use self::detector::Detector;
-pub use self::leaders::{Leaders, Reign};
-pub use self::news::{Briefing, News, neighbours};
-pub use self::registry::{Outcome, Planning, take_order, unconfirmed_version};
+pub use self::gossip::{GossipCursor, GossipUpdate, neighbours};
+pub use self::leaders::{LeaderInfo, Leaders};
+pub use self::meta_group::{Outcome, Planning, submit_admin_op, unconfirmed_version};
 pub use self::repair_status::repair_status;
 pub use self::replicas::{concerns, groups_to_start, reconcile_replicas, start_replica};
 use crate::replica::{Now, Shard};

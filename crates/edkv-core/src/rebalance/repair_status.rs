@@ -1,21 +1,25 @@
 //! What repair is doing, in words for `edkv status` and in figures for `/metrics`.
 
-use edkv_cluster::{Duty, Node, Placement, RepairState};
+use edkv_cluster::{Node, NodeState, Placement, RepairState};
 use edkv_wire::status::RepairStatus;
 
 use super::Host;
 
-/// Only the registry's leader repairs, so any other node says nothing.
+/// Only the meta group's leader repairs, so any other node says nothing.
 pub fn repair_status(host: &impl Host) -> Vec<RepairStatus> {
     let (placement, now) = (host.placement(), host.now());
-    if host.with_shard(placement.registry_number(), |registry| registry.serving(now).is_ok()) != Some(true) {
+    if host.with_shard(placement.meta_group_number(), |meta_group| meta_group.serving(now).is_ok()) != Some(true) {
         return Vec::new();
     }
     let states = placement.repair_states(&host.detector().assess(&placement, now.time));
     states.into_iter().map(|(node, state)| describe(&placement, node, state)).collect()
 }
 
-fn describe(placement: &Placement, Node { number, id, zone, duty, .. }: &Node, state: RepairState) -> RepairStatus {
+fn describe(
+    placement: &Placement,
+    Node { number, id, zone, state: node_state, .. }: &Node,
+    state: RepairState,
+) -> RepairStatus {
     let (left, after) = (placement.groups_on(*number).count(), placement.settings.repair_after.unwrap_or_default());
     let seconds = |time: std::time::Duration| time.as_millis().div_ceil(1000);
     let blocked = |why: &str| (true, format!("Repair of {id} waits: {why}"));
@@ -52,5 +56,11 @@ fn describe(placement: &Placement, Node { number, id, zone, duty, .. }: &Node, s
             ),
         ),
     };
-    RepairStatus { node: id.clone(), is_dead: *duty == Duty::Dead, is_blocked, replicas_left: left as u64, text }
+    RepairStatus {
+        node: id.clone(),
+        is_dead: *node_state == NodeState::Dead,
+        is_blocked,
+        replicas_left: left as u64,
+        text,
+    }
 }

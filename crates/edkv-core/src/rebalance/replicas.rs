@@ -54,7 +54,9 @@ pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
         let heard = host.leaders().of(group);
         let reconcile = |shard: &mut Shard| {
             direct(shard, placement, homes.node_of(group));
-            heard.into_iter().for_each(|reign| shard.outdate(host.now(), reign.epoch, reign.leader));
+            heard
+                .into_iter()
+                .for_each(|leader_info| shard.on_gossiped_leader(host.now(), leader_info.epoch, leader_info.leader));
             shard.serving(host.now()).is_ok().then(|| shard.usage().keys)
         };
         let reconciled = host.with_shard(group, reconcile);
@@ -74,18 +76,18 @@ fn direct(shard: &mut Shard, placement: &Placement, home: &Node) {
     shard.configure(protocol_config(placement, shard.number()));
     shard.set_home(NodeId(home.number));
     let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
-    shard.aim(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });
+    shard.set_target(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });
 }
 
 fn ids(numbers: &[u32]) -> Vec<NodeId> {
     numbers.iter().copied().map(NodeId).collect()
 }
 
-/// No setting may stop the registry, since only the registry can change the setting back. So it keeps the default window,
+/// No setting may stop the meta group, since only the meta group can change the setting back. So it keeps the default window,
 /// and takes the cluster's lease only if that is longer than the default.
 fn protocol_config(placement: &Placement, group: u32) -> Config {
     let Settings { mut timing, mut window, .. } = placement.settings;
-    if group == placement.registry_number() {
+    if group == placement.meta_group_number() {
         window = Default::default();
         timing.lease = timing.lease.max(Timing::default().lease);
     }

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{History, Term};
+use ed_raft::{HistoryId, Term};
 use edkv_cluster::{Node, Placement};
 
-use super::outlook::recency;
+use super::quorum_status::recency;
 use super::view::View;
-use super::{Answer, Body, Options, Outlook, Planned, Problem, Reply, Request, Source, Step, is_pending};
+use super::{Answer, Body, Options, Planned, Problem, QuorumStatus, Reply, Request, Source, Step, is_pending};
 use crate::bootstrap::{self, Stage};
 use crate::replica::StepError;
 
@@ -43,7 +43,7 @@ pub trait Environment {
 }
 
 /// The new history of each group that was recovered.
-pub type Recovered = BTreeMap<u32, History>;
+pub type Recovered = BTreeMap<u32, HistoryId>;
 
 /// How far a run got. It has no effect, now or later, on any group that is not listed here.
 #[derive(Clone, Debug)]
@@ -73,7 +73,7 @@ pub struct Command<E> {
 struct Attempt<'a> {
     planned: &'a Planned,
     generation: Term,
-    history: History,
+    history: HistoryId,
     /// The nodes that were asked for a fence, and those that confirmed one.
     asked: BTreeSet<u32>,
     fenced: BTreeSet<u32>,
@@ -121,10 +121,10 @@ impl<E: Environment> Command<E> {
         if plan.is_empty() {
             return admitted;
         }
-        let (registry, shards): (Vec<_>, Vec<_>) = plan.iter().partition(|it| it.group == self.registry());
-        let mut begun = self.begin_histories(&registry).await?;
+        let (meta_group, shards): (Vec<_>, Vec<_>) = plan.iter().partition(|it| it.group == self.meta_group());
+        let mut begun = self.begin_histories(&meta_group).await?;
         if !shards.is_empty() {
-            self.await_registry(&begun).await?;
+            self.await_meta_group(&begun).await?;
             begun.extend(self.begin_histories(&shards).await?);
         }
         self.await_histories(&begun).await
@@ -134,11 +134,11 @@ impl<E: Environment> Command<E> {
         self.look().await?;
         let is_meant = |&group: &u32| self.options.covers(&self.view, group);
         let has_pending = |&group: &u32| self.view.replicas(group).any(|(_, replica)| is_pending(replica));
-        let groups: BTreeSet<u32> = (0..=self.registry()).filter(is_meant).filter(has_pending).collect();
+        let groups: BTreeSet<u32> = (0..=self.meta_group()).filter(is_meant).filter(has_pending).collect();
         self.pending.clone_from(&groups);
 
         let lift = |view: &View, group| {
-            let generation = view.promised(group);
+            let generation = view.fence_generation(group);
             view.nodes_of(group).into_iter().map(move |node| (node, (group, generation, Step::LiftFence)))
         };
         // A history that begins before its replica's fence is lifted shows in the second look.
@@ -150,7 +150,9 @@ impl<E: Environment> Command<E> {
             let (mut lifted, needed) = (succeeded(&outcomes, group), self.view.needed(group));
             lifted.retain(|&node| self.view.replicas(group).any(|(number, it)| number == node && !it.fenced));
             let found = self.view.holders_among(group, &lifted);
-            if self.has_begun(group) || self.view.leader(group).is_some_and(|it| it.refounded_in == Some(it.promised)) {
+            if self.has_begun(group)
+                || self.view.leader(group).is_some_and(|it| it.recovery_generation == Some(it.fence_generation))
+            {
                 first_problem.get_or_insert(Problem::TooLateToCancel(group));
             } else if found < needed {
                 first_problem.get_or_insert(Problem::TooFewNodes { group, needed, found });
@@ -166,8 +168,8 @@ impl<E: Environment> Command<E> {
         self.view.leader(group).is_none() && self.view.replicas(group).any(|(_, replica)| replica.recovering)
     }
 
-    fn registry(&self) -> u32 {
-        self.view.placement.registry_number()
+    fn meta_group(&self) -> u32 {
+        self.view.placement.meta_group_number()
     }
 
     /// Asks every node about itself, and again if a later placement names more nodes.
@@ -213,10 +215,12 @@ impl<E: Environment> Command<E> {
         self.look_until(self.wait, |Self { view, options, .. }| {
             let is_lapsing = |&group: &u32| {
                 let has_leader = view.replicas(group).any(|(_, it)| it.leader.is_some() && !is_pending(it));
-                let outlook = view.outlook(group);
-                options.covers(view, group) && has_leader && (outlook == Outlook::Lapsing || outlook.is_stuck())
+                let quorum_status = view.quorum_status(group);
+                options.covers(view, group)
+                    && has_leader
+                    && (quorum_status == QuorumStatus::Lapsing || quorum_status.is_stuck())
             };
-            (0..=view.placement.registry_number()).find(is_lapsing).map(Problem::HasQuorum)
+            (0..=view.placement.meta_group_number()).find(is_lapsing).map(Problem::HasQuorum)
         })
         .await
     }
@@ -246,12 +250,13 @@ impl<E: Environment> Command<E> {
         if empty.is_empty() { Ok(()) } else { self.look_until(self.patience, obstacle).await }
     }
 
-    async fn await_registry(&mut self, begun: &Recovered) -> Result<(), Problem> {
-        let registry = self.registry();
+    async fn await_meta_group(&mut self, begun: &Recovered) -> Result<(), Problem> {
+        let meta_group = self.meta_group();
         if !begun.is_empty() {
             return self.await_serving(begun).await;
         }
-        let obstacle = |command: &Self| command.view.leader(registry).is_none().then_some(Problem::RegistryUnsettled);
+        let obstacle =
+            |command: &Self| command.view.leader(meta_group).is_none().then_some(Problem::MetaGroupUnsettled);
         self.look_until(self.patience, obstacle).await
     }
 
@@ -265,12 +270,12 @@ impl<E: Environment> Command<E> {
         for &planned in plan {
             let group = planned.group;
             let was_finishing = planned.source == Source::Replica && planned.best.iter().any(|(_, it)| it.recovering);
-            if !self.view.outlook(group).is_stuck() && was_finishing {
+            if !self.view.quorum_status(group).is_stuck() && was_finishing {
                 continue;
-            } else if !self.view.outlook(group).is_stuck() || self.view.best_recency(group) != planned.recency() {
+            } else if !self.view.quorum_status(group).is_stuck() || self.view.best_recency(group) != planned.recency() {
                 return Err(Problem::Changed(group));
             }
-            let (generation, history) = (self.view.next_generation(group), History(self.environment.entropy()));
+            let (generation, history) = (self.view.next_generation(group), HistoryId(self.environment.entropy()));
             let (asked, fenced) = (self.view.nodes_of(group), BTreeSet::new());
             attempts.push(Attempt { planned, generation, history, asked, fenced, is_committed: false });
         }
@@ -341,7 +346,7 @@ impl<E: Environment> Command<E> {
             self.look().await?;
             for (&group, &history) in begun {
                 let is_served = self.view.leader(group).is_some_and(|leader| holds(leader, history));
-                if is_served && (group != self.registry() || self.view.is_generation_saved()) {
+                if is_served && (group != self.meta_group() || self.view.is_generation_saved()) {
                     self.pending.remove(&group);
                     self.recovered.insert(group, history);
                 }
@@ -449,6 +454,6 @@ fn succeeded(outcomes: &Outcomes, group: u32) -> BTreeSet<u32> {
     of_group.map(|(&(node, _), _)| node).collect()
 }
 
-fn holds(replica: &edkv_wire::status::ReplicaStatus, History(history): History) -> bool {
+fn holds(replica: &edkv_wire::status::ReplicaStatus, HistoryId(history): HistoryId) -> bool {
     replica.history == Some(format!("{history:016x}"))
 }

@@ -8,21 +8,21 @@
 //!                                            └─ failure ─┴─▶ lift the fences └─ no way back from here
 //! ```
 //!
-//! The registry goes first, since only the registry knows for certain which nodes a shard is on.
+//! The meta group goes first, since only the meta group knows for certain which nodes a shard is on.
 
 mod command;
-mod outlook;
 mod plan;
+mod quorum_status;
 mod view;
 
-use ed_raft::{History, NodeId, Term};
+use ed_raft::{HistoryId, NodeId, Term};
 use edkv_cluster::{ClusterId, Placement};
 use edkv_wire::status::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::{Chunks, Command, Environment, Failure, Recovered};
-pub use self::outlook::{Outlook, is_pending};
 pub use self::plan::{Options, Planned, Problem, Source};
+pub use self::quorum_status::{QuorumStatus, is_pending};
 use crate::rebalance::Host;
 use crate::replica::{Now, Shard, StepError};
 
@@ -47,7 +47,7 @@ enum Body {
 /// One step at one replica. Any may be repeated, or arrive late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Step {
-    Fence(History),
+    Fence(HistoryId),
     LiftFence,
     BeginFromReplica,
     BeginRestore,
@@ -136,7 +136,7 @@ impl Step {
             _ if generation >= UNREACHABLE_GENERATION => Err(StepError::Outdated),
             Self::Fence(history) => shard.fence(now, generation, *history),
             Self::LiftFence => shard.lift_fence(now, generation),
-            Self::BeginFromReplica => shard.refound(now, generation),
+            Self::BeginFromReplica => shard.force_new_history(now, generation),
             Self::BeginRestore => shard.begin_restore(now, generation),
             Self::RestoreKeys { before, chunk } => shard.restore_keys(now, generation, *before, chunk),
             Self::FinishRestore { chunks } => shard.finish_restore(now, generation, *chunks),
@@ -151,7 +151,9 @@ fn describe(host: &impl Host, placement: &Placement, known: u64, saved: u64) -> 
         version: placement.version,
         placement: (placement.version > known).then(|| Box::new(placement.clone())),
         replicas: groups().filter_map(|group| host.with_shard(group, |it| it.status(host.now(), name_of))).collect(),
-        epochs: groups().map(|group| host.leaders().of(group).map_or(Term(0), |reign| reign.epoch)).collect(),
+        epochs: groups()
+            .map(|group| host.leaders().of(group).map_or(Term(0), |leader_info| leader_info.epoch))
+            .collect(),
         saved,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use edkv_wire::status::ReplicaStatus;
 
-use super::outlook::recency;
+use super::quorum_status::recency;
 use super::view::View;
 use crate::replica::StepError;
 
@@ -53,8 +53,8 @@ pub enum Problem {
     NothingToRecover,
     /// This group has one, or has a leader that has not stepped down.
     HasQuorum(u32),
-    /// The registry has a quorum but does not serve, so the shards' nodes are not known for certain.
-    RegistryUnsettled,
+    /// The meta group has a quorum but does not serve, so the shards' nodes are not known for certain.
+    MetaGroupUnsettled,
     /// Too few of a group's nodes answer, or would be fenced.
     TooFewNodes {
         /// The group.
@@ -91,27 +91,28 @@ impl Planned {
 }
 
 impl Options {
-    /// Whether the operator means `group`. A shard cannot be recovered without the registry.
+    /// Whether the operator means `group`. A shard cannot be recovered without the meta group.
     pub(super) fn covers(&self, view: &View, group: u32) -> bool {
-        self.shards.is_empty() || self.shards.contains(&group) || group == view.placement.registry_number()
+        self.shards.is_empty() || self.shards.contains(&group) || group == view.placement.meta_group_number()
     }
 
     pub(super) fn plan(&self, view: &View) -> Result<Vec<Planned>, Problem> {
-        let registry = view.placement.registry_number();
-        if let Some(&shard) = self.shards.last().filter(|&&shard| shard > registry) {
+        let meta_group = view.placement.meta_group_number();
+        if let Some(&shard) = self.shards.last().filter(|&&shard| shard > meta_group) {
             return Err(Problem::NoSuchShard(shard));
         }
         // A run that was interrupted may have recovered some of the shards that it named, and must be able to go on.
-        let (stuck, sound): (Vec<u32>, _) = self.shards.iter().partition(|&&shard| view.outlook(shard).is_stuck());
-        let was_recovered = |shard| view.replicas(shard).any(|(_, replica)| replica.refounded_in.is_some());
+        let (stuck, sound): (Vec<u32>, _) =
+            self.shards.iter().partition(|&&shard| view.quorum_status(shard).is_stuck());
+        let was_recovered = |shard| view.replicas(shard).any(|(_, replica)| replica.recovery_generation.is_some());
         if let Some(shard) = sound.into_iter().find(|&shard| stuck.is_empty() || !was_recovered(shard)) {
             return Err(Problem::HasQuorum(shard));
         }
-        let groups = (0..=registry).filter(|&group| self.covers(view, group) && view.outlook(group).is_stuck());
+        let groups = (0..=meta_group).filter(|&group| self.covers(view, group) && view.quorum_status(group).is_stuck());
         let plan: Vec<Planned> = groups.map(|group| self.plan_group(view, group)).collect::<Result<_, _>>()?;
 
-        // Every node has a copy of the placement, so the registry needs no other.
-        let is_lost = |it: &&Planned| it.group != registry && it.source == Source::Replica && it.best.is_none();
+        // Every node has a copy of the placement, so the meta group needs no other.
+        let is_lost = |it: &&Planned| it.group != meta_group && it.source == Source::Replica && it.best.is_none();
         let lost: Vec<u32> = plan.iter().filter(is_lost).map(|planned| planned.group).collect();
         let is_source_used = |it: &Planned| it.source == self.source || it.best.iter().any(|(_, it)| it.recovering);
         if plan.is_empty() {
@@ -134,14 +135,14 @@ impl Options {
         }
         let copies = view.replicas(group).filter(|(_, replica)| replica.history.is_some());
         let best = copies.max_by_key(|(_, replica)| (recency(replica), replica.commit_index, replica.is_home));
-        let is_chosen = group != view.placement.registry_number() && (best.is_none() || self.shards.contains(&group));
+        let is_chosen = group != view.placement.meta_group_number() && (best.is_none() || self.shards.contains(&group));
 
         let doubt = |node: u32| match view.replicas(group).find(|&(number, _)| number == node) {
             None if !view.has_answered(node) => Some("down"),
             Some((_, it)) if it.history.is_some() && best.is_some_and(|(_, best)| best.history != it.history) => {
                 Some("another history")
             }
-            Some((_, replica)) if !replica.has_forgotten => (!replica.proved).then_some("disk not verified"),
+            Some((_, replica)) if !replica.has_lost_data => (!replica.verified).then_some("disk not verified"),
             _ => Some("lost data"),
         };
         let holders = view.placement.holders(group);

@@ -6,8 +6,8 @@ use ed_raft::Term;
 use edkv_cluster::Placement;
 use edkv_wire::status::ReplicaStatus;
 
-use super::outlook::recency;
-use super::{Description, Outlook};
+use super::quorum_status::recency;
+use super::{Description, QuorumStatus};
 use crate::bootstrap::Stage;
 
 pub(super) struct View {
@@ -36,8 +36,8 @@ impl View {
         self.placement.node(node).map_or("", |node| &node.id)
     }
 
-    pub(super) fn outlook(&self, group: u32) -> Outlook {
-        Outlook::of(&self.replicas(group).map(|(node, replica)| (self.name(node), replica)).collect::<Vec<_>>())
+    pub(super) fn quorum_status(&self, group: u32) -> QuorumStatus {
+        QuorumStatus::of(&self.replicas(group).map(|(node, replica)| (self.name(node), replica)).collect::<Vec<_>>())
     }
 
     pub(super) fn leader(&self, group: u32) -> Option<&ReplicaStatus> {
@@ -67,26 +67,28 @@ impl View {
         self.placement.group(group).holders().filter(|node| nodes.contains(node)).count()
     }
 
-    /// Whether a majority of the registry's nodes have saved a placement of its leader's generation. Until then, a node
+    /// Whether a majority of the meta group's nodes have saved a placement of its leader's generation. Until then, a node
     /// that returns with a later placement of the old history can make them take that one, and shut each other out.
     pub(super) fn is_generation_saved(&self) -> bool {
-        let registry = self.placement.registry_number();
-        let Some(generation) = self.leader(registry).and_then(|leader| leader.refounded_in) else { return false };
+        let meta_group = self.placement.meta_group_number();
+        let Some(generation) = self.leader(meta_group).and_then(|leader| leader.recovery_generation) else {
+            return false;
+        };
         let savers = self.nodes.iter().filter(|(_, node)| Placement::generation_of(node.saved) >= generation);
         let savers = savers.map(|(&node, _)| node).collect();
-        self.holders_among(registry, &savers) > self.placement.registry.replicas.len() / 2
+        self.holders_among(meta_group, &savers) > self.placement.meta_group.replicas.len() / 2
     }
 
     /// The latest generation of any fence on `group`.
-    pub(super) fn promised(&self, group: u32) -> Term {
-        Term(self.replicas(group).map(|(_, replica)| replica.promised).max().unwrap_or(0))
+    pub(super) fn fence_generation(&self, group: u32) -> Term {
+        Term(self.replicas(group).map(|(_, replica)| replica.fence_generation).max().unwrap_or(0))
     }
 
     /// A term after every term, epoch and generation of `group` that any of the nodes knows.
     pub(super) fn next_generation(&self, group: u32) -> Term {
         let terms = self.replicas(group).map(|(_, replica)| Term(replica.term));
         let epochs = self.nodes.values().filter_map(|node| node.epochs.get(group as usize).copied());
-        let placed = (group == self.placement.registry_number()).then(|| Term(self.placement.generation()));
-        terms.chain(epochs).chain(placed).fold(self.promised(group), Term::max).next()
+        let placed = (group == self.placement.meta_group_number()).then(|| Term(self.placement.generation()));
+        terms.chain(epochs).chain(placed).fold(self.fence_generation(group), Term::max).next()
     }
 }

@@ -90,9 +90,9 @@ impl Shard {
         self.flow.unsent += bytes;
         if self.flow.limit.is_some() {
             // Writers will soon be waiting for these to commit.
-            self.stir(Urgency::Awaited);
+            self.schedule(Urgency::Awaited);
         } else if self.urgency < Urgency::Writes {
-            self.stir(self.urgency_of_unsent(now));
+            self.schedule(self.urgency_of_unsent(now));
         }
     }
 
@@ -121,7 +121,7 @@ impl Shard {
 
     fn traffic_to(&self, follower: &FollowerState) -> Traffic {
         let committed =
-            self.flow.streams.get(&follower.id).map_or(self.replica.ledger().last().index, |it| it.committed);
+            self.flow.streams.get(&follower.id).map_or(self.replica.committed_meta().last().index, |it| it.committed);
         if follower.sent < committed { Traffic::CatchUp } else { Traffic::Live }
     }
 
@@ -155,7 +155,7 @@ impl Shard {
                 .messages
                 .retain(|it| it.to != after.id || packets.passes(now.time, &it.body, [before, &after], &config));
             if !packets.is_paused() {
-                *committed = self.replica.ledger().last().index;
+                *committed = self.replica.committed_meta().last().index;
             }
             // After a rewind, the answer would be to another append.
             timed.take_if(|(last, _)| *last > before.sent);
@@ -170,8 +170,8 @@ impl Shard {
 
     /// Sets what writers must keep to, by the limits of the fastest quorum.
     fn limit_writers(&mut self, now: Now, followers: &[(FollowerState, Traffic)], limits: &mut Limits) {
-        let (roster, lease) = (self.replica.roster(), self.replica.config().lease);
-        let voters = || followers.iter().filter(|(it, _)| roster.is_voter(it.id));
+        let (membership, lease) = (self.replica.membership(), self.replica.config().lease);
+        let voters = || followers.iter().filter(|(it, _)| membership.is_voter(it.id));
         let is_lagging =
             |it: &FollowerState| now.time - self.flow.streams[&it.id].live_at > lease && now.time - it.answered < lease;
         let is_needy = now.time < self.flow.throttled_at + lease && voters().any(|(it, _)| is_lagging(it));
@@ -182,7 +182,7 @@ impl Shard {
         let mut highest: SmallVec<[_; 4]> =
             live.map(|(it, _)| (limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX), it.id)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
-        highest.truncate(roster.voters().count() / 2);
+        highest.truncate(membership.voters().count() / 2);
         let slowest = highest.last().filter(|(limit, _)| *limit < u64::MAX);
         self.flow.limit = slowest.map(|&(limit, _)| limit);
         self.flow.pace = slowest.and_then(|&(_, id)| limits.pace(id));

@@ -22,8 +22,8 @@ impl Shard {
     }
 
     /// Brings the keys level with the protocol, as far as `work` goes. It must follow every step, before any client is
-    /// served. Until the keys are [level](Self::is_level), none is.
-    pub(super) fn level_keys(&mut self, mut work: Work) {
+    /// served. Until the keys are [level](Self::is_store_current), none is.
+    pub(super) fn update_store(&mut self, mut work: Work) {
         let leading = self.replica.leading();
         let has_stepped_down = std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading);
         if has_stepped_down {
@@ -34,20 +34,20 @@ impl Shard {
             self.apply(work);
         }
         self.is_making_room &= leading.is_some() && !self.replica.is_all_committed();
-        self.review_withholding();
+        self.update_paused();
         self.review_clocks();
     }
 
     /// Whether the store holds the committed state, and no speculation but that of the current term.
-    pub(super) fn is_level(&self) -> bool {
+    pub(super) fn is_store_current(&self) -> bool {
         !self.is_undoing && self.replica.is_applied()
     }
 
     /// Turns an append into a heartbeat, if entries arrive faster than they are applied. The leader sends them again.
     pub(super) fn limit_backlog(&self, message: &mut Message) {
         let config = self.replica.config();
-        if let Body::Append(append) = &mut message.body
-            && !self.is_level()
+        if let Body::AppendEntries(append) = &mut message.body
+            && !self.is_store_current()
             && self.replica.log_bytes() > config.window.bytes.saturating_add(config.buffer_bytes)
         {
             append.entries.clear();
@@ -65,6 +65,7 @@ impl Shard {
         } else if !garbage.is_empty() {
             self.output.displaced.push(garbage);
         }
-        self.replica.applied_through(first_left.map_or(self.replica.ledger().last().index, |left| Index(left - 1)));
+        self.replica
+            .applied_through(first_left.map_or(self.replica.committed_meta().last().index, |left| Index(left - 1)));
     }
 }

@@ -3,7 +3,7 @@
 //! The host adds up the [`Usage`] of all its replicas, and gives each a [`Budget`]. A replica whose host gives none
 //! has no limits but its window.
 
-use ed_raft::{Append, Body, Entry, Message, Payload};
+use ed_raft::{AppendEntries, Body, Entry, Message, Payload};
 use edkv_store::{Growth, OUT_OF_MEMORY};
 
 use super::{DISK_FULL, Now, Shard};
@@ -102,11 +102,11 @@ impl Shard {
     /// Turns an append into a heartbeat, if the disk or the store is so far behind that there is no memory for the
     /// entries, or if the log is paused.
     pub(super) fn drop_excess_entries(&self, message: &mut Message) {
-        let Body::Append(Append { entries, .. }) = &mut message.body else { return };
+        let Body::AppendEntries(AppendEntries { entries, .. }) = &mut message.body else { return };
         let would_pass = |held: u64, limit: u64| held + entries.iter().map(Entry::size).sum::<u64>() > limit;
         let has_data = || entries.iter().any(|entry| matches!(entry.payload, Payload::Data(_)));
         // Entries that are not yet applied count as retained, but cannot be given up.
-        let retained = self.budget.retained.filter(|_| !self.is_level());
+        let retained = self.budget.retained.filter(|_| !self.is_store_current());
         if self.budget.unflushed.is_some_and(|limit| would_pass(self.replica.unflushed_bytes(), limit))
             || retained.is_some_and(|limit| would_pass(self.replica.retained_bytes(), limit))
             || (self.disk_limits.pause.is_some() && has_data())

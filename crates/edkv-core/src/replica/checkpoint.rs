@@ -18,13 +18,13 @@ impl Shard {
     /// snapshot is arriving, since the checkpoint would replace the records of its first parts. Nor can it while
     /// committed entries wait to be applied.
     pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
-        if self.incoming.is_some() || self.is_halted() || !self.is_level() {
+        if self.incoming.is_some() || self.is_halted() || !self.is_store_current() {
             return None;
         }
         self.gather_writes();
         let id = self.rng.u64(..);
         self.output.log.push(LogEntry::BeginCheckpoint { id });
-        self.stir(Urgency::News);
+        self.schedule(Urgency::Immediate);
         let (image, keys) = (self.replica.image(), self.store.snapshot());
         Some(Checkpoint { shard: self.number, instance: self.instance, id, image, fence: self.fence, keys, size: None })
     }
@@ -37,7 +37,7 @@ impl Shard {
             self.output
                 .log
                 .push(size.map_or(LogEntry::AbandonCheckpoint { id }, |size| LogEntry::FinishCheckpoint { id, size }));
-            self.stir(Urgency::News);
+            self.schedule(Urgency::Immediate);
         }
     }
 }
@@ -67,8 +67,8 @@ impl Checkpoint {
             // A thread with a put to answer may have been woken on this core.
             std::thread::yield_now();
         }
-        let Stored { hard, ledger, entries, commit } = std::mem::take(&mut self.image);
-        put(Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries: Vec::new(), commit }))?;
+        let Stored { hard, committed_meta, entries, commit } = std::mem::take(&mut self.image);
+        put(Record::Write(Write { hard, snapshot: Some(committed_meta), after: commit, entries: Vec::new(), commit }))?;
         // The uncommitted tail goes an entry at a time, because a full window need not fit in one record.
         for (before, entry) in (0..).zip(entries) {
             put(Record::Write(Write {

@@ -13,7 +13,7 @@ use super::{Now, Shard, Shortage};
 /// The error for a write that some replica has no disk space for.
 pub const DISK_FULL: &str = "DISKFULL a replica of this shard is short of disk space, so only writes that delete are \
                              taken; `edkv status` names the node";
-/// A checkpoint takes no more than this for its headers and the roster, and this for each epoch.
+/// A checkpoint takes no more than this for its headers and the membership, and this for each epoch.
 const CHECKPOINT_OVERHEAD_BYTES: u64 = 512;
 const EPOCH_BYTES: u64 = 32;
 
@@ -44,15 +44,16 @@ impl Shard {
     /// Keys take less on disk than in memory.
     pub(super) fn data_bytes(&self) -> u64 {
         let incoming = self.incoming.as_ref().map_or(0, |incoming| incoming.store.memory());
-        let ledger = CHECKPOINT_OVERHEAD_BYTES + EPOCH_BYTES * self.replica.ledger().epochs().len() as u64;
-        self.store.memory().max(incoming) as u64 + ledger
+        let committed_meta =
+            CHECKPOINT_OVERHEAD_BYTES + EPOCH_BYTES * self.replica.committed_meta().epochs().len() as u64;
+        self.store.memory().max(incoming) as u64 + committed_meta
     }
 
     /// How large a checkpoint would be. Nothing counts as to come at a learner: if the shard does not fit, only its
     /// move is held up.
     pub fn state_size(&self) -> StateSize {
         let (data, replica) = (self.data_bytes(), &self.replica);
-        let leader = replica.leader().filter(|_| replica.roster().is_voter(replica.id()));
+        let leader = replica.leader().filter(|_| replica.membership().is_voter(replica.id()));
         StateSize {
             data,
             to_come: leader.and_then(|it| self.reports.data_bytes_of(it)).map_or(0, |it| it.saturating_sub(data)),
@@ -79,7 +80,7 @@ impl Shard {
 
     /// A learner that is short of disk holds up only its own move.
     fn any_voter(&self, now: Now, has: impl Fn(Shortage) -> bool) -> bool {
-        let is_voter = |id| self.replica.roster().member(id).is_some_and(|member| member.voter);
+        let is_voter = |id| self.replica.membership().member(id).is_some_and(|member| member.voter);
         let is_recent = |age| age < self.replica.config().lease * REPORT_LEASES;
         self.shortages(now).any(|(id, shortage, age)| has(shortage) && is_recent(age) && is_voter(id))
     }

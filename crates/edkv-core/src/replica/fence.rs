@@ -4,7 +4,7 @@
 //! restarts, until it has joined that history or the fence is lifted. Each fence has a **generation**, which is a term
 //! later than any that the replica has seen. A later generation replaces an earlier one, as a ballot does in Paxos.
 
-use ed_raft::{History, Term};
+use ed_raft::{HistoryId, Term};
 use edkv_store::Work;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub(super) struct Fence {
     /// No recovery of this generation or an earlier one is accepted, except that of `history`.
     pub(super) generation: Term,
     /// `None` once the fence is lifted.
-    pub(super) history: Option<History>,
+    pub(super) history: Option<HistoryId>,
 }
 
 /// Why a step of a recovery was not taken.
@@ -40,7 +40,7 @@ pub enum StepError {
 
 impl Shard {
     /// Promises to take part in no history but `history`. Succeeds only once the promise is on disk.
-    pub fn fence(&mut self, now: Now, generation: Term, history: History) -> Result<(), StepError> {
+    pub fn fence(&mut self, now: Now, generation: Term, history: HistoryId) -> Result<(), StepError> {
         let fence = Fence { generation, history: Some(history) };
         if self.fence != fence {
             if generation <= self.fence.generation.max(self.replica.term()) {
@@ -50,7 +50,7 @@ impl Shard {
                 return Err(StepError::HasLeader);
             }
             // A replica that has just started has had no time to hear its leader, who may still rely on its lease.
-            let is_leased = self.replica.is_bound(now.time) && !self.is_fenced() && !self.is_recovering();
+            let is_leased = self.replica.is_vote_blocked(now.time) && !self.is_fenced() && !self.is_recovering();
             if is_leased || self.is_halted() {
                 return Err(StepError::Busy);
             }
@@ -84,12 +84,12 @@ impl Shard {
         self.awaited_history().is_some()
     }
 
-    pub(super) fn awaited_history(&self) -> Option<History> {
-        self.fence.history.filter(|&history| Some(history) != self.replica.ledger().history())
+    pub(super) fn awaited_history(&self) -> Option<HistoryId> {
+        self.fence.history.filter(|&history| Some(history) != self.replica.committed_meta().history())
     }
 
     /// The history that the recovery of `generation` may begin here.
-    pub(super) fn fenced_for(&self, generation: Term) -> Result<History, StepError> {
+    pub(super) fn fenced_for(&self, generation: Term) -> Result<HistoryId, StepError> {
         self.awaited_history().filter(|_| self.fence.generation == generation).ok_or(StepError::Outdated)
     }
 
@@ -101,7 +101,7 @@ impl Shard {
     pub(super) fn store_fence(&mut self, fence: Fence) {
         (self.fence, self.fences_stored) = (fence, self.fences_stored + 1);
         self.output.log.push(LogEntry::Record(Record::Fence(fence)));
-        self.stir(Urgency::News);
+        self.schedule(Urgency::Immediate);
     }
 
     fn fence_flushed(&self) -> Result<(), StepError> {
@@ -109,8 +109,8 @@ impl Shard {
     }
 
     fn leave_term(&mut self, now: Now, term: Term) {
-        self.replica.step_down(now.time, term);
+        self.replica.become_follower(now.time, term);
         self.output.garbage.extend(self.incoming.take().map(|incoming| Box::new(incoming) as _));
-        self.level_keys(Work::UNLIMITED);
+        self.update_store(Work::UNLIMITED);
     }
 }

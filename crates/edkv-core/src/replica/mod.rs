@@ -1,9 +1,9 @@
 //! One replica of one shard: the protocol, the keys, and what they store and send. There is no I/O here, so the
 //! simulator runs all of it.
 //!
-//! A host calls in with a client's command ([`Shard::execute`], [`Shard::ask`]), a peer's [`Letter`]
+//! A host calls in with a client's command ([`Shard::execute`], [`Shard::ask`]), a peer's [`PeerMessage`]
 //! ([`Shard::receive`]) or news from the log ([`Shard::flushed`]). None of these waits for anything. Some time later it
-//! calls [`Shard::collect`], and then, with the shard's lock let go, [`Output::deliver`].
+//! calls [`Shard::poll_ready`], and then, with the shard's lock let go, [`Output::deliver`].
 
 mod admission;
 mod applying;
@@ -11,23 +11,23 @@ mod budget;
 mod checkpoint;
 mod disk_space;
 mod fence;
+mod leader_transfer;
 mod moving;
+mod new_history;
 mod output;
 mod records;
-mod refounding;
 mod reports;
 mod restoring;
 mod serving;
+mod snapshot_transfer;
 mod status;
-mod steering;
-mod transfer;
 mod waiting;
 mod wall_clock;
 
 use std::mem::take;
 use std::task::Waker;
 
-use ed_raft::{Body, Boot, Entry, History, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
+use ed_raft::{Body, Boot, Entry, HistoryId, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
 use edkv_store::{Store, Work, validate};
 use serde::{Deserialize, Serialize};
 
@@ -38,21 +38,21 @@ pub use self::checkpoint::Checkpoint;
 pub use self::disk_space::{DISK_FULL, DiskLimits};
 use self::fence::Fence;
 pub use self::fence::StepError;
+use self::leader_transfer::LeaderTransfer;
+pub use self::leader_transfer::StopStatus;
 use self::moving::Moving;
-pub use self::moving::{Dismissal, Target};
+pub use self::moving::{GcAck, Target};
+use self::new_history::HistorySearch;
+pub use self::new_history::{Export, HistoryInfo};
 use self::output::LogEntry;
 pub use self::output::Output;
 use self::records::Record;
 pub use self::records::{FirstReplica, RecoveryError, Start, create_replicas};
-use self::refounding::HistorySearch;
-pub use self::refounding::{Export, HistoryInfo};
 use self::reports::Reports;
 pub use self::reports::{Report, Shortage};
-use self::steering::Steering;
-pub use self::steering::StopStatus;
-use self::transfer::{Incoming, Outgoing, PartCounts};
-pub use self::transfer::{Part, TransferId};
-use self::waiting::Sleeper;
+use self::snapshot_transfer::{ChunkCounts, Incoming, Outgoing};
+pub use self::snapshot_transfer::{SnapshotChunk, TransferId};
+use self::waiting::Waiter;
 pub use self::waiting::{Awaited, DurabilityQuery, DurabilityResult, Wait};
 pub use self::wall_clock::WallTime;
 use crate::flow::Limits;
@@ -72,48 +72,48 @@ impl Now {
     }
 }
 
-/// What one replica of a shard says to another. Any letter may be lost, repeated or overtaken.
+/// What one replica of a shard says to another. Any peer message may be lost, repeated or overtaken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Letter {
+pub enum PeerMessage {
     /// The protocol's own, with a report on the sender's node unless that node is dead.
     Raft(Message, Option<Report>),
     /// A piece of a snapshot.
-    Part {
+    SnapshotChunk {
         /// The snapshot's transfer.
         transfer: TransferId,
         /// How many parts came before this one.
         number: u64,
         /// The piece.
-        part: Part,
+        chunk: SnapshotChunk,
     },
     /// Says how many parts of a snapshot are on the receiver's disk.
-    Stored {
+    ChunksStored {
         /// The snapshot's transfer.
         transfer: TransferId,
         /// The count.
-        parts: u64,
+        chunks: u64,
     },
     /// From a replica that the placement has no use for: may it be deleted?
-    Leaving,
+    GcRequest,
     /// The leader's answer, if it may.
-    Dismissed(Dismissal),
+    GcAck(GcAck),
     /// The protocol's own, from a recovery's history that does not serve yet. Only a replica fenced for it may join it.
-    ShortHanded(Message),
+    UnderReplicated(Message),
     /// From a replica of this history that has no leader: does the receiver hold another?
-    HistoryQuery(Option<History>),
+    HistoryQuery(Option<HistoryId>),
     /// The answer, if it does.
     HistoryInfo(HistoryInfo),
 }
 
-impl Letter {
+impl PeerMessage {
     /// Whether it should pass any entries and snapshots that are on their way. See [`Body::is_control`].
     pub fn is_control(&self) -> bool {
-        matches!(self, Self::Raft(message, _) | Self::ShortHanded(message) if message.body.is_control())
+        matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message) if message.body.is_control())
     }
 
-    /// Whether the host must pad it. See [`Body::Probe`].
-    pub fn is_probe(&self) -> bool {
-        matches!(self, Self::Raft(message, _) | Self::ShortHanded(message) if matches!(message.body, Body::Probe(_)))
+    /// Whether the host must pad it. See [`Body::HealthProbe`].
+    pub fn is_health_probe(&self) -> bool {
+        matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message) if matches!(message.body, Body::HealthProbe(_)))
     }
 }
 
@@ -123,9 +123,9 @@ pub struct FlushToken {
     /// Tells this replica from one that the node held earlier.
     instance: u64,
     write: WriteId,
-    parts: Option<(TransferId, u64)>,
-    /// See [`PartCounts::logged`].
-    parts_logged: u64,
+    chunks: Option<(TransferId, u64)>,
+    /// See [`ChunkCounts::logged`].
+    chunks_logged: u64,
     /// How many fences it had stored.
     fences: u32,
 }
@@ -141,7 +141,7 @@ pub enum Urgency {
     /// A client is waiting for a round trip to a majority.
     Awaited,
     /// Another replica is waiting for it.
-    News,
+    Immediate,
 }
 
 /// One replica of one shard.
@@ -154,7 +154,7 @@ pub struct Shard {
     leading: Option<Term>,
     /// Whether the store still holds speculation of a term that has ended.
     is_undoing: bool,
-    steering: Steering,
+    leader_transfer: LeaderTransfer,
     moving: Moving,
     reports: Reports,
     /// What the log found out about the disk at the start.
@@ -168,13 +168,13 @@ pub struct Shard {
     is_superseded: bool,
     flow: Flow,
     /// Why it serves nobody, even when the protocol would let it.
-    withholding: Option<Refusal>,
+    paused: Option<Refusal>,
     /// The snapshot being sent to a follower. One at a time is enough.
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
-    part_counts: PartCounts,
+    chunk_counts: ChunkCounts,
     /// The clients to wake, each with what it waits for and when it gives up.
-    sleepers: Vec<Sleeper>,
+    waiters: Vec<Waiter>,
     /// What has piled up since the last collection.
     output: Output,
     last_write: WriteId,
@@ -215,28 +215,37 @@ impl Shard {
         self.urgency
     }
 
-    /// Takes in a letter from the replica on node `from`.
-    pub fn receive(&mut self, now: Now, from: NodeId, letter: Letter) {
+    /// Takes in a peer message from the replica on node `from`.
+    pub fn receive(&mut self, now: Now, from: NodeId, peer_message: PeerMessage) {
         self.reports.note_time(now);
-        let is_routine =
-            matches!(letter, Letter::Raft(Message { body: Body::Answer(_), .. }, _)) && self.is_serving(now);
-        let slice = self.slice(letter.is_control());
-        match letter {
+        let is_routine = matches!(peer_message, PeerMessage::Raft(Message { body: Body::AppendResponse(_), .. }, _))
+            && self.is_serving(now);
+        let slice = self.slice(peer_message.is_control());
+        match peer_message {
             _ if self.is_halted() => return,
-            Letter::Raft(message, report) => self.step(now, from, message, report, false),
-            Letter::ShortHanded(message) => self.step(now, from, message, None, true),
-            Letter::Part { transfer, number, part } => self.receive_part(now, from, transfer, number, part),
-            Letter::Stored { transfer, parts } => self.parts_stored(now, from, transfer, parts),
-            Letter::Leaving => self.let_go(now, from),
-            Letter::Dismissed(dismissal) => self.take_leave(now, dismissal),
-            Letter::HistoryQuery(theirs) => self.answer_history_query(from, theirs),
-            Letter::HistoryInfo(info) => self.hear_history(now, from, info),
+            PeerMessage::Raft(message, report) => self.step(now, from, message, report, false),
+            PeerMessage::UnderReplicated(message) => self.step(now, from, message, None, true),
+            PeerMessage::SnapshotChunk { transfer, number, chunk } => {
+                self.receive_chunk(now, from, transfer, number, chunk)
+            }
+            PeerMessage::ChunksStored { transfer, chunks } => self.chunks_stored(now, from, transfer, chunks),
+            PeerMessage::GcRequest => self.on_gc_request(now, from),
+            PeerMessage::GcAck(gc_ack) => self.on_gc_ack(now, gc_ack),
+            PeerMessage::HistoryQuery(theirs) => self.answer_history_query(from, theirs),
+            PeerMessage::HistoryInfo(info) => self.hear_history(now, from, info),
         }
-        self.digest(now, is_routine, slice);
+        self.after_step(now, is_routine, slice);
     }
 
-    fn step(&mut self, now: Now, from: NodeId, mut message: Message, report: Option<Report>, is_short_handed: bool) {
-        if message.header.from == from && can_apply(&message) && self.admits(now, message.header, is_short_handed) {
+    fn step(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        mut message: Message,
+        report: Option<Report>,
+        is_under_replicated: bool,
+    ) {
+        if message.header.from == from && can_apply(&message) && self.admits(now, message.header, is_under_replicated) {
             self.drop_excess_entries(&mut message);
             self.limit_backlog(&mut message);
             self.replica.step(now.time, message);
@@ -245,24 +254,28 @@ impl Shard {
         }
     }
 
-    /// The [control](Letter::is_control) letters, for a host that will send them before the next collection would.
-    pub fn take_control(&mut self) -> Vec<(NodeId, Letter)> {
+    /// The [control](PeerMessage::is_control) peer messages, for a host that will send them before the next collection would.
+    pub fn take_control(&mut self) -> Vec<(NodeId, PeerMessage)> {
         let mut messages = Vec::new();
         if !self.is_halted() {
             self.replica.poll_control(&mut messages);
         }
-        messages.into_iter().map(|message| self.enclose(message)).collect()
+        messages.into_iter().map(|message| self.wrap(message)).collect()
     }
 
-    fn enclose(&self, message: Message) -> (NodeId, Letter) {
-        if self.is_recovering() { (message.to, Letter::ShortHanded(message)) } else { self.reports.attach(message) }
+    fn wrap(&self, message: Message) -> (NodeId, PeerMessage) {
+        if self.is_recovering() {
+            (message.to, PeerMessage::UnderReplicated(message))
+        } else {
+            self.reports.attach(message)
+        }
     }
 
-    /// The same, with pulses if it leads and a collection is overdue.
-    pub fn pulse(&mut self, now: Now) -> Vec<(NodeId, Letter)> {
+    /// The same, with lease probes if it leads and a collection is overdue.
+    pub fn send_lease_probes(&mut self, now: Now) -> Vec<(NodeId, PeerMessage)> {
         self.reports.note_time(now);
         if !self.is_halted() {
-            self.replica.pulse(now.time);
+            self.replica.send_lease_probes(now.time);
         }
         self.take_control()
     }
@@ -272,13 +285,13 @@ impl Shard {
         if token.instance == self.instance && !self.is_halted() {
             let is_routine = self.is_serving(now);
             self.replica.flushed(now.time, token.write);
-            self.parts_flushed(token);
+            self.chunks_flushed(token);
             self.fences_flushed = self.fences_flushed.max(token.fences);
-            self.digest(now, is_routine, self.slice(false));
+            self.after_step(now, is_routine, self.slice(false));
         }
     }
 
-    /// See [`Replica::note_received`]. Call it before receiving a control letter.
+    /// See [`Replica::note_received`]. Call it before receiving a control peer message.
     pub fn note_received(&mut self, bytes: u64) {
         self.replica.note_received(bytes);
     }
@@ -290,31 +303,31 @@ impl Shard {
 
     /// Follows news from a peer or the log. A leader that is serving need not hurry to reply to routine news. If it
     /// did, each answer would set off an append and each append an answer, however little there was to send.
-    fn digest(&mut self, now: Now, is_routine: bool, slice: Work) {
-        self.level_keys(slice);
-        self.wake_sleepers(now);
+    fn after_step(&mut self, now: Now, is_routine: bool, slice: Work) {
+        self.update_store(slice);
+        self.wake_waiters(now);
         if !is_routine || !self.is_serving(now) {
-            self.stir(Urgency::News);
+            self.schedule(Urgency::Immediate);
         } else if !self.replica.is_idle() || !self.output.woken.is_empty() {
-            self.stir(self.urgency_after_answer());
+            self.schedule(self.urgency_after_answer());
         }
     }
 
     /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.
     /// Returns the time by which to call again. It starts to send a snapshot only if `may_transfer`.
-    pub fn collect(&mut self, now: Now, may_transfer: bool, limits: &mut Limits, output: &mut Output) -> Time {
+    pub fn poll_ready(&mut self, now: Now, may_transfer: bool, limits: &mut Limits, output: &mut Output) -> Time {
         self.reports.note_time(now);
-        self.move_on(now);
+        self.advance_move(now);
         let due = if self.is_halted() { Time::NEVER } else { self.work(now, may_transfer, limits) };
-        let wake_at = self.wake_sleepers(now);
+        let wake_at = self.wake_waiters(now);
 
-        let parts = self.incoming.as_ref().map(Incoming::progress);
+        let chunks = self.incoming.as_ref().map(Incoming::progress);
         let token = FlushToken {
             instance: self.instance,
             write: self.last_write,
-            parts,
+            chunks,
             fences: self.fences_stored,
-            parts_logged: self.part_counts.logged,
+            chunks_logged: self.chunk_counts.logged,
         };
         self.output.token = (!self.output.log.is_empty()).then_some(token);
         std::mem::swap(&mut self.output, output);
@@ -329,23 +342,23 @@ impl Shard {
             self.replica.note_disk_wait(self.disk_limits.pause.unwrap_or_default());
             self.replica.tick(now.time);
         }
-        self.steer(now);
-        self.level_keys(self.slice(false));
+        self.transfer_leadership(now);
+        self.update_store(self.slice(false));
         let expire_at = self.expire(now);
-        let next_part_at = self.drive_transfers(now, may_transfer, limits);
+        let next_chunk_at = self.drive_transfers(now, may_transfer, limits);
         self.gather_writes();
         self.send_within(now, limits);
-        let (mut messages, mut letters) = (take(&mut self.output.messages), take(&mut self.output.letters));
-        letters.splice(..0, messages.drain(..).map(|message| self.enclose(message)));
-        (self.output.messages, self.output.letters) = (messages, letters);
+        let (mut messages, mut peer_messages) = (take(&mut self.output.messages), take(&mut self.output.peer_messages));
+        peer_messages.splice(..0, messages.drain(..).map(|message| self.wrap(message)));
+        (self.output.messages, self.output.peer_messages) = (messages, peer_messages);
         let tick_at = if self.is_fenced() { Time::NEVER } else { self.replica.deadline() };
-        let level_at = if self.is_level() { Time::NEVER } else { now.time };
-        tick_at.min(level_at).min(expire_at).min(next_part_at).min(self.query_histories(now))
+        let update_at = if self.is_store_current() { Time::NEVER } else { now.time };
+        tick_at.min(update_at).min(expire_at).min(next_chunk_at).min(self.query_histories(now))
     }
 
     /// Whether it only waits to be dropped or made blank, and stores and sends nothing meanwhile.
     fn is_halted(&self) -> bool {
-        self.moving.is_dismissed || self.is_superseded
+        self.moving.is_deleted || self.is_superseded
     }
 
     fn gather_writes(&mut self) {
@@ -355,7 +368,7 @@ impl Shard {
         }
     }
 
-    fn stir(&mut self, urgency: Urgency) {
+    fn schedule(&mut self, urgency: Urgency) {
         self.urgency = self.urgency.max(urgency);
     }
 }
@@ -363,7 +376,7 @@ impl Shard {
 /// Whether the store can read every effect in `message`. One that it cannot must be kept out of the log: once that had
 /// committed, the node could neither go on nor start again.
 fn can_apply(message: &Message) -> bool {
-    let Body::Append(append) = &message.body else { return true };
+    let Body::AppendEntries(append) = &message.body else { return true };
     let is_malformed = |entry: &Entry| matches!(&entry.payload, Payload::Data(effect) if validate(effect).is_err());
     !append.entries.iter().any(is_malformed)
 }

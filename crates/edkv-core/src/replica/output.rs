@@ -8,8 +8,8 @@ use edkv_log::Batch;
 use edkv_store::Garbage;
 
 use super::records::Record;
-use super::transfer::Source;
-use super::{FlushToken, Letter};
+use super::snapshot_transfer::Source;
+use super::{FlushToken, PeerMessage};
 
 /// One collection from a shard. Keep it and use it again.
 #[derive(Default)]
@@ -18,9 +18,9 @@ pub struct Output {
     pub(super) token: Option<FlushToken>,
     /// Empty between calls. Kept for its capacity.
     pub(super) messages: Vec<Message>,
-    pub(super) letters: Vec<(NodeId, Letter)>,
+    pub(super) peer_messages: Vec<(NodeId, PeerMessage)>,
     /// Each stands for the next part of a snapshot.
-    pub(super) parts: Vec<Source>,
+    pub(super) chunks: Vec<Source>,
     pub(super) woken: Vec<Waker>,
     /// What committed writes had displaced. Freeing it is most of the cost of a commit.
     pub(super) displaced: Vec<Garbage>,
@@ -37,17 +37,17 @@ pub(super) enum LogEntry {
 }
 
 impl Output {
-    /// Wakes the clients whose wait is over, gives `send` the letters, and adds to `batch` what must be stored. If it
+    /// Wakes the clients whose wait is over, gives `send` the peer messages, and adds to `batch` what must be stored. If it
     /// added anything, it returns the token to give back once the batch is flushed.
     pub fn deliver(
         &mut self,
         shard: u32,
         batch: &mut Batch,
-        mut send: impl FnMut(NodeId, Letter),
+        mut send: impl FnMut(NodeId, PeerMessage),
     ) -> Option<FlushToken> {
         self.woken.drain(..).for_each(Waker::wake);
-        let parts = self.parts.drain(..).filter_map(|source| source.next_part());
-        self.letters.drain(..).chain(parts).for_each(|(to, letter)| send(to, letter));
+        let chunks = self.chunks.drain(..).filter_map(|source| source.next_chunk());
+        self.peer_messages.drain(..).chain(chunks).for_each(|(to, peer_message)| send(to, peer_message));
         for entry in self.log.drain(..) {
             match entry {
                 LogEntry::Record(record) => batch.record(shard, |bytes| record.encode(bytes)),

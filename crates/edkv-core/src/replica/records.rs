@@ -6,13 +6,13 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use ed_raft::{Boot, Config, Entry, Gap, History, NodeId, Replica, Stored, Write, WriteId};
+use ed_raft::{Boot, Config, Entry, Gap, HistoryId, NodeId, Replica, Stored, Write, WriteId};
 use edkv_log::{Batch, Log, Recovered};
 use edkv_store::{Malformed, Store, Work};
 use serde::{Deserialize, Serialize};
 
-use super::refounding::apply_all;
-use super::{Budget, DiskLimits, Fence, HistorySearch, Moving, Now, Output, Reports, Shard, Steering, Urgency};
+use super::new_history::apply_all;
+use super::{Budget, DiskLimits, Fence, HistorySearch, LeaderTransfer, Moving, Now, Output, Reports, Shard, Urgency};
 
 /// The variants' order is the format on disk: add new ones at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub(super) enum Record<'a> {
     /// One chunk of its keys.
     Keys(#[serde(with = "serde_bytes", borrow)] Cow<'a, [u8]>),
     /// A write that begins a new history, with the keys that all the entries before it add up to.
-    Refounded(Write),
+    NewHistory(Write),
     /// Replaces the replica's fence.
     Fence(Fence),
 }
@@ -52,13 +52,13 @@ pub struct FirstReplica {
 /// be created again once its shard may have served.
 pub fn create_replicas(
     log: &mut Log,
-    history: History,
+    history: HistoryId,
     replicas: impl IntoIterator<Item = FirstReplica>,
 ) -> edkv_log::Result<()> {
     let mut batch = Batch::new();
     for FirstReplica { shard, voters, chunks } in replicas {
-        let Stored { hard, ledger, entries, commit } = Stored::initial(history, voters);
-        let install = Record::Write(Write { hard, snapshot: Some(ledger), after: commit, entries, commit });
+        let Stored { hard, committed_meta, entries, commit } = Stored::initial(history, voters);
+        let install = Record::Write(Write { hard, snapshot: Some(committed_meta), after: commit, entries, commit });
         let keys = chunks.into_iter().map(|chunk| Record::Keys(chunk.into()));
         for record in [Record::Begin].into_iter().chain(keys).chain([install]) {
             if batch.len() >= CREATE_BATCH_BYTES {
@@ -183,8 +183,8 @@ impl Replay {
                 }
             }
             Record::Fence(fence) => self.fence = fence,
-            Record::Refounded(write) => {
-                apply_all(&mut self.store, self.stored.ledger.last().index, &self.stored.entries);
+            Record::NewHistory(write) => {
+                apply_all(&mut self.store, self.stored.committed_meta.last().index, &self.stored.entries);
                 self.stored.apply(write)?;
             }
         }
@@ -220,7 +220,7 @@ impl Shard {
             store: replay.store,
             leading: None,
             is_undoing: false,
-            steering: Steering::default(),
+            leader_transfer: LeaderTransfer::default(),
             moving: Moving::default(),
             reports: Reports::new(now),
             boot,
@@ -229,11 +229,11 @@ impl Shard {
             fences_flushed: 0,
             search: HistorySearch::default(),
             is_superseded: false,
-            withholding: None,
+            paused: None,
             outgoing: None,
             incoming: None,
-            part_counts: Default::default(),
-            sleepers: Vec::new(),
+            chunk_counts: Default::default(),
+            waiters: Vec::new(),
             output: Output::default(),
             last_write: WriteId::default(),
             urgency: Urgency::Idle,
@@ -250,7 +250,7 @@ impl Shard {
         if is_new_loss && shard.is_fenced() {
             shard.store_fence(Fence { history: None, ..shard.fence });
         }
-        shard.level_keys(Work::UNLIMITED);
+        shard.update_store(Work::UNLIMITED);
         Ok(shard)
     }
 }

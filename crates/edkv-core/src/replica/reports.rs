@@ -9,7 +9,7 @@ use ed_raft::{Message, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::wall_clock::{ClockBounds, MajorityClock};
-use super::{DiskLimits, Letter, Now, Shard};
+use super::{DiskLimits, Now, PeerMessage, Shard};
 use crate::flow::Load;
 
 /// What a node is short of. Its host tells each replica, with [`Shard::set_shortage`].
@@ -96,11 +96,11 @@ impl Reports {
     }
 
     /// Adds this node's report to `message`.
-    pub(super) fn attach(&self, message: Message) -> (NodeId, Letter) {
+    pub(super) fn attach(&self, message: Message) -> (NodeId, PeerMessage) {
         let echo_ms = self.heard.iter().find(|heard| heard.from == message.to).map(|heard| heard.report.sent_ms);
         let (unix_ms, sent_ms) = (self.majority_clock.corrected(self.latest), self.latest.monotonic_ms());
         let Self { shortage, load, data_bytes, .. } = *self;
-        (message.to, Letter::Raft(message, Some(Report { shortage, load, data_bytes, unix_ms, sent_ms, echo_ms })))
+        (message.to, PeerMessage::Raft(message, Some(Report { shortage, load, data_bytes, unix_ms, sent_ms, echo_ms })))
     }
 }
 
@@ -134,7 +134,8 @@ impl Shard {
 
         // A follower hears only its leader, so what it once heard from the others can only grow stale.
         let is_following = replica.leader() == Some(sender);
-        heard.retain(|it| replica.roster().member(it.from).is_some() && !(is_following && now.time - it.at > lease));
+        heard
+            .retain(|it| replica.membership().member(it.from).is_some() && !(is_following && now.time - it.at > lease));
         heard.push(Heard { from: sender, at: now.time, clock, report });
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ed_raft::{Entry, History, Index, Refusal, Term, Time};
+use ed_raft::{Entry, HistoryId, Index, Refusal, Term, Time};
 use edkv_store::{Context, NeedsWindow, Scan, TooMuchWork, Transaction, Watch, Work};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
@@ -20,7 +20,7 @@ impl Shard {
     pub fn serving(&self, now: Now) -> Result<Receipt, Refusal> {
         // The protocol's refusal comes first. A sync meets only those, and waits here for the one that it met to end.
         let receipt = self.replica.serving(now.time)?;
-        self.withholding.map_or(Ok(self.for_client(receipt)), Err)
+        self.paused.map_or(Ok(self.for_client(receipt)), Err)
     }
 
     /// Whether it leads, has settled, and holds a lease.
@@ -143,7 +143,7 @@ impl Shard {
     fn propose(&mut self, now: Now, effect: edkv_store::Effect) -> Receipt {
         let bytes = Entry::OVERHEAD + effect.len() as u64;
         let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
-        self.steering.last_write = Some(receipt);
+        self.leader_transfer.last_write = Some(receipt);
         self.note_unsent(now, bytes);
         self.for_client(receipt)
     }
@@ -156,5 +156,5 @@ impl Shard {
 
 /// A client's receipt, as the protocol sees it.
 pub(super) fn for_protocol(receipt: Receipt) -> ed_raft::Receipt {
-    ed_raft::Receipt { history: History(receipt.history), epoch: Term(receipt.epoch), index: Index(receipt.index) }
+    ed_raft::Receipt { history: HistoryId(receipt.history), epoch: Term(receipt.epoch), index: Index(receipt.index) }
 }

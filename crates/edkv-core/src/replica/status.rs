@@ -8,7 +8,7 @@ use super::{Now, Shard};
 impl Shard {
     /// Its state, and what is wrong if anything is. `name_of` gives a node's id.
     pub fn status(&self, now: Now, name_of: impl Fn(NodeId) -> Option<String>) -> ReplicaStatus {
-        let (replica, ledger) = (&self.replica, self.replica.ledger());
+        let (replica, committed_meta) = (&self.replica, self.replica.committed_meta());
         let tail = replica.tail(now.time).unwrap_or_default();
         let lag_of = |member: &Member| replica.lag(member.id).and_then(|lag| Some((name_of(member.id)?, lag)));
         ReplicaStatus {
@@ -19,20 +19,20 @@ impl Shard {
                 RoleName::Leader => Role::Leader,
             },
             term: replica.term().0,
-            epoch: ledger.epoch().0,
+            epoch: committed_meta.epoch().0,
             leader: replica.possible_leader(now.time).and_then(&name_of),
             serving: self.is_serving(now),
-            proved: replica.is_proved(),
-            has_forgotten: replica.standing().status.has_forgotten(),
-            voters: replica.roster().voters().filter_map(|member| name_of(member.id)).collect(),
-            history: ledger.history().map(|history| format!("{:016x}", history.0)),
-            refounded_in: ledger.refounded_in().map(|term| term.0),
-            promised: self.fence.generation.0,
+            verified: replica.is_verified(),
+            has_lost_data: replica.disk_state().status.has_lost_data(),
+            voters: replica.membership().voters().filter_map(|member| name_of(member.id)).collect(),
+            history: committed_meta.history().map(|history| format!("{:016x}", history.0)),
+            recovery_generation: committed_meta.recovery_generation().map(|term| term.0),
+            fence_generation: self.fence.generation.0,
             fenced: self.is_fenced(),
             recovering: self.is_recovering(),
             last_term: replica.last().term.0,
             last_index: replica.last().index.0,
-            commit_index: ledger.last().index.0,
+            commit_index: committed_meta.last().index.0,
             keys: self.store.len() as u64,
             window_entries: tail.entries,
             window_bytes: tail.bytes,
@@ -42,10 +42,10 @@ impl Shard {
             throttled: self.throttled,
             flow_limit_bytes: self.flow.limit.unwrap_or(0),
             queue_micros: self.flow.queue.as_micros() as u64,
-            lags: replica.roster().members().iter().filter_map(lag_of).collect(),
-            is_home: replica.config().favoured,
+            lags: replica.membership().members().iter().filter_map(lag_of).collect(),
+            is_home: replica.config().preferred,
             suspects_data_loss: replica.suspects_data_loss(),
-            cuts: ledger.epochs().iter().filter(|epoch| epoch.ending == Some(Ending::Cut)).count() as u64,
+            cuts: committed_meta.epochs().iter().filter(|epoch| epoch.ending == Some(Ending::Cut)).count() as u64,
             death_notices_used: replica.death_notices_used(),
             problem: self.problem(now).map(str::to_owned),
         }
@@ -53,7 +53,7 @@ impl Shard {
 
     /// Whether its group could do without another member. The sole voter of a recovery's history is caught up, too.
     pub fn is_ready(&self, now: Now) -> bool {
-        self.replica.is_ready(now.time) && !self.is_short_handed()
+        self.replica.is_ready(now.time) && !self.is_under_replicated()
     }
 
     fn problem(&self, now: Now) -> Option<&'static str> {
@@ -64,7 +64,7 @@ impl Shard {
             _ if replica.suspects_data_loss() => {
                 "half or more of its replicas have lost their disks, so synced data may be gone and it will not serve"
             }
-            Err(Refusal::Settling) if self.is_short_handed() => {
+            Err(Refusal::Settling) if self.is_under_replicated() => {
                 "it was recovered, and will serve once it has been copied to enough of its other nodes; \
                  start any that are down, with empty disks if need be"
             }
@@ -82,20 +82,20 @@ impl Shard {
                 "it has no leader, and this replica is empty, so it must be filled from another: \
                  start or reconnect the missing nodes"
             }
-            Err(Refusal::NotLeader(None)) if replica.is_proved() => {
-                "it has no leader; an election needs a majority of proved replicas, or every replica: \
+            Err(Refusal::NotLeader(None)) if replica.is_verified() => {
+                "it has no leader; an election needs a majority of verified replicas, or every replica: \
                  start or reconnect the missing nodes"
             }
             Err(Refusal::NotLeader(None)) => {
                 "it has no leader, and nothing shows that this replica's disk is current, so its vote counts only if \
                  every replica agrees: start or reconnect the missing nodes"
             }
-            Err(Refusal::NotLeader(Some(_))) => match replica.standing().status {
-                Status::Proved(_) if self.is_ready(now) => return None,
+            Err(Refusal::NotLeader(Some(_))) => match replica.disk_state().status {
+                Status::Verified(_) if self.is_ready(now) => return None,
                 Status::Empty | Status::Damaged => {
                     "this replica is being rebuilt from its leader; stop no other node yet"
                 }
-                Status::Proved(_) | Status::Unproved => "this replica is catching up; stop no other node yet",
+                Status::Verified(_) | Status::Unverified => "this replica is catching up; stop no other node yet",
             },
         })
     }

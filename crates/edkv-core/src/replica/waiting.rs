@@ -5,7 +5,7 @@
 
 use std::task::Waker;
 
-use ed_raft::{Barrier, Cut, Fate, Passage, Refusal, SyncError, Time};
+use ed_raft::{Barrier, BarrierState, Cut, Fate, Refusal, SyncError, Time};
 use edkv_wire::{Loss, Receipt};
 
 use super::serving::for_protocol;
@@ -52,7 +52,7 @@ pub enum Awaited {
 }
 
 /// A command that is to be woken.
-pub(super) struct Sleeper {
+pub(super) struct Waiter {
     client: u64,
     awaited: Awaited,
     until: Time,
@@ -69,48 +69,50 @@ impl Wait {
 impl Shard {
     /// The verdict, or `None` if the client should wait and ask again. After a refusal it may ask here or elsewhere.
     pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<DurabilityResult>, Refusal> {
-        let passage = wait.barrier.map_or(Passage::Void, |barrier| self.replica.passage(barrier));
-        match (wait.query, self.known(now, wait.query), passage) {
+        let barrier_state = wait.barrier.map_or(BarrierState::Void, |barrier| self.replica.barrier_state(barrier));
+        match (wait.query, self.known(now, wait.query), barrier_state) {
             (_, Some(verdict), _) => return Ok(Some(verdict)),
-            (DurabilityQuery::Sync(from), _, Passage::Passed) => return Ok(Some(self.synced(from))),
+            (DurabilityQuery::Sync(from), _, BarrierState::Passed) => return Ok(Some(self.synced(from))),
             // All that was ever issued before the barrier has a fate by now.
-            (DurabilityQuery::Fate(receipt), _, Passage::Passed) => {
+            (DurabilityQuery::Fate(receipt), _, BarrierState::Passed) => {
                 return Ok(Some(self.recorded(receipt).unwrap_or(DurabilityResult::NeverIssued)));
             }
             (DurabilityQuery::Durable(_), _, _) => {}
-            (_, _, Passage::Waiting) => return Ok(None),
+            (_, _, BarrierState::Waiting) => return Ok(None),
             // So few members could pass a barrier while another history serves.
-            (_, _, Passage::Void) if self.is_short_handed() => return self.serving(now).and(Err(Refusal::Settling)),
-            (_, _, Passage::Void) => wait.barrier = Some(self.replica.barrier()?),
+            (_, _, BarrierState::Void) if self.is_under_replicated() => {
+                return self.serving(now).and(Err(Refusal::Settling));
+            }
+            (_, _, BarrierState::Void) => wait.barrier = Some(self.replica.barrier()?),
         }
-        self.stir(Urgency::Awaited);
+        self.schedule(Urgency::Awaited);
         Ok(None)
     }
 
     /// Has `waker` woken when `awaited` comes about, or at `until`.
     pub fn wake_for(&mut self, client: u64, awaited: Awaited, until: Time, waker: Waker) {
-        self.sleepers.push(Sleeper { client, awaited, until, waker });
-        self.stir(Urgency::Awaited);
+        self.waiters.push(Waiter { client, awaited, until, waker });
+        self.schedule(Urgency::Awaited);
     }
 
     /// Drops the wakers of a client that has gone.
     pub fn cancel_waits(&mut self, client: u64) {
-        self.sleepers.retain(|sleeper| sleeper.client != client);
+        self.waiters.retain(|waiter| waiter.client != client);
     }
 
     /// Wakes the clients whose wait is over. Returns when the next of those that remain gives up.
-    pub(super) fn wake_sleepers(&mut self, now: Now) -> Time {
-        let (mut sleepers, mut woken) = (std::mem::take(&mut self.sleepers), std::mem::take(&mut self.output.woken));
-        let over = sleepers.extract_if(.., |it| now.time >= it.until || self.has_come(now, it.awaited));
-        woken.extend(over.map(|sleeper| sleeper.waker));
-        (self.sleepers, self.output.woken) = (sleepers, woken);
-        self.sleepers.iter().map(|sleeper| sleeper.until).min().unwrap_or(Time::NEVER)
+    pub(super) fn wake_waiters(&mut self, now: Now) -> Time {
+        let (mut waiters, mut woken) = (std::mem::take(&mut self.waiters), std::mem::take(&mut self.output.woken));
+        let over = waiters.extract_if(.., |it| now.time >= it.until || self.is_wait_over(now, it.awaited));
+        woken.extend(over.map(|waiter| waiter.waker));
+        (self.waiters, self.output.woken) = (waiters, woken);
+        self.waiters.iter().map(|waiter| waiter.until).min().unwrap_or(Time::NEVER)
     }
 
-    fn has_come(&self, now: Now, awaited: Awaited) -> bool {
+    fn is_wait_over(&self, now: Now, awaited: Awaited) -> bool {
         match awaited {
             Awaited::Durability(Wait { query, barrier }) => {
-                barrier.is_some_and(|barrier| self.replica.passage(barrier) != Passage::Waiting)
+                barrier.is_some_and(|barrier| self.replica.barrier_state(barrier) != BarrierState::Waiting)
                     || self.known(now, query).is_some()
             }
             Awaited::Admission => !self.is_throttling(now),
@@ -131,7 +133,7 @@ impl Shard {
 
     /// The verdict on one receipt, if the table of epochs has it already.
     fn recorded(&self, receipt: Receipt) -> Option<DurabilityResult> {
-        match self.replica.ledger().fate(for_protocol(receipt)) {
+        match self.replica.committed_meta().fate(for_protocol(receipt)) {
             Fate::Durable => Some(DurabilityResult::Durable(receipt)),
             Fate::Lost(cut) => Some(self.lost(cut)),
             Fate::Open => None,
@@ -139,7 +141,7 @@ impl Shard {
     }
 
     fn synced(&self, from: Option<Receipt>) -> DurabilityResult {
-        match self.replica.ledger().sync(from.map(for_protocol)) {
+        match self.replica.committed_meta().sync(from.map(for_protocol)) {
             Ok(receipt) => DurabilityResult::Durable(self.for_client(receipt)),
             Err(SyncError::Lost(cut)) => self.lost(cut),
             Err(SyncError::NeverIssued) => DurabilityResult::NeverIssued,

@@ -123,16 +123,17 @@ impl Shard {
 
     /// Must follow every change of role, of members, or of their reports.
     pub(super) fn review_clocks(&mut self) {
-        let (roster, me) = (self.replica.roster(), self.replica.id());
-        let others = roster.members().iter().filter(|it| it.id != me && roster.is_voter(it.id));
+        let (membership, me) = (self.replica.membership(), self.replica.id());
+        let others = membership.members().iter().filter(|it| it.id != me && membership.is_voter(it.id));
         let known = others.filter_map(|voter| self.reports.clock_of(voter.id));
         let (clocks, oldest) = (known.clone().map(|(bounds, _)| bounds), known.map(|(_, age)| age).max());
         // Clocks whose rates differ by under a tenth, as a lease assumes, are each within a sixteenth of the true rate.
         let drift_ms = oldest.unwrap_or_default().saturating_sub(self.replica.config().lease).as_millis() as u64 / 16;
         self.reports.majority_clock = match self.replica.leading() {
-            Some(_) => {
-                MajorityClock { drift_ms, ..MajorityClock::of(roster.is_voter(me), clocks, roster.voters().count()) }
-            }
+            Some(_) => MajorityClock {
+                drift_ms,
+                ..MajorityClock::of(membership.is_voter(me), clocks, membership.voters().count())
+            },
             None => MajorityClock::OWN,
         };
     }

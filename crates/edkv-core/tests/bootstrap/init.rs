@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ed_raft::{History, Status};
+use ed_raft::{HistoryId, Status};
 use edkv_cluster::{ClusterFile, ClusterId};
 use edkv_core::bootstrap::{Init, Outcome, Stage};
 
@@ -23,8 +23,8 @@ fn assert_whole(machines: &Machines, keys: usize) -> ClusterId {
     for machine in machines.values() {
         assert_eq!(machine.stage(), Stage::Sealed(placement.cluster_id));
         for shard in machine.replicas() {
-            assert_eq!(shard.replica().ledger().history(), Some(History(placement.cluster_id.0)));
-            assert_eq!(shard.replica().standing().status, Status::Unproved);
+            assert_eq!(shard.replica().committed_meta().history(), Some(HistoryId(placement.cluster_id.0)));
+            assert_eq!(shard.replica().disk_state().status, Status::Unverified);
             sizes.entry(shard.number()).or_default().push(shard.store().len());
         }
     }

@@ -1,12 +1,12 @@
 //! Whose word a node takes.
 
-use edkv_cluster::{ClusterId, Order, Placement};
+use edkv_cluster::{AdminOp, ClusterId, Placement};
 use edkv_core::bootstrap::{Admission, Answer, Error, Stage, admit, is_in_touch};
 
 use crate::fixture::{Run, file, machines};
 
 fn placement(id: u64, nodes: &[&str]) -> Placement {
-    Placement { cluster_id: ClusterId(id), ..Placement::founding(&file(4, 3, nodes)) }
+    Placement { cluster_id: ClusterId(id), ..Placement::initial(&file(4, 3, nodes)) }
 }
 
 fn answers(placement: &Placement, nodes: &[&str]) -> Vec<Answer> {
@@ -29,7 +29,7 @@ fn an_empty_node_needs_a_majority_of_the_other_members_of_one_cluster() {
     let nodes = ["a0", "a1", "b0", "b1", "c0", "c1"];
     // With one shard, b0 and c0 are enough to rebuild a0, so only the majority is in question.
     let [old, live] =
-        [1, 2].map(|id| Placement { cluster_id: ClusterId(id), ..Placement::founding(&file(1, 3, &nodes)) });
+        [1, 2].map(|id| Placement { cluster_id: ClusterId(id), ..Placement::initial(&file(1, 3, &nodes)) });
     assert_eq!(live.peers_of(0), [2, 4]);
     let hear = |of_old, of_live| joined("a0", &[answers(&old, of_old), answers(&live, of_live)].concat()).unwrap();
     assert_eq!(hear(&["c1"], &[]), None);
@@ -61,7 +61,7 @@ fn nine_members_are_enough() {
 fn nodes_that_have_only_been_added_do_not_keep_each_other_out() {
     let mut placement = placement(1, &["a0", "b0", "c0"]);
     for node in file(1, 1, &["a1", "a2", "b1", "b2", "c1", "c2"]).nodes {
-        placement = placement.obey(&Order::Add(node)).unwrap().unwrap();
+        placement = placement.apply(&AdminOp::Add(node)).unwrap().unwrap();
     }
     placement = placement.advance(|_, _| false).unwrap();
     assert_eq!(joined("a1", &answers(&placement, &["a0"])).unwrap(), None);
@@ -70,7 +70,7 @@ fn nodes_that_have_only_been_added_do_not_keep_each_other_out() {
 
 #[test]
 fn one_survivor_cannot_tell_an_empty_node_that_it_was_removed() {
-    let mut placement = placement(1, &["a0", "a1", "b0", "c0"]).obey(&Order::Remove("a0".into())).unwrap().unwrap();
+    let mut placement = placement(1, &["a0", "a1", "b0", "c0"]).apply(&AdminOp::Remove("a0".into())).unwrap().unwrap();
     while let Some(next) = placement.advance(|_, _| true) {
         placement = next;
     }

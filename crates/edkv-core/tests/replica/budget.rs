@@ -100,6 +100,6 @@ fn a_follower_whose_disk_has_hung_delays_no_snapshot_for_another() {
     group.slow_disks.insert(2, Duration::from_secs(3600));
     (0..200).for_each(|_| group.tick());
     assert!(group.shards[0].is_transferring());
-    group.aim(&[0, 1, 3], &[2]);
+    group.set_target(&[0, 1, 3], &[2]);
     assert!(group.voters().contains(&3));
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{Boot, Config, History, NodeId, Refusal, Time};
+use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
 use edkv_core::flow::Limits;
-use edkv_core::replica::{FirstReplica, FlushToken, Letter, Now, Output, Shard, Start, Target, create_replicas};
+use edkv_core::replica::{FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, Start, Target, create_replicas};
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner, Recovered};
 use edkv_wire::resp::Writer;
 
@@ -18,7 +18,7 @@ pub(crate) struct Group {
     pub(crate) now: Now,
     pub(crate) cut_off: BTreeSet<u32>,
     /// If set, dismissals are kept here instead of being delivered.
-    pub(crate) held: Option<Vec<Letter>>,
+    pub(crate) held: Option<Vec<PeerMessage>>,
     /// How many milliseconds ahead a wall clock is, on the nodes where it is wrong.
     pub(crate) skews: BTreeMap<u32, i64>,
     pub(crate) rate: Option<u64>,
@@ -41,7 +41,7 @@ impl Group {
         let start = |node: u32| {
             let boot = Boot { disk_incarnation: 1, loss: None, seed: seed + u64::from(node) };
             let start = Start { shard: 0, node: NodeId(node), config: Config::default(), boot };
-            let log = (node < 3).then(|| first_log(History(seed), &[0, 1, 2]));
+            let log = (node < 3).then(|| first_log(HistoryId(seed), &[0, 1, 2]));
             let mut shard = Shard::recover(start, log.as_ref(), || now).unwrap();
             shard.set_home(NodeId(0));
             shard
@@ -62,9 +62,9 @@ impl Group {
         group
     }
 
-    pub(crate) fn aim(&mut self, members: &[u32], leaving: &[u32]) {
+    pub(crate) fn set_target(&mut self, members: &[u32], leaving: &[u32]) {
         let target = Target { members: ids(members), leaving: ids(leaving), revision: 1, rate: self.rate };
-        self.shards.iter_mut().for_each(|shard| shard.aim(target.clone()));
+        self.shards.iter_mut().for_each(|shard| shard.set_target(target.clone()));
         self.wait();
     }
 
@@ -87,10 +87,10 @@ impl Group {
 
     pub(crate) fn turn(&mut self, node: u32) {
         let now = self.clocks_of(node);
-        let (shard, mut output, mut letters) = (&mut self.shards[node as usize], Output::default(), Vec::new());
-        shard.collect(now, true, &mut self.limits[node as usize], &mut output);
+        let (shard, mut output, mut peer_messages) = (&mut self.shards[node as usize], Output::default(), Vec::new());
+        shard.poll_ready(now, true, &mut self.limits[node as usize], &mut output);
         let mut batch = Batch::new();
-        if let Some(token) = output.deliver(0, &mut batch, |to, letter| letters.push((to, letter))) {
+        if let Some(token) = output.deliver(0, &mut batch, |to, peer_message| peer_messages.push((to, peer_message))) {
             let mut end = self.now.time + self.slow_disks.get(&node).copied().unwrap_or_default();
             let earlier = self.flushes.iter().filter(|flush| flush.0 == node).map(|flush| flush.1);
             end = earlier.fold(end, Time::max);
@@ -102,12 +102,12 @@ impl Group {
         for (_, _, token) in self.flushes.extract_if(.., |&mut (on, end, _)| on == node && end <= self.now.time) {
             shard.flushed(now, token);
         }
-        for (to, letter) in letters {
+        for (to, peer_message) in peer_messages {
             let now = self.clocks_of(to.0);
             match &mut self.held {
                 _ if self.cut_off.contains(&node) || self.cut_off.contains(&to.0) => {}
-                Some(held) if matches!(letter, Letter::Dismissed(_)) => held.push(letter),
-                _ => self.shards[to.0 as usize].receive(now, NodeId(node), letter),
+                Some(held) if matches!(peer_message, PeerMessage::GcAck(_)) => held.push(peer_message),
+                _ => self.shards[to.0 as usize].receive(now, NodeId(node), peer_message),
             }
         }
     }
@@ -128,13 +128,13 @@ impl Group {
     /// How many [waits](Self::wait) it takes to move the replica on node 2 to node 3.
     pub(crate) fn waits_for_a_move(&mut self) -> Option<u32> {
         (1..20).find(|_| {
-            self.aim(&[0, 1, 3], &[2]);
-            self.shards[0].arrival().is_some()
+            self.set_target(&[0, 1, 3], &[2]);
+            self.shards[0].finished_move().is_some()
         })
     }
 
     pub(crate) fn voters(&self) -> Vec<u32> {
-        self.shards[0].replica().ledger().roster().voters().map(|member| member.id.0).collect()
+        self.shards[0].replica().committed_meta().membership().voters().map(|member| member.id.0).collect()
     }
 }
 
@@ -143,7 +143,7 @@ pub(crate) fn ids(numbers: &[u32]) -> Vec<NodeId> {
 }
 
 /// What an init leaves on the disk of one of `voters`.
-pub(crate) fn first_log(history: History, voters: &[u32]) -> Recovered {
+pub(crate) fn first_log(history: HistoryId, voters: &[u32]) -> Recovered {
     let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "test".into(), node: 0 });
     let open =
         || edkv_log::open(disk.clone(), FreshnessMarker::on(&MemDisk::new()), &owner, Options::default(), 1).unwrap();

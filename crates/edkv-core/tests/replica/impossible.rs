@@ -1,27 +1,27 @@
-//! Letters that no replica can have sent are dropped. The fuzzer `peer_letter` looks for more of them.
+//! Peer messages that no replica can have sent are dropped. The fuzzer `peer_message` looks for more of them.
 
-use ed_raft::{Append, Body, Entry, Header, Message, NodeId, Payload, Stamp, Term};
-use edkv_core::replica::Letter;
+use ed_raft::{AppendEntries, Body, Entry, Header, Message, NodeId, Payload, RoundId, Term};
+use edkv_core::replica::PeerMessage;
 
 use crate::group::Group;
 
 /// What `from` would send `to` if it led, and had appended and committed `entry`.
-fn append(group: &Group, from: usize, to: u32, entry: Entry) -> Letter {
+fn append(group: &Group, from: usize, to: u32, entry: Entry) -> PeerMessage {
     let sender = group.shards[from].replica();
-    let (term, standing, history) = (sender.term(), sender.standing(), sender.ledger().history());
+    let (term, disk_state, history) = (sender.term(), sender.disk_state(), sender.committed_meta().history());
     let (previous, commit) = (sender.last(), sender.last().index + 1);
-    let append = Append { stamp: Stamp::default(), previous, entries: vec![entry], commit, floor: commit };
-    let header = Header { from: sender.id(), term, standing, history };
-    Letter::Raft(Message { to: NodeId(to), header, body: Body::Append(append) }, None)
+    let append = AppendEntries { round_id: RoundId::default(), previous, entries: vec![entry], commit, floor: commit };
+    let header = Header { from: sender.id(), term, disk_state, history };
+    PeerMessage::Raft(Message { to: NodeId(to), header, body: Body::AppendEntries(append) }, None)
 }
 
 /// Whether the addressee takes the entry that `make` makes of the current term.
 fn is_taken(from: usize, to: u32, make: impl FnOnce(Term) -> Entry) -> bool {
     let mut group = Group::new();
     let before = group.shards[0].replica().last();
-    let letter = append(&group, from, to, make(before.term));
+    let peer_message = append(&group, from, to, make(before.term));
     let addressee = &mut group.shards[to as usize];
-    addressee.receive(group.now, NodeId(from as u32), letter);
+    addressee.receive(group.now, NodeId(from as u32), peer_message);
     addressee.replica().last() != before
 }
 

@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_core::flow::Limits;
-use edkv_core::replica::{Letter, Now, Output};
+use edkv_core::replica::{Now, Output, PeerMessage};
 use edkv_log::Batch;
 
 use crate::group::Group;
 
 impl Group {
     /// Lets two leases pass, in which only the control threads of nodes 0 and 1 run.
-    fn pulse(&mut self) {
+    fn send_lease_probes(&mut self) {
         for _ in 0..400 {
             self.now.time = self.now.time + Duration::from_millis(1);
-            let pulses = self.shards[0].pulse(self.now);
-            self.carry(self.now, 0, 1, pulses);
+            let lease_probes = self.shards[0].send_lease_probes(self.now);
+            self.carry(self.now, 0, 1, lease_probes);
             let answers = self.shards[1].take_control();
             self.carry(self.now, 1, 0, answers);
         }
@@ -23,17 +23,17 @@ impl Group {
     }
 
     /// What the worker of `node` would send, if it took the time to be `now`.
-    fn collect(&mut self, node: u32, now: Now) -> Vec<(NodeId, Letter)> {
-        let (mut output, mut letters) = (Output::default(), Vec::new());
-        self.shards[node as usize].collect(now, true, &mut Limits::default(), &mut output);
-        output.deliver(0, &mut Batch::new(), |to, letter| letters.push((to, letter)));
-        letters
+    fn collect(&mut self, node: u32, now: Now) -> Vec<(NodeId, PeerMessage)> {
+        let (mut output, mut peer_messages) = (Output::default(), Vec::new());
+        self.shards[node as usize].poll_ready(now, true, &mut Limits::default(), &mut output);
+        output.deliver(0, &mut Batch::new(), |to, peer_message| peer_messages.push((to, peer_message)));
+        peer_messages
     }
 
-    /// Delivers those of `letters` that are for `to`.
-    fn carry(&mut self, now: Now, from: u32, to: u32, letters: Vec<(NodeId, Letter)>) {
-        for (_, letter) in letters.into_iter().filter(|(addressee, _)| addressee.0 == to) {
-            self.shards[to as usize].receive(now, NodeId(from), letter);
+    /// Delivers those of `peer_messages` that are for `to`.
+    fn carry(&mut self, now: Now, from: u32, to: u32, peer_messages: Vec<(NodeId, PeerMessage)>) {
+        for (_, peer_message) in peer_messages.into_iter().filter(|(addressee, _)| addressee.0 == to) {
+            self.shards[to as usize].receive(now, NodeId(from), peer_message);
         }
     }
 
@@ -49,11 +49,11 @@ impl Group {
 }
 
 #[test]
-fn a_followers_late_worker_does_not_take_back_the_promise_that_a_pulse_has_had() {
+fn a_followers_late_worker_does_not_take_back_the_promise_that_a_lease_probe_has_had() {
     let mut group = Group::new();
     let long_ago = group.await_heartbeat();
     let heartbeats = group.collect(0, long_ago);
-    group.pulse();
+    group.send_lease_probes();
     group.carry(long_ago, 0, 1, heartbeats);
 
     group.cut_off.insert(0);
@@ -64,10 +64,10 @@ fn a_followers_late_worker_does_not_take_back_the_promise_that_a_pulse_has_had()
 }
 
 #[test]
-fn a_leaders_late_worker_does_not_give_up_the_lease_that_its_pulses_have_won() {
+fn a_leaders_late_worker_does_not_give_up_the_lease_that_its_lease_probes_have_won() {
     let mut group = Group::new();
     let long_ago = group.await_heartbeat();
-    group.pulse();
+    group.send_lease_probes();
     let heartbeats = group.collect(0, long_ago);
     group.carry(group.now, 0, 1, heartbeats);
     let answers = group.collect(1, group.now);

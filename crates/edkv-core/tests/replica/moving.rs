@@ -26,27 +26,30 @@ fn a_move_that_cannot_finish_at_its_rate_goes_faster() {
 #[test]
 fn a_replica_outlasts_its_removal_until_the_move_is_over() {
     let mut group = Group::new();
-    group.aim(&[0, 1, 3], &[2]);
-    assert_eq!((group.voters(), group.shards[0].arrival(), group.shards[2].is_gone()), (vec![0, 1, 3], Some(1), false));
-    group.aim(&[0, 1, 3], &[]);
+    group.set_target(&[0, 1, 3], &[2]);
+    assert_eq!(
+        (group.voters(), group.shards[0].finished_move(), group.shards[2].is_gone()),
+        (vec![0, 1, 3], Some(1), false)
+    );
+    group.set_target(&[0, 1, 3], &[]);
     assert!(group.shards[2].is_gone());
 }
 
 #[test]
 fn a_placement_alone_deletes_nothing() {
     let mut group = Group::new();
-    group.shards[2].aim(Target { members: ids(&[0, 1, 3]), ..Target::default() });
+    group.shards[2].set_target(Target { members: ids(&[0, 1, 3]), ..Target::default() });
     group.wait();
     assert!(!group.shards[2].is_gone());
 }
 
-/// Node 1 still has a roster with 2 in it. If 2 forgot, it would take only one old disk to outvote all that is newer.
+/// Node 1 still has a membership with 2 in it. If 2 forgot, it would take only one old disk to outvote all that is newer.
 #[test]
 fn a_replica_is_kept_while_a_voter_has_not_heard_of_its_removal() {
     let mut group = Group::new();
     group.cut_off.insert(1);
-    group.aim(&[0, 1, 3], &[2]);
-    group.aim(&[0, 1, 3], &[]);
+    group.set_target(&[0, 1, 3], &[2]);
+    group.set_target(&[0, 1, 3], &[]);
     assert_eq!((group.voters(), group.shards[2].is_gone()), (vec![0, 1, 3], false));
     group.cut_off.clear();
     group.wait();
@@ -57,12 +60,12 @@ fn a_replica_is_kept_while_a_voter_has_not_heard_of_its_removal() {
 fn a_late_dismissal_does_not_delete_a_replica_that_votes_again() {
     let mut group = Group::new();
     group.held = Some(Vec::new());
-    group.aim(&[0, 1, 3], &[2]);
-    group.aim(&[0, 1, 3], &[]);
+    group.set_target(&[0, 1, 3], &[2]);
+    group.set_target(&[0, 1, 3], &[]);
     let late = group.held.take().unwrap().pop().unwrap();
 
     // The leader takes it back, on news that node 2 itself has not had.
-    group.shards[0].aim(Target { members: ids(&[0, 1, 2]), leaving: ids(&[3]), revision: 2, rate: None });
+    group.shards[0].set_target(Target { members: ids(&[0, 1, 2]), leaving: ids(&[3]), revision: 2, rate: None });
     group.wait();
     group.shards[2].receive(group.now, NodeId(0), late);
     group.wait();
@@ -74,10 +77,10 @@ fn a_late_dismissal_does_not_delete_a_replica_that_votes_again() {
 fn a_second_history_stops_serving_and_is_kept() {
     let (mut real, mut second) = (Group::new(), Group::with_seed(100));
     real.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
-    real.aim(&[1, 2, 3], &[0]);
+    real.set_target(&[1, 2, 3], &[0]);
     second.wait();
     std::mem::swap(&mut real.shards[0], &mut second.shards[0]);
-    real.shards[0].aim(Target { members: ids(&[1, 2, 3]), ..Target::default() });
+    real.shards[0].set_target(Target { members: ids(&[1, 2, 3]), ..Target::default() });
     assert!(real.shards[0].serving(real.now).is_ok());
     (0..4).for_each(|node| real.turn(node));
     assert!(real.shards[0].serving(real.now).is_err() && !real.shards[0].is_gone());

@@ -15,7 +15,7 @@ fn verdict(fixture: &mut Fixture) -> (bool, bool) {
 }
 
 const CURRENT: (bool, bool) = (true, false);
-const UNPROVED: (bool, bool) = (false, false);
+const UNVERIFIED: (bool, bool) = (false, false);
 const LOST: (bool, bool) = (false, true);
 
 fn started() -> Fixture {
@@ -27,7 +27,7 @@ fn a_restart_keeps_the_incarnation_and_a_reboot_does_not() {
     let mut fixture = started();
     assert_eq!(verdict(&mut fixture), CURRENT);
     fixture.reboot(0);
-    assert_eq!(verdict(&mut fixture), UNPROVED);
+    assert_eq!(verdict(&mut fixture), UNVERIFIED);
     assert_eq!(verdict(&mut fixture), CURRENT);
 }
 
@@ -35,7 +35,7 @@ fn a_restart_keeps_the_incarnation_and_a_reboot_does_not() {
 fn a_damaged_marker_is_as_good_as_none() {
     let mut fixture = started();
     fixture.tmpfs.flip_bit(1);
-    assert_eq!(verdict(&mut fixture), UNPROVED);
+    assert_eq!(verdict(&mut fixture), UNVERIFIED);
     assert_eq!(verdict(&mut fixture), CURRENT);
 }
 
@@ -83,7 +83,7 @@ fn a_disk_that_moves_between_hosts_has_lost_nothing() {
     let mut elsewhere = [MemDisk::new(), MemDisk::new(), MemDisk::new()];
     for _ in 0..100 {
         swap(&mut fixture.tmpfs, &mut elsewhere[rng.usize(..3)]);
-        assert_eq!(verdict(&mut fixture), UNPROVED);
+        assert_eq!(verdict(&mut fixture), UNVERIFIED);
         (0..rng.u8(..3)).for_each(|_| fixture.put());
         if rng.bool() {
             assert_eq!(verdict(&mut fixture), CURRENT);
@@ -102,7 +102,7 @@ fn restarts_on_one_host_never_make_it_forget_another_and_the_owner_file_stays_sm
     }
     assert!(fixture.disk.files()["owner"].len() < 20_000);
     fixture.tmpfs = first_host;
-    assert_eq!(verdict(&mut fixture), UNPROVED);
+    assert_eq!(verdict(&mut fixture), UNVERIFIED);
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn a_copy_that_ran_elsewhere_is_a_loss_to_the_marker_of_any_flush_that_it_missed
         fixture.put();
         let first_host = take(&mut fixture.tmpfs);
         fixture.disk = copy;
-        assert_eq!(verdict(&mut fixture), UNPROVED);
+        assert_eq!(verdict(&mut fixture), UNVERIFIED);
         // Its log grows longer than the one that the first host saw.
         (0..20).for_each(|_| fixture.put());
         assert_eq!(verdict(&mut fixture), CURRENT);
@@ -150,7 +150,7 @@ fn a_blank_disk_is_no_known_loss_wherever_its_first_start_crashes() {
         let reached_the_marker = fixture.disk.sync().is_ok();
         fixture.disk.power_loss(steps);
         fixture.tmpfs.crash();
-        assert_eq!(verdict(&mut fixture), UNPROVED, "after {error} at step {steps}");
+        assert_eq!(verdict(&mut fixture), UNVERIFIED, "after {error} at step {steps}");
         if reached_the_marker {
             break;
         }

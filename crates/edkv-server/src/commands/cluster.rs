@@ -35,7 +35,7 @@ impl Session<'_> {
         let asked = asked.ok_or_else(|| bad_input(format!("the shards are numbered from 0 to {}", shards - 1)))?;
         self.out().array(asked.len());
         for shard in asked {
-            let (epoch, leader) = self.node.reign(shard);
+            let (epoch, leader) = self.node.leader_info(shard);
             let row = ShardInfo {
                 shard,
                 slots: slots_of(shard, shards),
@@ -93,7 +93,7 @@ impl Session<'_> {
     /// sent here for any of them, and an answer that left one out would look complete.
     pub(super) fn shards_mastered(&self) -> Vec<u32> {
         let (placement, me) = (self.node.placement(), self.node.me.number);
-        let is_leaderless = |shard| placement.group(shard).is_held_by(me) && self.node.reign(shard).1.is_none();
+        let is_leaderless = |shard| placement.group(shard).is_held_by(me) && self.node.leader_info(shard).1.is_none();
         let is_me = |(shard, master): (u32, &Node)| (master.number == me || is_leaderless(shard)).then_some(shard);
         (0..).zip(self.masters(&placement)).filter_map(is_me).collect()
     }
@@ -178,7 +178,7 @@ impl Session<'_> {
         let heartbeat = placement.settings.timing.heartbeat_interval();
         let [mut ok, mut pfail, mut fail] = [0; 3];
         for shard in 0..shards {
-            let count = match self.node.reign(shard) {
+            let count = match self.node.leader_info(shard) {
                 _ if self.node.availability.has_failed(shard, self.now.time, nodes, heartbeat) => &mut fail,
                 (_, None) => &mut pfail,
                 (_, Some(_)) => &mut ok,

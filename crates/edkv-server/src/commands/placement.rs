@@ -1,7 +1,7 @@
 //! The commands behind `edkv node`: reading the placement, and giving orders about it. Both speak JSON. And
 //! `ED.INIT`, which does its work only on a node that is [not sealed yet](crate::lifecycle::startup).
 
-use edkv_cluster::Order;
+use edkv_cluster::AdminOp;
 use edkv_core::bootstrap::{Request, Stage};
 use edkv_core::rebalance::{self, Outcome};
 use edkv_wire::ErrorReply;
@@ -39,15 +39,16 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// `ED.PLACE order`: a version in which the order is in force, or `PENDING` if it should be given again.
+    /// `ED.PLACE op`: a version in which the operation is in force, or `PENDING` if it should be given again.
     pub(super) fn place(&mut self, args: Args) -> Result<(), Stop> {
-        let order: Order = serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad order: {error}")))?;
-        self.audit(serde_json::to_string(&order).expect("an order is plain data"));
-        match rebalance::take_order(self.node, &order) {
+        let op: AdminOp =
+            serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad operation: {error}")))?;
+        self.audit(serde_json::to_string(&op).expect("an operation is plain data"));
+        match rebalance::submit_admin_op(self.node, &op) {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),
             Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),
-            Err(refusal) => return Err(self.explain_for(self.node.registry_number(), 0, refusal).into()),
+            Err(refusal) => return Err(self.explain_for(self.node.meta_group_number(), 0, refusal).into()),
         }
         Ok(())
     }

@@ -117,7 +117,7 @@ impl Session<'_> {
             return ErrorReply::TryAgain(format!("shard {shard}: {refusal}").into());
         };
         let placement = self.node.placement();
-        let leader = named.or_else(|| self.node.reign(shard).1).and_then(|leader| placement.node(leader.0));
+        let leader = named.or_else(|| self.node.leader_info(shard).1).and_then(|leader| placement.node(leader.0));
         // One of the shard's own replicas will know more than a node that has heard nothing.
         let is_replica = placement.group(shard).is_held_by(self.node.me.number);
         match leader.or((!is_replica).then(|| placement.home_node(shard))) {

@@ -19,7 +19,7 @@ use crate::storage::backup;
 pub struct Inspection {
     /// The id of its node, if the directory still says.
     pub node: Option<String>,
-    /// How many shards its cluster has, likewise. The registry has the next number.
+    /// How many shards its cluster has, likewise. The meta group has the next number.
     pub shards: Option<u32>,
     /// Its log and checkpoints.
     pub files: edkv_log::Report,
@@ -37,12 +37,14 @@ pub struct Inspection {
 pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Error> {
     let read = || edkv_log::read(Arc::new(RealDisk::existing(data)?));
     let (files, log) = read().map_err(|error: edkv_log::Error| Error::Open(data.to_owned(), error.into()))?;
-    let charter = load_placement(&RealDisk::existing(data)?)?;
-    let name_of = |id: NodeId| Some(charter.as_ref()?.node(id.0)?.id.clone());
+    let cluster_meta = load_placement(&RealDisk::existing(data)?)?;
+    let name_of = |id: NodeId| Some(cluster_meta.as_ref()?.node(id.0)?.id.clone());
     let node = files.owner.as_ref().map(|owner| NodeId(owner.node));
-    let export_to = match export_to.map(|directory| (directory, &charter)) {
-        Some((directory, Some(charter))) => Some((directory, charter)),
-        Some((_, None)) => Err(std::io::Error::other("cannot export without the file `charter`: copy another node's"))?,
+    let export_to = match export_to.map(|directory| (directory, &cluster_meta)) {
+        Some((directory, Some(cluster_meta))) => Some((directory, cluster_meta)),
+        Some((_, None)) => {
+            Err(std::io::Error::other("cannot export without the file `cluster_meta`: copy another node's"))?
+        }
         None => None,
     };
 
@@ -54,12 +56,14 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
             Err(error) => unreadable.push(format!("shard {group}: {error}")),
             Ok(mut shard) => {
                 replicas.push(ReplicaStatus { problem: None, ..shard.status(clock::now(), name_of) });
-                if let Some((directory, cluster)) = export_to.filter(|(_, cluster)| group < cluster.registry_number()) {
-                    exported.extend(shard.remains().map(|it| backup::save(it, cluster, directory)).transpose()?);
+                if let Some((directory, cluster)) = export_to.filter(|(_, cluster)| group < cluster.meta_group_number())
+                {
+                    exported.extend(shard.orphaned_data().map(|it| backup::save(it, cluster, directory)).transpose()?);
                 }
             }
         }
     }
-    let (node, shards) = (node.and_then(name_of), charter.as_ref().map(|charter| charter.shards.len() as u32));
+    let (node, shards) =
+        (node.and_then(name_of), cluster_meta.as_ref().map(|cluster_meta| cluster_meta.shards.len() as u32));
     Ok(Inspection { node, shards, files, replicas, unreadable, superseded: backup::list(data)?, exported })
 }

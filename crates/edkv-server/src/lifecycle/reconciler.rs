@@ -22,7 +22,7 @@ use crate::storage::backup;
 const RECONCILE_EVERY: Duration = Duration::from_millis(250);
 /// How long it waits after a file has found no room on the disk.
 const FULL_DISK_PAUSE: Duration = Duration::from_secs(2);
-/// How often the registry's leader looks for moves to end and to begin.
+/// How often the meta group's leader looks for moves to end and to begin.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// How often it, or a follower, looks when there was nothing to do last time.
 const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -89,14 +89,15 @@ impl Reconciler {
     async fn set_aside_superseded(&self) -> io::Result<()> {
         let superseded = self.node.each_group(|shard| shard.is_superseded().then(|| shard.number())).flatten();
         for group in superseded.collect::<Vec<_>>() {
-            let remains = self.node.with_shard(group, |shard| shard.remains().filter(|_| !shard.store().is_empty()));
-            if let Some(remains) = remains.flatten() {
+            let orphaned_data =
+                self.node.with_shard(group, |shard| shard.orphaned_data().filter(|_| !shard.store().is_empty()));
+            if let Some(orphaned_data) = orphaned_data.flatten() {
                 let (node, data) = (self.node.clone(), self.data.clone());
-                let file =
-                    tokio::task::spawn_blocking(move || backup::save(remains, &node.placement(), &data)).await??;
+                let file = tokio::task::spawn_blocking(move || backup::save(orphaned_data, &node.placement(), &data))
+                    .await??;
                 tracing::warn!(shard = group, "the shard has a new history; the old keys are in {}", file.display());
             }
-            self.node.with_shard(group, |shard| shard.give_way(clock::now()));
+            self.node.with_shard(group, |shard| shard.reset_to_empty(clock::now()));
         }
         Ok(())
     }
@@ -117,11 +118,11 @@ pub(crate) async fn await_catch_up(node: Arc<Node>) {
     node.is_catching_up.store(false, Ordering::Relaxed);
 }
 
-/// Runs the planner whenever this node leads the registry.
+/// Runs the planner whenever this node leads the meta group.
 pub(crate) async fn plan_for_ever(node: Arc<Node>) {
     let (mut placements, mut planning) = (node.placements(), Planning::default());
     loop {
-        let is_here = |placement: &Arc<Placement>| placement.registry.is_held_by(node.me.number);
+        let is_here = |placement: &Arc<Placement>| placement.meta_group.is_held_by(node.me.number);
         drop(placements.wait_for(is_here).await);
         tokio::time::sleep(REVIEW_EVERY).await;
         if !planning.review(&*node) {

@@ -56,7 +56,7 @@ fn sum_repairs(node: &NodeStatus, figure: fn(&RepairStatus) -> u64) -> f64 {
 const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 17] = [
     ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),
     ("shard_away_from_home", GAUGE, "1 if it leads, and another should", |it| it.is_away_from_home().into()),
-    ("shard_proved", GAUGE, "1 if it counts towards a majority", |it| it.proved.into()),
+    ("shard_verified", GAUGE, "1 if it counts towards a majority", |it| it.verified.into()),
     ("shard_data_loss_suspected", GAUGE, "1 if it waits for an operator", |it| it.suspects_data_loss.into()),
     ("shard_epoch", GAUGE, "The latest epoch that it knows of", |it| it.epoch as f64),
     ("shard_keys", GAUGE, "The keys that it holds", |it| it.keys as f64),
@@ -119,7 +119,7 @@ impl Metrics {
         registry.register("flush_seconds", "How long flushes of the log take", self.flushes.histogram.clone());
         registry.register("sync_wait_seconds", "How long syncs wait for a verdict", self.syncs.histogram.clone());
         registry.register("losses_reported", "Answers of LOST", self.losses_reported.clone());
-        registry.register("peer_packets", "Batches of letters written to peers", self.peer_packets.clone());
+        registry.register("peer_packets", "Batches of messages written to peers", self.peer_packets.clone());
         registry.register("elections", "Terms won on this node, by handover too", self.elections.clone());
         registry.register_collector(Box::new(StatusCollector(status)));
 

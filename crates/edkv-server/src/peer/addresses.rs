@@ -1,7 +1,7 @@
 //! Keeping the placement's addresses true.
 //!
 //! A node's addresses are those that it was started with. While the placement has others, the node announces its own to
-//! the registry's nodes. Meanwhile peers also dial the address in their cluster file, so the registry can find a majority
+//! the meta group's nodes. Meanwhile peers also dial the address in their cluster file, so the meta group can find a majority
 //! even when every address has changed at once.
 
 use std::io;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::NodeId;
-use edkv_cluster::{NodeEntry, Order, Placement};
+use edkv_cluster::{AdminOp, NodeEntry, Placement};
 use edkv_core::Frame;
 use edkv_core::rebalance;
 use tokio::io::AsyncWriteExt;
@@ -34,7 +34,7 @@ pub(crate) async fn announce_addresses(node: Arc<Node>) {
         );
         while is_wrong(&node.placement()) {
             let mut calls = JoinSet::new();
-            for holder in node.placement().registry.holders() {
+            for holder in node.placement().meta_group.holders() {
                 calls.spawn(timeout(ANNOUNCE_EVERY, announce_to(node.clone(), NodeId(holder), own.clone())));
             }
             sleep(ANNOUNCE_EVERY).await;
@@ -54,9 +54,9 @@ async fn announce_to(node: Arc<Node>, holder: NodeId, own: NodeEntry) -> io::Res
     stream.shutdown().await
 }
 
-/// Puts the addresses of `caller` in the placement, if this node leads the registry. A node speaks only for itself.
+/// Puts the addresses of `caller` in the placement, if this node leads the meta group. A node speaks only for itself.
 pub(super) fn take_announcement(node: &Node, caller: NodeId, entry: NodeEntry) {
     if node.placement().node(caller.0).is_some_and(|known| known.id == entry.id) {
-        drop(rebalance::take_order(node, &Order::Announce(entry)));
+        drop(rebalance::submit_admin_op(node, &AdminOp::Announce(entry)));
     }
 }

@@ -1,4 +1,4 @@
-//! A node's *death notice*: the letters that free its followers from their promises, to be sent once it is dead.
+//! A node's *death notice*: the peer messages that free its followers from their promises, to be sent once it is dead.
 //!
 //! The node cannot send them itself, so it starts a [watchdog](super::watchdog) and writes the death notice down a pipe to
 //! it, as a line of JSON, whenever that changes. A death notice that is out of date, or is never sent, costs only time.
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_core::Frame;
-use edkv_core::replica::{Letter, Shard};
+use edkv_core::replica::{PeerMessage, Shard};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
@@ -51,7 +51,7 @@ impl DeathNotice {
                 frames
                     .entry(message.to)
                     .or_default()
-                    .push(Frame::Letter { shard, letter: Letter::Raft(message, None) });
+                    .push(Frame::PeerMessage { shard, peer_message: PeerMessage::Raft(message, None) });
             }
         }
         let placement = node.placement();
@@ -91,7 +91,7 @@ impl Watchdog {
 }
 
 async fn update_for_ever(node: &Node, pipe: std::os::fd::OwnedFd) -> io::Result<Infallible> {
-    let (mut pipe, mut reigns, mut written) =
+    let (mut pipe, mut leader_infos, mut written) =
         (pipe::Sender::from_owned_fd(pipe)?, node.leader_changes.subscribe(), String::new());
     loop {
         let line = serde_json::to_string(&DeathNotice::of(node))? + "\n";
@@ -100,6 +100,6 @@ async fn update_for_ever(node: &Node, pipe: std::os::fd::OwnedFd) -> io::Result<
             written = line;
         }
         tokio::time::sleep(DEBOUNCE).await;
-        reigns.changed().await.map_err(io::Error::other)?;
+        leader_infos.changed().await.map_err(io::Error::other)?;
     }
 }

@@ -1,4 +1,4 @@
-//! Carrying [news](edkv_core::rebalance::News) to a node's neighbours. When nothing changes, they are told only
+//! Carrying [updates](edkv_core::rebalance::GossipUpdate) to a node's neighbours. When nothing changes, they are told only
 //! [which shards serve](Availability), twice a second.
 //!
 //! All of a node's neighbours may be down, and so may all who tell it. So while the next node in line is out of reach,
@@ -13,7 +13,7 @@ use std::time::Duration;
 use ed_raft::NodeId;
 use edkv_cluster::Placement;
 use edkv_core::Frame;
-use edkv_core::rebalance::{Availability, Briefing, neighbours};
+use edkv_core::rebalance::{Availability, GossipCursor, neighbours};
 use edkv_secure::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::task::JoinSet;
@@ -93,13 +93,13 @@ async fn gossip_to_substitute(node: &Node, absent: NodeId) -> Infallible {
 
 async fn brief(node: &Node, (mut stream, their_version): (Stream, u64)) -> io::Result<()> {
     let (mut table, mut placements) = (node.leader_changes.subscribe(), node.placements());
-    let mut briefing = Briefing::new(their_version);
+    let mut gossip_cursor = GossipCursor::new(their_version);
     loop {
         table.mark_unchanged();
         placements.mark_unchanged();
         let mut packet = Vec::new();
         Frame::Served(node.availability.ages(clock::now().time)).encode(&mut packet);
-        Frame::News(briefing.next(node)).encode(&mut packet);
+        Frame::Gossip(gossip_cursor.next(node)).encode(&mut packet);
         send(&mut stream, &packet).await?;
         tokio::time::sleep(DEBOUNCE).await;
         tokio::select! {

@@ -33,7 +33,7 @@ use super::preamble::{
 use crate::state::node::Node;
 
 /// The refusal at which a node stops for good, if the version that follows is later than its own. If it is earlier, a
-/// recovery of the registry has undone the removal, and the listener has yet to hear.
+/// recovery of the meta group has undone the removal, and the listener has yet to hear.
 const REMOVED: &str = "the caller has been removed from the cluster, by placement ";
 /// The pause between attempts to dial starts at the first and doubles up to the second.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(160));
@@ -42,7 +42,7 @@ const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Caller {
     pub(crate) node: NodeId,
-    /// Which of its workers is calling. Nodes that are alike pair their workers, and then a letter needs no second thread.
+    /// Which of its workers is calling. Nodes that are alike pair their workers, and then a peer message needs no second thread.
     pub(crate) worker: usize,
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ed_raft::{Config, NodeId, Time};
 use edkv_core::Frame;
-use edkv_core::replica::Letter;
+use edkv_core::replica::PeerMessage;
 use edkv_secure::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
@@ -54,20 +54,21 @@ impl Links {
         Self { node, worker, links: BTreeMap::new(), next_review: Time::ZERO }
     }
 
-    /// Queues a letter until the next [`Self::send_queued`].
-    pub(crate) fn queue(&mut self, to: NodeId, shard: u32, letter: Letter) {
-        let probe = letter.is_probe().then(|| (clock::now().time, self.node.settings().timing.lease));
+    /// Queues a peer message until the next [`Self::send_queued`].
+    pub(crate) fn queue(&mut self, to: NodeId, shard: u32, peer_message: PeerMessage) {
+        let probe = peer_message.is_health_probe().then(|| (clock::now().time, self.node.settings().timing.lease));
         let link = self.to(to);
         let mut queued = link.queued.borrow_mut();
         // Entries are bounded by the windows, but heartbeats are not. A part of a snapshot is never sent again.
         let is_stuck = || clock::now().time - link.taken_at.get() > STUCK_AFTER;
-        let is_futile = queued.len() >= KEPT_BYTES && !matches!(letter, Letter::Part { .. }) && is_stuck();
+        let is_futile =
+            queued.len() >= KEPT_BYTES && !matches!(peer_message, PeerMessage::SnapshotChunk { .. }) && is_stuck();
         if queued.len() < MAX_QUEUED_BYTES && !is_futile {
             if let Some((now, lease)) = probe.filter(|&(now, _)| now >= link.padded_until.get()) {
                 link.padded_until.set(now + lease);
                 Frame::Padding(vec![0; Config::default().probe_bytes() as usize]).encode(&mut queued);
             }
-            Frame::Letter { shard, letter }.encode(&mut queued);
+            Frame::PeerMessage { shard, peer_message }.encode(&mut queued);
         }
     }
 

@@ -80,7 +80,7 @@ async fn query_one(address: &str, tls: Option<&PeerTls>, names: [&str; 3], detai
     let line = read_long_line(&mut connect(address, tls, names, details).await?).await?;
     let json = line.strip_prefix("welcome ").ok_or_else(|| refusal(format!("it answered {line:?}")))?;
     let answer: Answer = serde_json::from_str(json)?;
-    if answer.placement.is_possible() { Ok(answer) } else { Err(refusal("its placement is malformed".to_owned())) }
+    if answer.placement.is_valid() { Ok(answer) } else { Err(refusal("its placement is malformed".to_owned())) }
 }
 
 pub(super) async fn answer_query(node: &Node, stream: &mut Stream, from: &str, details: &str) -> io::Result<()> {

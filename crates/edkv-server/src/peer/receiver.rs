@@ -49,20 +49,20 @@ pub(crate) async fn listen_to(
             input.consume(size);
             slice.pause_if_over().await;
             match frame {
-                Frame::Letter { shard, letter } => {
-                    let is_control = letter.is_control();
+                Frame::PeerMessage { shard, peer_message } => {
+                    let is_control = peer_message.is_control();
                     if let Some(worker) = worker.filter(|_| !is_control) {
                         node.workers.note_received_on(shard, worker);
                     }
                     let received = received[node.workers.received_on(shard)].load(Relaxed);
                     node.submit(shard, true, move |shard| {
                         shard.note_received(received);
-                        shard.receive(now, caller, letter);
+                        shard.receive(now, caller, peer_message);
                         if is_control { shard.take_control() } else { Vec::new() }
                     });
                 }
                 Frame::Padding(_) => {}
-                Frame::News(news) => news.tell(&*node),
+                Frame::Gossip(gossip_update) => gossip_update.apply(&*node),
                 Frame::Served(ages) => node.availability.merge(now.time, ages),
                 Frame::Addresses(entry) => take_announcement(&node, caller, entry),
             }

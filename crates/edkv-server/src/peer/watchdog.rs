@@ -67,7 +67,7 @@ async fn deliver(notice: &DeathNotice, tls: Option<&PeerTls>, peer_notice: PeerN
         connect(&peer_notice.address, tls, [&notice.cluster, &notice.from, &peer_notice.to], &notice.details).await?;
     let mut packet = Vec::new();
     peer_notice.frames.iter().for_each(|frame| frame.encode(&mut packet));
-    // The letters do not wait for the welcome. But hanging up with it unread would reset the connection.
+    // The peer messages do not wait for the welcome. But hanging up with it unread would reset the connection.
     send(&mut stream, packet).await?;
     read_line(&mut stream).await?;
     stream.shutdown().await

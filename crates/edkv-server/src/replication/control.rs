@@ -1,7 +1,7 @@
 //! The thread that keeps leaders in place, however far behind the workers are.
 //!
 //! When a worker, a peer or the network is overloaded, seconds of entries can pile up, mostly in the kernel, where nothing
-//! can pass them. An election would then erase acknowledged puts, and add to the load. So the few letters that keep or
+//! can pass them. An election would then erase acknowledged puts, and add to the load. So the few peer messages that keep or
 //! find a leader have a connection to each peer that is otherwise silent, and a thread that is otherwise idle.
 //! That thread waits for no shard's lock: see [`crate::state::shard_lock`].
 
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::NodeId;
-use edkv_core::replica::Letter;
+use edkv_core::replica::PeerMessage;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -20,13 +20,13 @@ use crate::state::node::Node;
 
 /// What the thread calls itself in a handshake, where a worker gives its number.
 pub(crate) const WORKER_NUMBER: usize = 255;
-/// How many letters may wait for the thread. More are dropped, and the protocol sends them again.
+/// How many peer messages may wait for the thread. More are dropped, and the protocol sends them again.
 const MAX_WAITING: usize = 16_384;
 /// How many times in a lease it looks for leaders whose worker is late.
 const CHECKS_PER_LEASE: u32 = 4;
 
-/// A letter, with the node and the shard that it is for.
-type Addressed = (NodeId, u32, Letter);
+/// A peer message, with the node and the shard that it is for.
+type Addressed = (NodeId, u32, PeerMessage);
 
 /// How other threads reach that one.
 pub(crate) struct ControlQueue(mpsc::Sender<Addressed>);
@@ -38,12 +38,12 @@ impl ControlQueue {
         (Self(sender), ControlReceiver(receiver))
     }
 
-    pub(crate) fn send(&self, to: NodeId, shard: u32, letter: Letter) {
-        drop(self.0.try_send((to, shard, letter)));
+    pub(crate) fn send(&self, to: NodeId, shard: u32, peer_message: PeerMessage) {
+        drop(self.0.try_send((to, shard, peer_message)));
     }
 
-    pub(crate) fn send_all(&self, shard: u32, letters: impl IntoIterator<Item = (NodeId, Letter)>) {
-        letters.into_iter().for_each(|(to, letter)| self.send(to, shard, letter));
+    pub(crate) fn send_all(&self, shard: u32, peer_messages: impl IntoIterator<Item = (NodeId, PeerMessage)>) {
+        peer_messages.into_iter().for_each(|(to, peer_message)| self.send(to, shard, peer_message));
     }
 }
 
@@ -52,15 +52,15 @@ pub(crate) async fn run(node: Arc<Node>, ControlReceiver(mut queue): ControlRece
     let mut look = pin!(sleep(Duration::ZERO));
     loop {
         tokio::select! {
-            Some((to, shard, letter)) = queue.recv() => {
-                links.queue(to, shard, letter);
+            Some((to, shard, peer_message)) = queue.recv() => {
+                links.queue(to, shard, peer_message);
                 links.send_queued();
             }
             () = &mut look => {
                 look.set(sleep(node.settings().timing.lease / CHECKS_PER_LEASE));
                 links.review(clock::now().time);
-                for group in 0..=node.registry_number() {
-                    node.submit(group, true, |shard| shard.pulse(clock::now()));
+                for group in 0..=node.meta_group_number() {
+                    node.submit(group, true, |shard| shard.send_lease_probes(clock::now()));
                 }
             }
         }

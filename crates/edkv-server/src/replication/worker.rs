@@ -115,7 +115,7 @@ impl Worker {
             });
         }
         for (shard, due) in inbox.take_scheduled() {
-            // One that has gone to another worker since was stirred again there, and collected from in full.
+            // One that has gone to another worker since was scheduled again there, and collected from in full.
             if self.node.workers.of(shard) == self.number {
                 let arrival = AssignedShard { due, is_transferring: false, arrived_at: now.time };
                 let assigned = self.shards.entry(shard).or_insert(arrival);
@@ -179,7 +179,7 @@ impl Worker {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
             shard.set_load(round.load);
             shard.set_shortage(self.node.shortage(number));
-            assigned.due = shard.collect(now, may_transfer, &mut self.limits, &mut self.output);
+            assigned.due = shard.poll_ready(now, may_transfer, &mut self.limits, &mut self.output);
             state_size = Some(shard.state_size());
             if shard.is_serving(now) {
                 // A leader that holds its lease but commits nothing has served only until its oldest speculative write.
@@ -217,9 +217,9 @@ impl Worker {
 
     /// Adds what has just been collected from `shard` to the round's packets and its batch.
     fn deliver(&mut self, shard: u32) {
-        let token = self.output.deliver(shard, &mut self.batch, |to, letter| match letter.is_control() {
-            true => self.node.control.send(to, shard, letter),
-            false => self.links.queue(to, shard, letter),
+        let token = self.output.deliver(shard, &mut self.batch, |to, peer_message| match peer_message.is_control() {
+            true => self.node.control.send(to, shard, peer_message),
+            false => self.links.queue(to, shard, peer_message),
         });
         self.tokens.extend(token.map(|token| (shard, token)));
         self.node.memory.discard(self.output.take_garbage());

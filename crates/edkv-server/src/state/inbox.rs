@@ -22,7 +22,7 @@ pub(crate) struct Inbox {
     timer: Timer,
 }
 
-/// Bounded, because a shard is stirred only when its urgency rises, and has one token in each batch.
+/// Bounded, because a shard is scheduled only when its urgency rises, and has one token in each batch.
 struct Pending {
     /// Shards, each with the time at which to collect from it.
     scheduled: Vec<(u32, Time)>,

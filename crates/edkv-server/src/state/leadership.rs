@@ -1,7 +1,7 @@
 //! Noticing that a shard has changed leaders, and telling the rest of the node.
 
 use ed_raft::Term;
-use edkv_core::rebalance::Reign;
+use edkv_core::rebalance::LeaderInfo;
 use edkv_core::replica::Shard;
 
 use crate::state::node::Node;
@@ -10,13 +10,17 @@ use crate::state::node::Node;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Leadership {
     leading: Option<Term>,
-    reign: Option<Reign>,
+    leader_info: Option<LeaderInfo>,
     has_stalled: bool,
 }
 
 impl Leadership {
     pub(crate) fn of(shard: &Shard) -> Self {
-        Self { leading: shard.replica().leading(), reign: Reign::of(shard), has_stalled: shard.replica().has_stalled() }
+        Self {
+            leading: shard.replica().leading(),
+            leader_info: LeaderInfo::of(shard),
+            has_stalled: shard.replica().has_stalled(),
+        }
     }
 
     pub(crate) fn leads_here(&self) -> bool {
@@ -29,16 +33,16 @@ impl Leadership {
             node.metrics.elections.inc();
             node.workers.assign_leader(shard);
         }
-        if let Some(reign) = before.reign.filter(|_| before.leads_here() && !self.leads_here()) {
-            tracing::info!(shard = reign.shard, epoch = reign.epoch.0, "no longer leading");
+        if let Some(leader_info) = before.leader_info.filter(|_| before.leads_here() && !self.leads_here()) {
+            tracing::info!(shard = leader_info.shard, epoch = leader_info.epoch.0, "no longer leading");
         }
         if before.leads_here() && !self.leads_here() && self.has_stalled {
             tracing::warn!(shard, "gave up the lead, as writes had stalled: check this node's disk and its links");
         }
-        if let Some(reign) = self.reign.filter(|_| self.reign != before.reign) {
-            node.leaders.learn(reign);
-            if reign.leader == node.id() && before.reign.is_none_or(|old| old.epoch != reign.epoch) {
-                tracing::info!(shard = reign.shard, epoch = reign.epoch.0, "serving");
+        if let Some(leader_info) = self.leader_info.filter(|_| self.leader_info != before.leader_info) {
+            node.leaders.learn(leader_info);
+            if leader_info.leader == node.id() && before.leader_info.is_none_or(|old| old.epoch != leader_info.epoch) {
+                tracing::info!(shard = leader_info.shard, epoch = leader_info.epoch.0, "serving");
             }
         }
     }

@@ -7,9 +7,9 @@ use std::task::Waker;
 use std::time::Duration;
 
 use ed_raft::{NodeId, Refusal, Term};
-use edkv_cluster::{Duty, Placement, Settings};
+use edkv_cluster::{NodeState, Placement, Settings};
 use edkv_core::rebalance::{Availability, Detector, Host, Leaders, repair_status};
-use edkv_core::replica::{Letter, Now, Shard, Shortage, Urgency, Usage};
+use edkv_core::replica::{Now, PeerMessage, Shard, Shortage, Urgency, Usage};
 use edkv_wire::status::{NodeStatus, ReplicaStatus};
 use tokio::sync::{Notify, watch};
 
@@ -44,7 +44,7 @@ pub(crate) struct Node {
     placement: watch::Sender<Arc<Placement>>,
     /// The version of the placement that is on the disk.
     pub(crate) saved_version: AtomicU64,
-    /// One for every shard of the cluster, and one for the registry.
+    /// One for every shard of the cluster, and one for the meta group.
     cells: Vec<ReplicaCell>,
     pub(crate) workers: Workers,
     pub(crate) control: ControlQueue,
@@ -77,8 +77,8 @@ struct ReplicaCell {
     counted: UsageCell,
 }
 
-/// Work on a replica that has had to wait for its lock. It returns the control letters to send.
-type Job = Box<dyn FnOnce(&mut Shard) -> Vec<(NodeId, Letter)> + Send>;
+/// Work on a replica that has had to wait for its lock. It returns the control peer messages to send.
+type Job = Box<dyn FnOnce(&mut Shard) -> Vec<(NodeId, PeerMessage)> + Send>;
 type LockedCell<'a> = Locked<'a, Option<Box<Shard>>, Job>;
 
 /// The replica's lock is held by a command, or by a thread that has lost its core.
@@ -142,8 +142,8 @@ impl Node {
         self.placement.subscribe()
     }
 
-    /// The registry's number as a group.
-    pub(crate) fn registry_number(&self) -> u32 {
+    /// The meta group's number as a group.
+    pub(crate) fn meta_group_number(&self) -> u32 {
         self.shards
     }
 
@@ -153,19 +153,19 @@ impl Node {
         self.visit_and_schedule(shard, self.cells.get(shard as usize)?.shard.lock(self.busy_poll), visit)
     }
 
-    /// Runs `job` on the replica and sends the control letters that it returns. If the lock is busy, its next holder
+    /// Runs `job` on the replica and sends the control peer messages that it returns. If the lock is busy, its next holder
     /// does that. A job that `may_be_lost` is dropped if too many are waiting.
     pub(crate) fn submit(
         &self,
         shard: u32,
         may_be_lost: bool,
-        job: impl FnOnce(&mut Shard) -> Vec<(NodeId, Letter)> + Send + 'static,
+        job: impl FnOnce(&mut Shard) -> Vec<(NodeId, PeerMessage)> + Send + 'static,
     ) {
         let Some(ReplicaCell { shard: lock, .. }) = self.cells.get(shard as usize) else { return };
         if let Some(locked) = lock.lock_briefly(self.busy_poll) {
             self.control.send_all(shard, self.visit_and_schedule(shard, locked, job).unwrap_or_default());
         } else if lock.defer(Box::new(job), may_be_lost) {
-            self.workers.schedule(shard, Urgency::News);
+            self.workers.schedule(shard, Urgency::Immediate);
         }
     }
 
@@ -205,9 +205,9 @@ impl Node {
         visit: impl FnOnce(&mut Shard) -> T,
     ) -> Option<T> {
         let shard = guard.as_deref_mut()?;
-        // The registry is small, and must work on a full node: it is through the registry that `max_memory` is raised,
+        // The meta group is small, and must work on a full node: it is through the meta group that `max_memory` is raised,
         // and that a node is drained.
-        if shard.number() != self.registry_number() {
+        if shard.number() != self.meta_group_number() {
             shard.set_budget(self.memory.budget());
             shard.set_disk_limits(self.disk.limits(self.memory.unflushed_bytes(), || self.log.backlog()));
         }
@@ -222,14 +222,14 @@ impl Node {
         (0..self.shards).filter_map(move |shard| self.with_shard(shard, &mut visit))
     }
 
-    /// The same, with the registry too.
+    /// The same, with the meta group too.
     pub(crate) fn each_group<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
-        (0..=self.registry_number()).filter_map(move |group| self.with_shard(group, &mut visit))
+        (0..=self.meta_group_number()).filter_map(move |group| self.with_shard(group, &mut visit))
     }
 
     /// What this node's replica of `group` reports to its leader.
     pub(crate) fn shortage(&self, group: u32) -> Shortage {
-        let free_for_keys = (group != self.registry_number()).then(|| self.memory.budget().free_for_keys);
+        let free_for_keys = (group != self.meta_group_number()).then(|| self.memory.budget().free_for_keys);
         Shortage { free_for_keys, is_catching_up: self.is_catching_up.load(Ordering::Relaxed), ..Shortage::default() }
     }
 
@@ -248,9 +248,9 @@ impl Node {
     }
 
     /// The latest epoch of `shard` that this node knows of, and its leader unless it is known to be gone.
-    pub(crate) fn reign(&self, shard: u32) -> (Term, Option<NodeId>) {
+    pub(crate) fn leader_info(&self, shard: u32) -> (Term, Option<NodeId>) {
         let local = self.with_shard(shard, |shard| {
-            let (replica, epoch) = (shard.replica(), shard.replica().ledger().epoch());
+            let (replica, epoch) = (shard.replica(), shard.replica().committed_meta().epoch());
             let leader = replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term());
             // A replica that the shard has moved away from hears no leader, however well all is.
             (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader, replica.term()))
@@ -267,7 +267,7 @@ impl Node {
     /// Where a stock client should go for `shard`: to its leader, or else by this replica's
     /// [guess](ed_raft::Replica::guess).
     pub(crate) fn redirection(&self, shard: u32, now: Now) -> Refusal {
-        let leader = self.reign(shard).1;
+        let leader = self.leader_info(shard).1;
         let guess = leader.is_none().then(|| self.with_shard(shard, |shard| shard.replica().guess(now.time))?);
         guess.flatten().unwrap_or(Refusal::NotLeader(leader))
     }
@@ -309,7 +309,7 @@ impl Node {
             node: self.me.id.clone(),
             zone: self.me.zone.clone(),
             ready: self.is_ready(),
-            draining: placement.node(self.me.number).is_some_and(|me| me.duty != Duty::Active),
+            draining: placement.node(self.me.number).is_some_and(|me| me.state != NodeState::Active),
             memory_bytes: self.memory.key_bytes(),
             max_memory_bytes: self.memory.limit(),
             memory: self.memory.status(),
@@ -319,7 +319,7 @@ impl Node {
             disk: self.disk.status(),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
-            registry: self.with_shard(self.registry_number(), describe),
+            meta_group: self.with_shard(self.meta_group_number(), describe),
             placement_version: placement.version,
             unconfirmed_version: edkv_core::rebalance::unconfirmed_version(self),
             copies: placement.copies(),
@@ -382,7 +382,7 @@ impl Host for Node {
         self.memory.count_replicas(replaced.is_none().into());
         // A start must count each replica before it loads the next.
         self.visit(number, self.cells[number as usize].shard.lock(self.busy_poll), 0, |_| ());
-        self.workers.schedule(number, Urgency::News);
+        self.workers.schedule(number, Urgency::Immediate);
     }
 
     fn remove_replica(&self, group: u32) {
@@ -393,6 +393,6 @@ impl Host for Node {
         self.memory.count_replicas(-i64::from(gone.is_some()));
         drop(guard);
         self.memory.discard(vec![Box::new(gone)]);
-        self.workers.schedule(group, Urgency::News);
+        self.workers.schedule(group, Urgency::Immediate);
     }
 }

@@ -1,8 +1,8 @@
 //! Which worker has which shard.
 //!
-//! One worker at a time collects from a shard, which keeps its records and letters in order. The shards that lead here are
+//! One worker at a time collects from a shard, which keeps its records and peer messages in order. The shards that lead here are
 //! *dealt* round as many workers as their [`Scaler`] calls for. One that follows goes to the worker that reads its leader's
-//! letters, so that they need no second thread.
+//! peer messages, so that they need no second thread.
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -29,7 +29,7 @@ pub(crate) struct Workers {
 #[repr(align(64))]
 struct Assignment {
     worker: AtomicUsize,
-    /// The worker that last read a letter for the shard.
+    /// The worker that last read a peer message for the shard.
     received_on: AtomicUsize,
     /// The value of `assigned` when it last began to lead.
     leader_ordinal: AtomicUsize,
@@ -68,7 +68,7 @@ impl Workers {
     /// Only the worker that has `shard` may call this, once it has delivered all that it collected.
     pub(crate) fn pass(&self, shard: u32, to: usize) {
         self.assignments[shard as usize].worker.store(to, Ordering::SeqCst);
-        self.schedule(shard, Urgency::News);
+        self.schedule(shard, Urgency::Immediate);
     }
 
     /// The number comes from a peer, so there may be no such shard.

@@ -1,4 +1,4 @@
-//! A backup file: the keys of one shard at one moment. It holds no log and no roster, so a new cluster of any shape
+//! A backup file: the keys of one shard at one moment. It holds no log and no membership, so a new cluster of any shape
 //! can be made from it.
 //!
 //! After `MAGIC` come frames, as `framing` writes them. The last counts the others, so a file that was cut short cannot

@@ -152,7 +152,7 @@ impl SpaceMonitor {
         let was_short = disk.is_short.swap(status.is_full, Relaxed);
         let was_paused = disk.credit.swap(self.space.credit_bytes, Relaxed) == 0;
         if was_short != status.is_full || (was_paused && self.space.credit_bytes > 0) {
-            (0..disk.sizes.len() as u32).for_each(|group| node.workers.schedule(group, Urgency::News));
+            (0..disk.sizes.len() as u32).for_each(|group| node.workers.schedule(group, Urgency::Immediate));
         }
         for &group in &self.space.snapshots_to_abandon {
             node.with_shard(group, Shard::abandon_incoming_snapshot);

@@ -32,7 +32,7 @@ impl Backup {
         ensure!(labels.iter().all(|it| it.cluster_id == oldest.cluster_id), "{name} has backups of several clusters");
         let count = files.range(..oldest.shards).count();
         ensure!(count == oldest.shards as usize, "{name} holds {count} of {} shards", oldest.shards);
-        ensure!(count == files.len(), "{name} holds a backup of the registry, which has no keys of yours");
+        ensure!(count == files.len(), "{name} holds a backup of the meta group, which has no keys of yours");
 
         let (unchecked, mut hasher) = (Self { files, oldest, checksum: 0 }, crc32fast::Hasher::new());
         unchecked.chunks().try_for_each(|chunk| chunk.map(|chunk| hasher.update(&chunk)))?;

@@ -1,6 +1,6 @@
 //! `edkv node` and `edkv home`: changing a cluster while it serves.
 //!
-//! Each gives one order, and then only watches. The cluster does the work, so interrupting the command stops nothing.
+//! Each gives one operation, and then only watches. The cluster does the work, so interrupting the command stops nothing.
 
 pub(crate) mod placement;
 mod progress;
@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
 use edkv_client::Client;
-use edkv_cluster::{NodeEntry, Order};
+use edkv_cluster::{AdminOp, NodeEntry};
 
 use self::placement::PlacementClient;
 use crate::remote::{Failure, Remote};
@@ -100,44 +100,44 @@ pub(crate) struct HomeArgs {
 
 pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Add { id, zone, addresses, watch } => watch.submit(Order::Add(addresses.of(id, zone))),
-        Command::Drain(Named { id, watch }) => watch.submit(Order::Drain(id)),
-        Command::Undrain(Named { id, watch }) => watch.submit(Order::Undrain(id)),
-        Command::Remove(Named { id, watch }) => watch.submit(Order::Remove(id)),
+        Command::Add { id, zone, addresses, watch } => watch.submit(AdminOp::Add(addresses.of(id, zone))),
+        Command::Drain(Named { id, watch }) => watch.submit(AdminOp::Drain(id)),
+        Command::Undrain(Named { id, watch }) => watch.submit(AdminOp::Undrain(id)),
+        Command::Remove(Named { id, watch }) => watch.submit(AdminOp::Remove(id)),
         Command::Replace { old, new, addresses, watch } => watch.carry_out(|client| {
             // If this order was given before, the old node may be gone already.
             let Some(known) = client.nodes().into_iter().find(|node| node.id == old || node.id == new) else {
                 return Err(Failure::bad_input(&format!("there is no node {old:?}")));
             };
-            Ok(Some(Order::Replace { old, new: addresses.of(new, known.zone) }))
+            Ok(Some(AdminOp::Replace { old, new: addresses.of(new, known.zone) }))
         }),
-        Command::Pace { moves, remote } => Watch { no_wait: true, remote }.submit(Order::Pace(moves)),
+        Command::Pace { moves, remote } => Watch { no_wait: true, remote }.submit(AdminOp::Pace(moves)),
         Command::Progress(watch) => watch.carry_out(|_| Ok(None)),
     }
 }
 
 pub(crate) fn home(HomeArgs { zone, shards, watch }: HomeArgs) -> anyhow::Result<ExitCode> {
-    watch.submit(Order::Home { shards: shards.into_iter().flatten().collect(), zone })
+    watch.submit(AdminOp::Home { shards: shards.into_iter().flatten().collect(), zone })
 }
 
 impl Watch {
-    fn submit(&self, order: Order) -> anyhow::Result<ExitCode> {
-        self.carry_out(|_| Ok(Some(order)))
+    fn submit(&self, op: AdminOp) -> anyhow::Result<ExitCode> {
+        self.carry_out(|_| Ok(Some(op)))
     }
 
-    /// Gives the order that `order` makes, if it makes one, and reports on the moves.
-    fn carry_out(&self, order: impl FnOnce(&Client) -> Result<Option<Order>, Failure>) -> anyhow::Result<ExitCode> {
+    /// Gives the operation that `op` makes, if it makes one, and reports on the moves.
+    fn carry_out(&self, op: impl FnOnce(&Client) -> Result<Option<AdminOp>, Failure>) -> anyhow::Result<ExitCode> {
         self.remote.run(async |client| {
-            let order = order(&client)?;
+            let op = op(&client)?;
             let mut cluster = PlacementClient::new(client, self.remote.timeout);
-            if let Some(Order::Add(new) | Order::Replace { new, .. }) = &order {
+            if let Some(AdminOp::Add(new) | AdminOp::Replace { new, .. }) = &op {
                 cluster.check_addresses(new).await?;
             }
-            match &order {
-                Some(order) => cluster.submit(order).await?,
+            match &op {
+                Some(op) => cluster.submit(op).await?,
                 None => cluster.catch_up().await?,
             }
-            progress::follow(&mut cluster, order.as_ref(), !self.no_wait).await
+            progress::follow(&mut cluster, op.as_ref(), !self.no_wait).await
         })
     }
 }

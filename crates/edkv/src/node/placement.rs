@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use edkv_client::{Client, Connection, Error, ShardInfo};
-use edkv_cluster::{NodeEntry, Order, Placement};
+use edkv_cluster::{AdminOp, NodeEntry, Placement};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use tokio::time::{Instant, sleep, timeout};
@@ -42,11 +42,11 @@ impl PlacementClient {
         Self { client, time_limit, addresses, version: 0, has_submitted: false }
     }
 
-    /// Gives `order` to the registry's leader until it is durable. Giving it twice does no harm.
-    pub(crate) async fn submit(&mut self, order: &Order) -> Result<(), Failure> {
-        let (order, deadline) = (serde_json::to_string(order).expect("it is plain data"), self.deadline());
+    /// Gives `op` to the meta group's leader until it is durable. Giving it twice does no harm.
+    pub(crate) async fn submit(&mut self, op: &AdminOp) -> Result<(), Failure> {
+        let (op, deadline) = (serde_json::to_string(op).expect("it is plain data"), self.deadline());
         while Instant::now() < deadline {
-            match self.ask(async |node| node.call(&["ED.PLACE", &order]).await).await {
+            match self.ask(async |node| node.call(&["ED.PLACE", &op]).await).await {
                 Ok(Reply::Int(version)) => {
                     (self.version, self.has_submitted) = (version.unsigned_abs(), true);
                     return Ok(());
@@ -56,7 +56,7 @@ impl PlacementClient {
                     self.addresses.push_front(address);
                 }
                 Ok(Reply::Error(error)) if !error.is_refusal() => return Err(Error::Rejected(error).into()),
-                // `PENDING`: it has the order, which is not durable yet.
+                // `PENDING`: it has the operation, which is not durable yet.
                 Ok(Reply::Simple(_)) => {}
                 Ok(_) | Err(_) => self.addresses.rotate_left(1),
             }
@@ -64,16 +64,16 @@ impl PlacementClient {
         }
         Err(Failure::new(
             Exit::Unknown,
-            "no majority of the registry's nodes answers, so the order may or may not take effect",
-            "Give it again to finish it, or the opposite order to cancel it. `edkv status` shows which nodes are missing.",
+            "no majority of the meta group's nodes answers, so the operation may or may not take effect",
+            "Give it again to finish it, or the opposite operation to cancel it. `edkv status` shows which nodes are missing.",
         ))
     }
 
     /// Learns how far the orders that others gave have taken the placement. Any one node may not have heard of the
-    /// last yet, and would say that all is done. But the registry's leader has, so all its replicas are asked.
+    /// last yet, and would say that all is done. But the meta group's leader has, so all its replicas are asked.
     pub(crate) async fn catch_up(&mut self) -> Result<(), Failure> {
         let (placement, _) = self.fetch().await?;
-        for node in placement.holders(placement.registry_number()) {
+        for node in placement.holders(placement.meta_group_number()) {
             if let Ok(theirs) = self.ask_at(&node.client, read_placement).await {
                 self.version = self.version.max(theirs.version);
             }
@@ -102,8 +102,8 @@ impl PlacementClient {
         Err(match self.has_submitted {
             true => Failure::new(
                 Exit::Unknown,
-                "the order is in force, but no node answers, so how far its moves have got is unknown",
-                "They go on, and `edkv node progress` shows them. The opposite order undoes them.",
+                "the operation is in force, but no node answers, so how far its moves have got is unknown",
+                "They go on, and `edkv node progress` shows them. The opposite operation undoes them.",
             ),
             false => {
                 Failure::new(Exit::Failed, "no node answers", "Any moves go on, and `edkv node progress` shows them.")

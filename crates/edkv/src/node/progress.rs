@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edkv_client::ShardInfo;
-use edkv_cluster::{Duty, Node, NodeEntry, Order, Placement, ShardPlacement};
+use edkv_cluster::{AdminOp, Node, NodeEntry, NodeState, Placement, ShardPlacement};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
@@ -32,20 +32,16 @@ struct Progress {
 }
 
 /// Reports on the moves: once they are done if `wait`, and otherwise as they stand.
-pub(super) async fn follow(
-    cluster: &mut PlacementClient,
-    order: Option<&Order>,
-    wait: bool,
-) -> Result<Report, Failure> {
+pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, wait: bool) -> Result<Report, Failure> {
     let style = ProgressStyle::with_template("{bar:24} {elapsed} {wide_msg}").expect("the template is well formed");
     let (bar, mut most) = (ProgressBar::new(0).with_style(style), 0);
-    let mut newcomer = match order {
-        Some(Order::Add(new) | Order::Replace { new, .. }) => Some(new),
+    let mut newcomer = match op {
+        Some(AdminOp::Add(new) | AdminOp::Replace { new, .. }) => Some(new),
         _ => None,
     };
     loop {
         let (placement, shards) = cluster.fetch().await?;
-        let progress = Progress::of(&placement, &shards, order);
+        let progress = Progress::of(&placement, &shards, op);
         let summary = progress.summary();
         if progress.done || !wait {
             bar.finish_and_clear();
@@ -70,7 +66,7 @@ pub(super) async fn follow(
 }
 
 impl Progress {
-    fn of(placement: &Placement, shards: &[ShardInfo], order: Option<&Order>) -> Self {
+    fn of(placement: &Placement, shards: &[ShardInfo], op: Option<&AdminOp>) -> Self {
         let outcome = placement.outcome();
         let moves_of = |(group, placed): (u32, &ShardPlacement)| {
             let to_come = outcome.group(group).replicas.iter().filter(|node| !placed.replicas.contains(node));
@@ -79,9 +75,9 @@ impl Progress {
         let mut homes = placement.homes();
         let must_hand_over = |shard: &&ShardInfo| {
             let leader = shard.leader.as_ref().and_then(|id| placement.node_named(id));
-            let is_rehomed = matches!(order, Some(Order::Home { shards, .. }) if shards.contains(&shard.shard));
-            let must_go_home =
-                is_rehomed || leader.is_some_and(|leader| matches!(leader.duty, Duty::Draining | Duty::Removing));
+            let is_rehomed = matches!(op, Some(AdminOp::Home { shards, .. }) if shards.contains(&shard.shard));
+            let must_go_home = is_rehomed
+                || leader.is_some_and(|leader| matches!(leader.state, NodeState::Draining | NodeState::Removing));
             must_go_home && leader != Some(homes.node_of(shard.shard))
         };
         let handovers_left = shards.iter().filter(must_hand_over).count();
@@ -116,12 +112,13 @@ fn describe_move(placement: &Placement, group: u32) -> String {
         let nodes = numbers.iter().filter_map(|&number| placement.node(number));
         nodes.map(|node| node.id.as_str()).collect::<Vec<_>>().join("+")
     };
-    let what = if group == placement.registry_number() { "the registry".to_owned() } else { format!("shard {group}") };
+    let what =
+        if group == placement.meta_group_number() { "the meta group".to_owned() } else { format!("shard {group}") };
     format!("{what} from {} to {}", ids(&placement.group(group).leaving), ids(&placement.group(group).joining))
 }
 
-fn describe_stranded(outcome: &Placement, Node { number, id, zone, duty, .. }: &Node) -> Option<String> {
-    let is_drained = matches!(duty, Duty::Draining | Duty::Removing);
+fn describe_stranded(outcome: &Placement, Node { number, id, zone, state, .. }: &Node) -> Option<String> {
+    let is_drained = matches!(state, NodeState::Draining | NodeState::Removing);
     let kept = is_drained.then(|| outcome.shards_on(*number).count()).filter(|&kept| kept > 0)?;
     Some(format!(
         "{id} keeps {kept} replicas, as a follower: they have nowhere to go until zone {zone} has another node."

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
-use edkv_cluster::{ClusterFile, NodeEntry, Order};
+use edkv_cluster::{AdminOp, ClusterFile, NodeEntry};
 use edkv_lab::{Cluster, Options};
 
 use crate::support::{EDKV, Process, Records, Router, complaint, single, small, start, wait_until};
@@ -145,7 +145,7 @@ fn nodes_that_were_only_written_into_the_cluster_file_wait_to_be_added() -> Resu
     let file: ClusterFile = text.parse()?;
     for id in NEWCOMERS {
         assert!(!cluster.node(id).data_dir().exists());
-        cluster.order(&Order::Add(file.node(id).context("it was written in")?.clone()))?;
+        cluster.admin(&AdminOp::Add(file.node(id).context("it was written in")?.clone()))?;
     }
     cluster.wait_ready()?;
     router.check(&records)

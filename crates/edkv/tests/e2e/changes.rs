@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::{ClusterFile, NodeEntry, Order};
+use edkv_cluster::{AdminOp, ClusterFile, NodeEntry};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
@@ -14,7 +14,7 @@ use crate::support::{EDKV, Records, Router, is_refusal, led_by_a0, single, small
 
 fn growing() -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
-    cluster.order(&Order::Pace(4))?;
+    cluster.admin(&AdminOp::Pace(4))?;
     Ok(cluster)
 }
 
@@ -78,7 +78,7 @@ fn a_drained_node_hangs_up_on_all_but_its_gossip_neighbours() -> Result<()> {
     let descriptors = format!("/proc/{}/fd", cluster.node("a0").pid().context("it is running")?);
     let count = || anyhow::Ok(std::fs::read_dir(&descriptors)?.count());
     let before = count()?;
-    cluster.order(&Order::Drain("a0".to_owned()))?;
+    cluster.admin(&AdminOp::Drain("a0".to_owned()))?;
     cluster.wait_ready()?;
     // It had a connection to each of two peers, and one from each.
     wait_until("the links to close", || Ok(count()? + 4 <= before))
@@ -106,7 +106,7 @@ fn a_dead_node_is_replaced_and_cannot_come_back_with_any_disk() -> Result<()> {
     router.check(&records)
 }
 
-/// Of these five nodes, `c0` tells only `a1` and `b1`, and the registry must hear from it that its shards have moved.
+/// Of these five nodes, `c0` tells only `a1` and `b1`, and the meta group must hear from it that its shards have moved.
 #[test]
 fn a_node_whose_gossip_neighbours_are_all_dead_is_still_heard() -> Result<()> {
     let cluster = growing()?;
@@ -115,7 +115,7 @@ fn a_node_whose_gossip_neighbours_are_all_dead_is_still_heard() -> Result<()> {
     for node in added {
         let number = cluster.current_placement()?.node_named(node.id()).context("it was added")?.number;
         node.kill();
-        cluster.order(&Order::Drain(node.id().to_owned()))?;
+        cluster.admin(&AdminOp::Drain(node.id().to_owned()))?;
         wait_until("the drain to end", || Ok(cluster.current_placement()?.groups_on(number).next().is_none()))?;
     }
     Ok(())
@@ -153,9 +153,9 @@ fn leaders_go_to_a_new_home_and_leave_a_drained_node_that_is_alone_in_its_zone()
 #[test]
 fn progress_is_not_taken_from_a_node_that_has_missed_the_last_order() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
-    cluster.order(&Order::Pace(0))?;
+    cluster.admin(&AdminOp::Pace(0))?;
     cluster.change_network(|network| network.isolate(&["a0"]));
-    cluster.order(&Order::Add(cluster.node("b1").entry()))?;
+    cluster.admin(&AdminOp::Add(cluster.node("b1").entry()))?;
 
     let Output { stdout, .. } = edkv(&cluster, "node progress --no-wait")?;
     let printed = String::from_utf8(stdout)?;
@@ -165,15 +165,15 @@ fn progress_is_not_taken_from_a_node_that_has_missed_the_last_order() -> Result<
     cluster.node("c0").kill();
     let mut unheard = Command::new(EDKV);
     unheard.args(["node", "pace", "1", "--timeout=300ms", "--addr", &cluster.node("a0").entry().client]);
-    assert_eq!(unheard.output()?.status.code(), Some(5), "an order without an answer may yet take effect");
+    assert_eq!(unheard.output()?.status.code(), Some(5), "an operation without an answer may yet take effect");
     Ok(())
 }
 
 #[test]
-fn shards_serve_fail_over_and_restart_while_the_registry_is_down() -> Result<()> {
+fn shards_serve_fail_over_and_restart_while_the_meta_group_is_down() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, ..led_by_a0() })?;
-    cluster.order(&Order::Pace(3))?;
-    let keepers: Vec<&Node> = cluster.replicas(cluster.placement().registry_number()).collect();
+    cluster.admin(&AdminOp::Pace(3))?;
+    let keepers: Vec<&Node> = cluster.replicas(cluster.placement().meta_group_number()).collect();
     let shard = (0..6).find(|&shard| cluster.replicas(shard).all(|node| keepers.iter().all(|it| it.id() != node.id())));
     let (mut router, shard) = (Router::new(&cluster), shard.expect("the nodes form two trios"));
     let key = key_for_shard(shard, 6);
@@ -192,7 +192,7 @@ fn a_founder_with_an_empty_disk_and_the_old_cluster_file_does_not_found_a_moved_
     let cluster = start(Options { nodes_per_zone: 2, ..single() })?;
     let (mut router, records, founder) = (Router::new(&cluster), Records::small(0..100), cluster.node("a0"));
     router.save(&records)?;
-    cluster.order(&Order::Drain("a0".to_owned()))?;
+    cluster.admin(&AdminOp::Drain("a0".to_owned()))?;
     cluster.wait_ready()?;
     wait_until_empty(founder)?;
 
@@ -226,7 +226,7 @@ fn an_added_node_takes_up_the_address_that_it_was_given_while_it_was_down() -> R
     let (added, unused) = (cluster.add_node("a")?, cluster.node("b1"));
     cluster.wait_ready()?;
     added.kill();
-    cluster.order(&Order::Add(NodeEntry { client: unused.entry().client, ..added.entry() }))?;
+    cluster.admin(&AdminOp::Add(NodeEntry { client: unused.entry().client, ..added.entry() }))?;
     added.start()?;
     wait_for("a1 to listen at its new address", || Ok(TcpStream::connect(unused.addresses().client).map(drop)?))
 }
@@ -250,8 +250,8 @@ fn blank_founders_that_hear_from_nobody_else_do_not_found_a_moved_shard_again() 
     let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
     router.save(&records)?;
     let founders: Vec<&Node> = cluster.replicas(0).collect();
-    cluster.order(&Order::Pace(16))?;
-    founders.iter().try_for_each(|founder| cluster.order(&Order::Drain(founder.id().to_owned())))?;
+    cluster.admin(&AdminOp::Pace(16))?;
+    founders.iter().try_for_each(|founder| cluster.admin(&AdminOp::Drain(founder.id().to_owned())))?;
     cluster.wait_ready()?;
 
     cluster.kill_all();
@@ -273,18 +273,18 @@ fn a_cluster_with_passwords_and_tls_outlives_all_its_founders_and_then_a_power_c
     let cluster = start(Options { spares_per_zone: 1, secure: true, ..small() })?;
     let by_data_user = cluster.node("a0").connect()?.call(&["ED.PLACE", r#"{"pace":4}"#])?;
     assert!(format!("{by_data_user:?}").contains("NOPERM"), "{by_data_user:?}");
-    cluster.order(&Order::Pace(4))?;
+    cluster.admin(&AdminOp::Pace(4))?;
     let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
     router.save(&records)?;
     for old in cluster.nodes() {
-        cluster.order(&Order::Replace { old: old.id().to_owned(), new: cluster.start_spare(old.zone())?.entry() })?;
+        cluster.admin(&AdminOp::Replace { old: old.id().to_owned(), new: cluster.start_spare(old.zone())?.entry() })?;
     }
     cluster.nodes().iter().try_for_each(|old| old.wait_for_exit().map(drop))?;
     cluster.wait_ready()?;
 
     cluster.kill_all();
     cluster.members().into_iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
-    cluster.order(&Order::Home { shards: vec![0], zone: "b".to_owned() })?;
+    cluster.admin(&AdminOp::Home { shards: vec![0], zone: "b".to_owned() })?;
     cluster.wait_ready()?;
     router.check(&records)
 }

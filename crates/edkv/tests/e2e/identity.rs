@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use edkv_cluster::Order;
+use edkv_cluster::AdminOp;
 use edkv_core::bootstrap::{Request, Stage};
 use edkv_lab::{Cluster, Connection, Node, Options, PATIENCE, wait_for, wait_until};
 use edkv_wire::key_for_shard;
@@ -15,7 +15,7 @@ use crate::support::{Records, Router, is_refusal, single, small, start};
 
 fn replace(cluster: &Cluster, old: &str) -> Result<()> {
     let new = cluster.start_spare(cluster.node(old).zone())?.entry();
-    cluster.order(&Order::Replace { old: old.to_owned(), new })?;
+    cluster.admin(&AdminOp::Replace { old: old.to_owned(), new })?;
     cluster.node(old).wait_for_exit().map(drop)
 }
 
@@ -237,7 +237,7 @@ fn a_lone_node_starts_though_either_file_that_names_its_cluster_is_damaged() -> 
     let cluster = start(single())?;
     let (mut router, records, node) = (Router::new(&cluster), Records::small(0..100), cluster.node("a0"));
     router.save(&records)?;
-    for name in ["charter", "identity"] {
+    for name in ["cluster_meta", "identity"] {
         node.stop()?;
         fs::write(node.data_dir().join(name), "noise")?;
         node.start()?;

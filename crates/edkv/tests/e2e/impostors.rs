@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use edkv_cluster::{NodeEntry, Order};
+use edkv_cluster::{AdminOp, NodeEntry};
 use edkv_lab::{Authority, Cluster, Issued, Options};
 use edkv_secure::{Acceptor, Authorities, Connector, Identity};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader};
@@ -120,7 +120,7 @@ async fn a_good_certificate_for_a_node_that_was_never_added_gets_nothing() -> Re
     assert!(!is_welcome(&cluster, &from("b0", "a0"), Some(&member), &format!("{:016x} 0 1\n", !id.0)).await?);
 
     // It offers a placement that adds it, whether or not it is asked for one.
-    let forged = a0.placement()?.obey(&Order::Add(NodeEntry {
+    let forged = a0.placement()?.apply(&AdminOp::Add(NodeEntry {
         id: "z9".into(),
         client: "z9:1".into(),
         peer: "z9:2".into(),

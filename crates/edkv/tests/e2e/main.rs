@@ -1,6 +1,7 @@
 //! End-to-end tests: real `edkv` processes, real sockets and real files. There is a module for each topic.
 
 mod authentication;
+mod backups;
 mod bad_input;
 mod bad_start;
 mod bench;
@@ -33,7 +34,6 @@ mod redis_tools;
 mod repair;
 mod restarts;
 mod routing;
-mod salvage;
 mod settings;
 mod sick_leaders;
 mod stalls;

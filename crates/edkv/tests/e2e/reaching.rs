@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use edkv_client::Client;
-use edkv_cluster::Order;
+use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Options, wait_for};
 
 use crate::support::{CLIENTS, Process, address, led_by_a0, ok, start};
@@ -27,7 +27,7 @@ fn clients_find_a_cluster_whose_every_node_was_replaced_through_the_name_of_thei
 
     for old in cluster.nodes() {
         let new = cluster.start_spare(old.zone())?;
-        cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
+        cluster.admin(&AdminOp::Replace { old: old.id().to_owned(), new: new.entry() })?;
         old.wait_for_exit()?;
         cluster.wait_ready()?;
     }

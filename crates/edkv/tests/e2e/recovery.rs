@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_cluster::Order;
+use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Flushes, Node, Options, wait_for, wait_until};
 use edkv_server::backup;
 use edkv_wire::resp::Reply;
 use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Receipt, key_for_shard};
 
-use crate::salvage::{check_disowned, edkv};
+use crate::backups::{check_disowned, edkv};
 use crate::support::{Records, Router, bulk, led_by_a0, receipt, single, small, start};
 
 fn wait_for_advice(cluster: &Cluster, advice: &str) -> Result<()> {
@@ -34,8 +34,8 @@ fn wipe(nodes: &[&Node]) -> Result<()> {
     start_listening(nodes)
 }
 
-fn registry(node: &Node) -> Result<ReplicaStatus> {
-    node.status()?.registry.context("it has no replica of the registry")
+fn meta_group(node: &Node) -> Result<ReplicaStatus> {
+    node.status()?.meta_group.context("it has no replica of the meta group")
 }
 
 /// The file that `node` has set aside with `value` in it.
@@ -80,14 +80,14 @@ fn a_shard_that_lost_two_disks_goes_on_from_the_third_once_the_operator_agrees()
     assert!(warning.contains("EVEN IF IT WAS SYNCED") && warning.contains("b0 (lost data)"), "{warning}");
     wait_for_advice(&cluster, "`edkv recover`")?;
 
-    assert!(edkv(&cluster, &["recover"], name, 0)?.contains("Recovered: shards 0-5 and the registry"));
+    assert!(edkv(&cluster, &["recover"], name, 0)?.contains("Recovered: shards 0-5 and the meta group"));
     cluster.wait_ready()?;
     cluster.kill_all();
     cluster.nodes().iter().try_for_each(|node| node.start())?;
     router.check(&Records::small(0..300))?;
     check_disowned(&mut router, &marks)?;
     router.save(&Records::small(300..400))?;
-    // Epochs are counted, and owe nothing to a clock. The placement outranks any of the old registry's.
+    // Epochs are counted, and owe nothing to a clock. The placement outranks any of the old meta group's.
     let old_epoch = Receipt::parse(marks[0].1.as_bytes())?.epoch;
     assert!((old_epoch + 1..1_000).contains(&Receipt::parse(router.mark_all()?[0].1.as_bytes())?.epoch));
     wait_until("a new generation of the placement", || Ok(cluster.node("c0").placement()?.generation() > 0))
@@ -208,12 +208,12 @@ fn a_backup_replaces_the_keys_of_a_named_shard_only_once_they_are_set_aside() ->
     [a0, b0].iter().try_for_each(|node| set_aside(node, "the only copy").map(drop))
 }
 
-/// `a0` has the longest log of the registry, but has rebooted, so with `b0` it makes no quorum. `c0` is down.
+/// `a0` has the longest log of the meta group, but has rebooted, so with `b0` it makes no quorum. `c0` is down.
 fn stuck_on_a0_and_b0() -> Result<Cluster> {
     let cluster = start(led_by_a0())?;
     Router::new(&cluster).save(&Records::small(0..50))?;
     cluster.node("b0").kill();
-    cluster.order(&Order::Pace(3))?;
+    cluster.admin(&AdminOp::Pace(3))?;
     cluster.kill_all();
     cluster.node("a0").delete_marker()?;
     start_listening(&[cluster.node("a0"), cluster.node("b0")])?;
@@ -224,27 +224,27 @@ fn stuck_on_a0_and_b0() -> Result<Cluster> {
 fn a_recovery_that_is_interrupted_shows_as_pending_and_once_cancelled_never_takes_effect() -> Result<()> {
     let cluster = stuck_on_a0_and_b0()?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
-    let old_history = registry(b0)?.history;
+    let old_history = meta_group(b0)?.history;
     cluster.change_network(|network| network.isolate(&["a0"]));
     let printed = edkv(&cluster, &["recover", "--yes", "--wait=0s"], "", 5)?;
-    assert!(printed.contains("recovery of the registry is pending") && printed.contains("--cancel"), "{printed}");
+    assert!(printed.contains("recovery of the meta group is pending") && printed.contains("--cancel"), "{printed}");
     assert!(edkv(&cluster, &["recover", "--cancel"], "", 5)?.contains("can only be finished"));
 
-    // The fence outlives b0's process. Without it, b0 and c0 would elect a leader of the registry as they do of the shards.
-    wait_until("the new history to be on disk", || Ok(registry(a0)?.leader.is_some()))?;
+    // The fence outlives b0's process. Without it, b0 and c0 would elect a leader of the meta group as they do of the shards.
+    wait_until("the new history to be on disk", || Ok(meta_group(a0)?.leader.is_some()))?;
     cluster.kill_all();
     start_listening(&[b0, c0])?;
     let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
     router.save(&records)?;
     let status = edkv(&cluster, &["status"], "", 7)?;
-    assert!(status.contains("Nobody leads the registry") && status.contains("the registry is pending"), "{status}");
+    assert!(status.contains("Nobody leads the meta group") && status.contains("the meta group is pending"), "{status}");
 
-    assert!(edkv(&cluster, &["recover", "--cancel"], "", 0)?.contains("Cancelled the recovery of the registry"));
-    cluster.order(&Order::Pace(4))?;
+    assert!(edkv(&cluster, &["recover", "--cancel"], "", 0)?.contains("Cancelled the recovery of the meta group"));
+    cluster.admin(&AdminOp::Pace(4))?;
     cluster.heal();
     a0.start()?;
     cluster.wait_ready()?;
-    assert_eq!(registry(a0)?.history, old_history);
+    assert_eq!(meta_group(a0)?.history, old_history);
     edkv(&cluster, &["status"], "", 0)?;
     router.check(&records)
 }
@@ -253,14 +253,14 @@ fn a_recovery_that_is_interrupted_shows_as_pending_and_once_cancelled_never_take
 fn a_recovery_goes_no_further_than_a_fence_that_is_not_on_disk() -> Result<()> {
     let cluster = stuck_on_a0_and_b0()?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
-    let old_history = registry(a0)?.history;
+    let old_history = meta_group(a0)?.history;
     b0.set_flushes(Flushes::Hung)?;
     let printed = edkv(&cluster, &["recover", "--yes", "--timeout=2s"], "", 5)?;
     assert!(printed.contains("needs 2 of its nodes") && printed.contains("is pending"), "{printed}");
     b0.set_flushes(Flushes::Normal)?;
     c0.start()?;
     cluster.wait_ready()?;
-    assert_eq!(registry(a0)?.history, old_history);
+    assert_eq!(meta_group(a0)?.history, old_history);
     Router::new(&cluster).check(&Records::small(0..50))
 }
 
@@ -295,7 +295,7 @@ fn with_a_stalled_move() -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     wait_until("a0 to lead", || Ok(cluster.node("a0").serving()?.contains(&0)))?;
     cluster.change_network(|network| network.partition("a0", "a1"));
-    cluster.order(&Order::Add(cluster.node("a1").entry()))?;
+    cluster.admin(&AdminOp::Add(cluster.node("a1").entry()))?;
     let has_heard = |node: &Node| node.placement().is_ok_and(|placement| placement.shards[0].is_moving());
     let new = cluster.start_spare("a")?;
     wait_until("the move to begin", || Ok(cluster.nodes().iter().chain([new]).all(has_heard)))?;
@@ -345,7 +345,7 @@ fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
     let cluster = with_a_stalled_move()?;
     let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
     let (mut router, key) = (Router::new(&cluster), key_for_shard(0, 6));
-    // With b0 gone, a0 gets a longer log than it. A reboot then leaves a0 unproved, so the two are no quorum.
+    // With b0 gone, a0 gets a longer log than it. A reboot then leaves a0 unverified, so the two are no quorum.
     b0.kill();
     wait_for("a durable put", || receipt(&router.call(&["ED.SET", &key, "1250", "DURABLE"])?))?;
     cluster.kill_all();
@@ -356,7 +356,7 @@ fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
     let printed = edkv(&cluster, &["recover", "--yes", "--wait=0s", "--shards=0"], "", 5)?;
     assert!(printed.contains("shard 0 is not on enough of its nodes yet"), "{printed}");
 
-    wait_until("the new history to spread", || Ok(b0.status()?.replicas[0].refounded_in.is_some()))?;
+    wait_until("the new history to spread", || Ok(b0.status()?.replicas[0].recovery_generation.is_some()))?;
     // A replica that has just begun cannot vote for a lease.
     std::thread::sleep(small().timing.lease * 3);
     assert!(![a0, a1, b0].iter().any(|node| confirms_a_put(node, 0)));
@@ -401,13 +401,13 @@ fn a_recovery_does_not_wait_for_a_node_that_a_shard_is_leaving_or_that_is_down()
 }
 
 #[test]
-fn a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovered_from_it() -> Result<()> {
+fn a_node_that_the_old_meta_group_had_removed_goes_on_once_the_cluster_is_recovered_from_it() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
     a0.kill();
-    cluster.order(&Order::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
+    cluster.admin(&AdminOp::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
     wait_until("c0 to hear of the removal", || Ok(c0.placement()?.has_removed("a0")))?;
-    let has_saved = || Ok(std::fs::read_to_string(c0.data_dir().join("charter"))?.contains(r#""removed":[{"#));
+    let has_saved = || Ok(std::fs::read_to_string(c0.data_dir().join("cluster_meta"))?.contains(r#""removed":[{"#));
     wait_until("c0 to save that", has_saved)?;
     cluster.kill_all();
     b0.wipe_disk()?;
@@ -426,20 +426,24 @@ fn a_node_that_the_old_registry_had_removed_goes_on_once_the_cluster_is_recovere
 fn a_shard_that_has_moved_and_then_lost_every_disk_can_be_recovered() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
-    cluster.order(&Order::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
+    cluster.admin(&AdminOp::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
     a0.wait_for_exit()?;
-    cluster.order(&Order::Home { shards: (0..6).collect(), zone: "b".to_owned() })?;
+    cluster.admin(&AdminOp::Home { shards: (0..6).collect(), zone: "b".to_owned() })?;
     cluster.wait_ready()?;
 
     cluster.kill_all();
-    let charter = std::fs::read(a1.data_dir().join("charter"))?;
+    let cluster_meta = std::fs::read(a1.data_dir().join("cluster_meta"))?;
     [a1, b0, c0].iter().try_for_each(|node| node.wipe_disk())?;
-    std::fs::create_dir_all(a1.data_dir()).and_then(|()| std::fs::write(a1.data_dir().join("charter"), charter))?;
+    std::fs::create_dir_all(a1.data_dir())
+        .and_then(|()| std::fs::write(a1.data_dir().join("cluster_meta"), cluster_meta))?;
     start_listening(&[b0, c0, a1])?;
     let through_a1 = format!("--addr={}", a1.addresses().client);
     let status = edkv(&cluster, &["status", &through_a1], "", 6)?;
     assert!(status.contains("shards 0-5: no running node has a copy") && !status.contains("elect"), "{status}");
     let printed = edkv(&cluster, &["recover", "--yes", "--empty", &through_a1], "", 0)?;
-    assert!(printed.contains("ALL IS LOST") && printed.contains("Recovered: shards 0-5 and the registry"), "{printed}");
+    assert!(
+        printed.contains("ALL IS LOST") && printed.contains("Recovered: shards 0-5 and the meta group"),
+        "{printed}"
+    );
     cluster.wait_ready()
 }

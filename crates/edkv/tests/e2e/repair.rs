@@ -23,7 +23,7 @@ fn wait_for_status(cluster: &Cluster, words: &str) -> Result<()> {
     })
 }
 
-/// Only the registry's leader reports repair.
+/// Only the meta group's leader reports repair.
 fn wait_for_metric(cluster: &Cluster, name: &str, value: f64) -> Result<()> {
     let total = || cluster.nodes().iter().filter_map(|node| node.metric(name).ok()).sum::<f64>();
     wait_until(&format!("{name} to be {value}"), || Ok(total() == value))
@@ -38,18 +38,18 @@ fn set(cluster: &Cluster, name: &str, value: &str) -> Result<()> {
 /// Gives repair time to do what it must not. A busy machine can only make that time too short to fail.
 fn check_that_nothing_moves_off(cluster: &Cluster, node: &Node) -> Result<()> {
     thread::sleep(REPAIR_AFTER * 3 / 2);
-    let (founding, latest) = (cluster.placement(), cluster.current_placement()?);
-    let number = founding.node_named(node.id()).expect("it is a founder").number;
-    let moved = founding.groups_on(number).find(|&group| !latest.group(group).replicas.contains(&number));
+    let (initial, latest) = (cluster.placement(), cluster.current_placement()?);
+    let number = initial.node_named(node.id()).expect("it is a founder").number;
+    let moved = initial.groups_on(number).find(|&group| !latest.group(group).replicas.contains(&number));
     ensure!(moved.is_none(), "group {moved:?} has left {}", node.id());
     Ok(())
 }
 
 #[test]
-fn the_node_that_leads_the_registry_is_repaired_and_gets_work_again_on_an_empty_disk() -> Result<()> {
+fn the_node_that_leads_the_meta_group_is_repaired_and_gets_work_again_on_an_empty_disk() -> Result<()> {
     let cluster = start(Options { shards: 9, ..repairing(3) })?;
     let (mut router, records) = (Router::new(&cluster), Records::small(0..300));
-    let dead = cluster.home_node(cluster.placement().registry_number());
+    let dead = cluster.home_node(cluster.placement().meta_group_number());
     router.save(&records)?;
     dead.kill();
     cluster.wait_repaired(&[dead])?;
@@ -92,7 +92,7 @@ fn repair_waits_for_room_in_memory_and_on_disk() -> Result<()> {
     let cluster = start(Options { shards: 2, max_memory: Some(128 * MIB), ..repairing(2) })?;
     let (mut router, records) = (Router::new(&cluster), Records { numbers: 0..1100, ..Records::large(0) });
     // Two shards of 34 MiB fill more than four fifths of the keys' share.
-    // The dead node does not hold the registry, which would fit anywhere.
+    // The dead node does not hold the meta group, which would fit anywhere.
     let dead = cluster.replicas(1).find(|node| cluster.replicas(0).all(|other| other.id() != node.id()));
     let dead = dead.expect("each zone has a node for each shard");
     let heir = cluster.replicas(0).find(|node| node.zone() == dead.zone()).expect("every zone has shard 0");

@@ -102,7 +102,7 @@ fn a_lease_too_short_for_the_network_can_be_set_back() -> Result<()> {
 fn nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under_the_longer() -> Result<()> {
     let long = Timing { lease: Duration::from_secs(5), ..small().timing };
     let cluster = start(Options { timing: long, ..small() })?;
-    // The registry is at home with shard 0, so it goes on without the leader of shard 1.
+    // The meta group is at home with shard 0, so it goes on without the leader of shard 1.
     let (leader, key) = (cluster.home_node(1), &key_for_shard(1, cluster.file().shards));
     let mut client = leader.connect()?;
     receipt(&client.call(&["ED.SET", key, "old", "DURABLE"])?)?;
@@ -110,7 +110,7 @@ fn nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under
     let followers: Vec<&Node> = cluster.replicas(1).filter(|node| node.id() != leader.id()).collect();
     cluster.change_network(|network| network.isolate(&[leader.id()]));
     let short = Duration::from_millis(1500);
-    cluster.order(&edkv_cluster::Order::Set { name: "timing.lease".into(), value: "1500ms".into() })?;
+    cluster.admin(&edkv_cluster::AdminOp::Set { name: "timing.lease".into(), value: "1500ms".into() })?;
     wait_for_lease(followers.iter().copied(), short)?;
     // A node saves the placement in its first lull.
     std::thread::sleep(short / 3);
@@ -242,9 +242,9 @@ fn an_order_that_no_majority_confirms_is_unknown_and_shows_as_pending_until_it_i
     let cluster = start(small())?;
     let (a0, followers) = (&address(&cluster, "a0"), [cluster.node("b0"), cluster.node("c0")]);
     let run = |line: &str| Command::new(EDKV).args(line.split(' ')).args(["--timeout=1s", "--addr", a0]).output();
-    let is_pending = || Ok(String::from_utf8(run("status")?.stdout)?.contains("An order is pending"));
+    let is_pending = || Ok(String::from_utf8(run("status")?.stdout)?.contains("An admin operation is pending"));
     followers.iter().try_for_each(|node| node.set_flushes(Flushes::Hung))?;
-    wait_until("the order to show as pending", || {
+    wait_until("the operation to show as pending", || {
         assert_eq!(run("config set window.entries 7")?.status.code(), Some(5));
         is_pending()
     })?;
@@ -253,16 +253,20 @@ fn an_order_that_no_majority_confirms_is_unknown_and_shows_as_pending_until_it_i
     cluster.kill_all();
     followers.iter().try_for_each(|node| node.set_flushes(Flushes::Normal))?;
     cluster.node("a0").start()?;
-    wait_until("the order to show as pending with no leader", is_pending)?;
+    wait_until("the operation to show as pending with no leader", is_pending)?;
     followers.iter().try_for_each(|node| node.start())?;
     cluster.wait_ready()?;
     succeed(a0, "config set window.entries 7")?;
     assert!(!is_pending()?);
 
-    // After a crash, no replica's disk says that the last order has committed.
+    // After a crash, no replica's disk says that the last operation has committed.
     succeed(a0, "config set window.entries 8")?;
-    let (version, charter) = (cluster.node("a0").placement()?.version, cluster.node("a0").data_dir().join("charter"));
-    wait_until("a0 to save it", || Ok(fs::read_to_string(&charter)?.contains(&format!("\"version\":{version},"))))?;
+    let (version, cluster_meta) =
+        (cluster.node("a0").placement()?.version, cluster.node("a0").data_dir().join("cluster_meta"));
+    wait_until(
+        "a0 to save it",
+        || Ok(fs::read_to_string(&cluster_meta)?.contains(&format!("\"version\":{version},"))),
+    )?;
     cluster.kill_all();
     cluster.node("a0").start()?;
     wait_for("a0 to listen", || cluster.node("a0").status())?;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use edkv_cluster::{Order, Timing, Window};
+use edkv_cluster::{AdminOp, Timing, Window};
 use edkv_lab::{Cluster, Congestion, Connection, Options, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard};
@@ -63,7 +63,7 @@ fn a_full_window_stalls_only_its_own_shard() -> Result<()> {
     let leader_zones = ["a", "a", "b", "c", "c", "c"].map(String::from).into();
     let options = with_window(Window { entries: 100, ..WIDE });
     let cluster = start(Options { nodes_per_zone: 2, leader_zones, threads: Threads::Each(1), ..options })?;
-    cluster.order(&Order::Home { shards: vec![2], zone: "a".to_owned() })?;
+    cluster.admin(&AdminOp::Home { shards: vec![2], zone: "a".to_owned() })?;
     cluster.wait_ready()?;
     let placement = cluster.current_placement()?;
     let holders = |shard| placement.replicas(shard).map(|node| node.id.as_str()).collect::<BTreeSet<_>>();

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use edkv_cluster::{Duty, Order};
+use edkv_cluster::{AdminOp, NodeState};
 use edkv_lab::{Cluster, Flushes, LinkLimit, Node, PATIENCE};
 use serde::{Deserialize, Serialize};
 
@@ -153,7 +153,7 @@ fn start(node: &Node) -> anyhow::Result<()> {
 
 fn drain(cluster: &Cluster, node: &Node) -> anyhow::Result<()> {
     cluster.add_node(node.zone())?;
-    cluster.order(&Order::Drain(node.id().to_owned()))?;
+    cluster.admin(&AdminOp::Drain(node.id().to_owned()))?;
     cluster.wait_ready()
 }
 
@@ -167,8 +167,8 @@ fn repair(cluster: &Cluster, node: &Node) -> anyhow::Result<Option<Range<Instant
         }
     };
     await_success(&|| {
-        let duty = cluster.current_placement()?.node_named(node.id()).map(|it| it.duty);
-        (duty == Some(Duty::Dead)).then_some(()).context("it has not begun")
+        let state = cluster.current_placement()?.node_named(node.id()).map(|it| it.state);
+        (state == Some(NodeState::Dead)).then_some(()).context("it has not begun")
     })?;
     timed(|| await_success(&|| cluster.check_ready_without(&[node])))
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, bail, ensure};
-use edkv_cluster::{Order, Timing};
+use edkv_cluster::{AdminOp, Timing};
 use edkv_lab::{Cluster, Relay, Rtt, Threads, wait_for};
 
 pub use self::event::Event;
@@ -160,7 +160,7 @@ impl Setup {
 fn start_edkv(options: edkv_lab::Options, lease: Option<Duration>) -> anyhow::Result<Cluster> {
     let cluster = Cluster::start(options)?;
     if let Some(lease) = lease.filter(|&lease| lease != cluster.options().timing.lease) {
-        cluster.order(&Order::Set { name: "timing.lease".into(), value: format!("{}us", lease.as_micros()) })?;
+        cluster.admin(&AdminOp::Set { name: "timing.lease".into(), value: format!("{}us", lease.as_micros()) })?;
     }
     cluster.wait_ready()?;
     Ok(cluster)

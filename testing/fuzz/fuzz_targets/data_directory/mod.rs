@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use edkv_log::{Batch, Error, Group, Log, MemDisk, Options, Owner, Recovered, Result, FreshnessMarker, open};
+use edkv_log::{Batch, Error, FreshnessMarker, Group, Log, MemDisk, Options, Owner, Recovered, Result, open};
 
 type State = BTreeMap<Group, Vec<Vec<u8>>>;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ed_raft::{Ledger, NodeId, Replica, Term};
+use ed_raft::{CommittedMeta, NodeId, Replica, Term};
 
 use super::{Rule, Violations};
 use crate::world::Traced;
@@ -11,22 +11,22 @@ use crate::world::Traced;
 pub(crate) struct Invariants {
     leaders: BTreeMap<Term, NodeId>,
     /// The furthest that any replica has committed.
-    durable: Ledger,
+    durable: CommittedMeta,
     latest_served: Term,
 }
 
 impl Invariants {
-    pub(crate) fn durable(&self) -> &Ledger {
+    pub(crate) fn durable(&self) -> &CommittedMeta {
         &self.durable
     }
 
-    /// Moves on to a refounded history once that has an epoch. Returns whether `ledger` is of the one that is followed.
-    pub(crate) fn follow(&mut self, ledger: &Ledger) -> bool {
-        let born = ledger.refounded_in();
-        if born > self.durable.refounded_in() && born != Some(ledger.last().term) {
-            *self = Self { durable: ledger.clone(), ..Self::default() };
+    /// Moves on to a refounded history once that has an epoch. Returns whether `committed_meta` is of the one that is followed.
+    pub(crate) fn follow(&mut self, committed_meta: &CommittedMeta) -> bool {
+        let born = committed_meta.recovery_generation();
+        if born > self.durable.recovery_generation() && born != Some(committed_meta.last().term) {
+            *self = Self { durable: committed_meta.clone(), ..Self::default() };
         }
-        born == self.durable.refounded_in() || ledger.history().is_none()
+        born == self.durable.recovery_generation() || committed_meta.history().is_none()
     }
 
     /// `replica` has just become a leader.
@@ -45,15 +45,15 @@ impl Invariants {
 
     /// `replica` has committed more, or has just started.
     pub(crate) fn on_committed(&mut self, replica: &Replica, violations: &mut Violations) {
-        let ledger = replica.ledger();
-        let is_ahead = ledger.last() > self.durable.last();
-        let (earlier, later) = if is_ahead { (&self.durable, ledger) } else { (ledger, &self.durable) };
+        let committed_meta = replica.committed_meta();
+        let is_ahead = committed_meta.last() > self.durable.last();
+        let (earlier, later) = if is_ahead { (&self.durable, committed_meta) } else { (committed_meta, &self.durable) };
         violations.require(is_prefix(earlier, later), Rule::Durable, || {
-            let (ours, theirs) = (Traced(&ledger.last()), Traced(&self.durable.last()));
+            let (ours, theirs) = (Traced(&committed_meta.last()), Traced(&self.durable.last()));
             format!("n{} committed {ours}, in a log that parts from the one committed to {theirs}", replica.id())
         });
         if is_ahead {
-            self.durable.clone_from(ledger);
+            self.durable.clone_from(committed_meta);
         }
     }
 
@@ -72,7 +72,7 @@ impl Invariants {
 
 /// Whether `later` continues `earlier`. One leader made all of an epoch's entries, so comparing the tables of epochs
 /// compares the logs, and every verdict with them.
-fn is_prefix(earlier: &Ledger, later: &Ledger) -> bool {
+fn is_prefix(earlier: &CommittedMeta, later: &CommittedMeta) -> bool {
     let Some((open, ended)) = earlier.epochs().split_last() else { return true };
     let Some([same, next @ ..]) = later.epochs().strip_prefix(ended) else { return false };
     let end = next.first().map_or(later.last().index, |next| next.first.previous());

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ed_raft::{Cut, Ending, Entry, Index, Ledger, Receipt, Term, Time, Window};
+use ed_raft::{CommittedMeta, Cut, Ending, Entry, Index, Receipt, Term, Time, Window};
 
 use super::{Rule, Violations};
 use crate::model::{Keys, Reply, Request, Step};
@@ -49,7 +49,7 @@ struct Ran<'a> {
 }
 
 struct Checker<'a> {
-    truth: &'a Ledger,
+    truth: &'a CommittedMeta,
     window: Window,
     has_wrong_wall_clocks: bool,
     wild_terms: &'a BTreeSet<Term>,
@@ -67,7 +67,7 @@ pub(crate) struct Transcript<'a> {
     /// The keys that the history began with.
     pub(crate) origin: Keys,
     /// The last word on what it committed.
-    pub(crate) truth: &'a Ledger,
+    pub(crate) truth: &'a CommittedMeta,
     /// The terms whose leaders went by a monotonic clock that had been wild.
     pub(crate) wild_terms: &'a BTreeSet<Term>,
 }
@@ -253,14 +253,14 @@ impl Checker<'_> {
     }
 }
 
-// The ledger's own verdicts are under test, so these work them out again from its table.
+// The committed metadata's own verdicts are under test, so these work them out again from its table.
 
-pub(crate) fn has_survived(truth: &Ledger, receipt: Receipt) -> bool {
+pub(crate) fn has_survived(truth: &CommittedMeta, receipt: Receipt) -> bool {
     Some(receipt.history) == truth.history()
         && end_of(truth, receipt.epoch).is_some_and(|(last, _)| receipt.index <= last)
 }
 
-fn end_of(truth: &Ledger, epoch: Term) -> Option<(Index, Option<Ending>)> {
+fn end_of(truth: &CommittedMeta, epoch: Term) -> Option<(Index, Option<Ending>)> {
     let epochs = truth.epochs();
     let place = epochs.binary_search_by_key(&epoch, |epoch| epoch.term).ok()?;
     let last = epochs.get(place + 1).map_or(truth.last().index, |next| next.first.previous());

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ed_raft::{Index, Position, Term};
-use edkv_cluster::{ClusterId, Duty, Placement};
+use edkv_cluster::{ClusterId, NodeState, Placement};
 use edkv_core::bootstrap::Outcome;
 use edkv_core::rebalance::Host;
 use edkv_core::recovery::{Failure, Planned, Source};
@@ -152,7 +152,7 @@ impl Cluster {
     }
 
     pub(super) fn give_up_the_cluster(&mut self) {
-        (self.audit, self.order) = (None, None);
+        (self.audit, self.op) = (None, None);
         self.machines.iter_mut().for_each(|machine| machine.loss = None);
     }
 
@@ -177,7 +177,7 @@ impl Cluster {
             }
         }
         for node in &placement.nodes {
-            if node.revision == version && node.duty == Duty::Dead {
+            if node.revision == version && node.state == NodeState::Dead {
                 self.trace(format_args!("version {version}: {} is taken for dead", node.id));
                 self.stats.count(Count::Repairs);
             }
@@ -191,7 +191,7 @@ impl Cluster {
         let Some((_, node)) = self.members().find(|&(member, _)| member == id) else { return Vec::new() };
         let shards = node.shards.borrow();
         let held = |(&group, shard): (&u32, &Shard)| {
-            Some(Held { group, history: shard.replica().ledger().history()?.0, last: shard.replica().last() })
+            Some(Held { group, history: shard.replica().committed_meta().history()?.0, last: shard.replica().last() })
         };
         // A log that has never had its voters has no put in it, however long it is.
         shards.iter().filter(|(_, shard)| !shard.is_recovering()).filter_map(held).collect()
@@ -261,7 +261,8 @@ impl Cluster {
         let (mut replicas, mut falsely_ready) = (Vec::new(), None);
         for (id, node) in self.awake() {
             for (&group, shard) in node.shards.borrow().iter() {
-                let (history, is_serving) = (shard.replica().ledger().history(), shard.serving(node.now()).is_ok());
+                let (history, is_serving) =
+                    (shard.replica().committed_meta().history(), shard.serving(node.now()).is_ok());
                 replicas.extend(history.map(|history| (id, group, history.0, is_serving)));
                 if !is_serving && shard.replica().leading().is_some() && shard.is_ready(node.now()) {
                     falsely_ready = Some((&self.machines[id].name, group));

@@ -86,7 +86,7 @@ enum Reply {
 /// A request on its way.
 pub(super) struct InFlight {
     pub(super) to: MachineId,
-    arrival: Time,
+    finished_move: Time,
     request: Request,
     /// Where its reply goes: the run, the round and the place.
     sender: (Rc<RefCell<Record>>, u64, usize),
@@ -256,7 +256,8 @@ impl Cluster {
             }
         }
         // A machine that is paused finds its requests when it wakes. One that is killed loses them.
-        let is_due = |cluster: &Self, it: &InFlight| it.arrival.max(cluster.machines[it.to].idle_until) <= cluster.now;
+        let is_due =
+            |cluster: &Self, it: &InFlight| it.finished_move.max(cluster.machines[it.to].idle_until) <= cluster.now;
         while let Some(place) = self.in_flight.iter().position(|it| is_due(self, it)) {
             let request = self.in_flight.remove(place);
             self.answer(request);
@@ -280,8 +281,8 @@ impl Cluster {
             let (hidden_until, is_late) = (self.machines[to].hidden_until, !self.is_healed && self.rng.percent(1));
             if hidden_until <= self.now || self.rng.bool() {
                 let delay = if is_late { self.rng.scaled(Duration::from_secs(4), 4) } else { self.rng.up_to(TICK) };
-                let arrival = self.now.max(hidden_until) + delay;
-                self.in_flight.push(InFlight { to, arrival, request, sender: (record.clone(), round, place) });
+                let finished_move = self.now.max(hidden_until) + delay;
+                self.in_flight.push(InFlight { to, finished_move, request, sender: (record.clone(), round, place) });
             }
         }
     }

@@ -96,12 +96,12 @@ impl Cluster {
         }
     }
 
-    /// Mostly an end of a move, or a replica of the registry.
+    /// Mostly an end of a move, or a replica of the meta group.
     fn pick_victim(&mut self) -> MachineId {
         let mut targets = vec![self.any_machine(), self.any_machine()];
         if let Some(latest) = self.placement() {
             let ends = latest.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving));
-            let nodes = ends.chain(&latest.registry.replicas).filter_map(|&number| latest.node(number));
+            let nodes = ends.chain(&latest.meta_group.replicas).filter_map(|&number| latest.node(number));
             targets.extend(nodes.filter_map(|node| self.machine_named(&node.id)));
         }
         self.rng.pick(&targets)
@@ -170,7 +170,7 @@ impl Cluster {
 
     fn disaster(&mut self) {
         let Some(latest) = self.placement() else { return };
-        let (group, share) = (self.rng.u32(..=latest.registry_number()), self.rng.pick(&[50, 70, 100]));
+        let (group, share) = (self.rng.u32(..=latest.meta_group_number()), self.rng.pick(&[50, 70, 100]));
         self.stats.count(Count::Disasters);
         for id in latest.holders(group).filter_map(|node| self.machine_named(&node.id)).collect::<Vec<_>>() {
             if self.rng.percent(share) {
@@ -246,7 +246,7 @@ impl Cluster {
     fn keep_a_copy(&mut self) {
         let id = self.any_machine();
         if let Some(node) = self.node(id) {
-            let has_promised = |shard: &Shard| shard.status(node.now(), |_| None).promised > 0;
+            let has_promised = |shard: &Shard| shard.status(node.now(), |_| None).fence_generation > 0;
             let (cluster, has_fence) = (node.cluster_id, node.shards.borrow().values().any(has_promised));
             let machine = &mut self.machines[id];
             machine.old_disks.push((cluster, machine.disks.data.copy(), has_fence));

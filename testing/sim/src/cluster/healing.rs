@@ -2,7 +2,7 @@
 //! need an operator, and otherwise by the operator doing what `edkv status` says.
 
 use ed_raft::NodeId;
-use edkv_cluster::{Duty, Order, Placement};
+use edkv_cluster::{AdminOp, NodeState, Placement};
 use edkv_core::rebalance::Host;
 use std::collections::BTreeSet;
 
@@ -19,14 +19,14 @@ const LOOK_EVERY: u32 = 400;
 impl Cluster {
     pub(super) fn heal(&mut self) {
         self.trace(format_args!("the faults are over"));
-        (self.is_healed, self.order) = (true, Some(Order::Pace(2)));
+        (self.is_healed, self.op) = (true, Some(AdminOp::Pace(2)));
         let soon = self.now + TICK * (LOOK_EVERY - 1);
         self.machines.iter_mut().for_each(|machine| machine.idle_until = machine.idle_until.min(soon));
         for tick in 1..=HEALING_TICKS {
             if tick % LOOK_EVERY == 0 && self.runs.is_empty() {
                 self.mend();
             }
-            self.give_order();
+            self.give_admin_op();
             self.tick();
             if self.unrest(&[]).is_none() {
                 return self.read_everything_back();
@@ -35,10 +35,10 @@ impl Cluster {
         let (unrest, groups) = (self.unrest(&[]), self.audit.as_ref().map_or(0, |audit| audit.groups.len() as u32));
         self.violations.report(Rule::Progress, || unrest.unwrap_or_default());
         for group in 0..groups {
-            let (outlook, is_served) = (self.outlook(group), self.leader(group).is_some());
+            let (quorum_status, is_served) = (self.quorum_status(group), self.leader(group).is_some());
             self.statuses(group).iter().for_each(|status| self.trace(format_args!("{status:?}")));
-            self.violations.require(is_served || outlook.is_stuck(), Rule::Status, || {
-                format!("group {group} has long been down, but its outlook is {outlook:?}")
+            self.violations.require(is_served || quorum_status.is_stuck(), Rule::Status, || {
+                format!("group {group} has long been down, but its quorum status is {quorum_status:?}")
             });
         }
     }
@@ -65,7 +65,7 @@ impl Cluster {
             }
         }
         if placement.pace == 0 {
-            self.order = Some(Order::Pace(2));
+            self.op = Some(AdminOp::Pace(2));
         }
         self.follow_advice(&placement);
     }
@@ -78,7 +78,7 @@ impl Cluster {
     /// Why the cluster has not yet come to rest, if it has not. Nothing is asked of the machines that are `dead`.
     pub(super) fn unrest(&self, dead: &[MachineId]) -> Option<String> {
         let Some(latest) = self.placement() else { return Some("no node belongs to a cluster".into()) };
-        if self.order.is_some() || !self.runs.is_empty() || !self.in_flight.is_empty() {
+        if self.op.is_some() || !self.runs.is_empty() || !self.in_flight.is_empty() {
             return Some("an order or a command has not finished".into());
         }
         if latest.groups().any(|(_, placed)| placed.is_moving()) || latest.advance(|_, _| true).is_some() {
@@ -89,11 +89,13 @@ impl Cluster {
                 (&machine.name, machine.process().filter(|it| it.node.cluster_id == latest.cluster_id));
             match (process, latest.node_named(name)) {
                 (Some(_), None) if latest.has_removed(name) => Some(format!("{name} runs, though it was removed")),
-                // A recovery of the registry may have lost the order that added it.
+                // A recovery of the meta group may have lost the order that added it.
                 (Some(_), None) if latest.generation() > 0 => None,
                 (None, None) => None,
                 (None, Some(_)) => Some(format!("{name} is not running")),
-                (Some(_), Some(node)) if node.duty == Duty::Dead => Some(format!("{name} runs, but is given no work")),
+                (Some(_), Some(node)) if node.state == NodeState::Dead => {
+                    Some(format!("{name} runs, but is given no work"))
+                }
                 (Some(process), _) if process.node.placement() != latest => {
                     Some(format!("{name} has an old placement"))
                 }
@@ -110,17 +112,18 @@ impl Cluster {
 /// What is wrong with a node's part in a group, or with what it knows of it.
 fn out_of_place(node: &Node, placement: &Placement, group: u32) -> Option<String> {
     let (placed, home) = (placement.group(group), NodeId(placement.home_node(group).number));
-    let roster = node.with_shard(group, |shard| {
-        let members = shard.replica().ledger().roster().members().iter();
+    let membership = node.with_shard(group, |shard| {
+        let members = shard.replica().committed_meta().membership().members().iter();
         (BTreeSet::from_iter(members.map(|member| (member.id.0, member.voter))), shard.serving(node.now()).is_ok())
     });
     let voters = placed.replicas.iter().map(|&number| (number, true)).collect();
     let expected = placed.is_held_by(node.id().0).then_some((voters, node.id() == home));
-    let leader = node.leaders().of(group).map(|reign| reign.leader);
+    let leader = node.leaders().of(group).map(|leader_info| leader_info.leader);
     let lease = node.with_shard(group, |shard| shard.replica().config().lease);
-    if group != placement.registry_number() && lease.is_some_and(|lease| lease != placement.settings.timing.lease) {
+    if group != placement.meta_group_number() && lease.is_some_and(|lease| lease != placement.settings.timing.lease) {
         return Some(format!("n{} runs group {group} with a lease of {lease:?}", node.id()));
     }
-    let wrong = || format!("n{} has {roster:?} and leader {leader:?} for group {group}, not {expected:?}", node.id());
-    (roster != expected || leader != Some(home)).then(wrong)
+    let wrong =
+        || format!("n{} has {membership:?} and leader {leader:?} for group {group}, not {expected:?}", node.id());
+    (membership != expected || leader != Some(home)).then(wrong)
 }

@@ -1,7 +1,7 @@
 //! A cluster's whole life: it is made, changed, damaged, recovered and rebuilt, while its machines crash.
 //!
 //! The [`world`](crate::world) is hard on one group and hands it placements from nowhere. Here the cluster comes from the
-//! real `edkv init`, the placement from the real registry, planner and gossip, and a new history from the real
+//! real `edkv init`, the placement from the real meta group, planner and gossip, and a new history from the real
 //! `edkv recover`. Time goes in ticks, and in each a machine does some of the things that a node's threads do.
 //!
 //! `operator` gives the orders and starts the `commands`, and `faults` breaks things. `clients` write and read, `audit`
@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::Time;
-use edkv_cluster::{ClusterFile, ClusterId, NodeEntry, Order, Placement};
+use edkv_cluster::{AdminOp, ClusterFile, ClusterId, NodeEntry, Placement};
 use edkv_core::rebalance::Host;
 use fastrand::Rng;
 
@@ -59,7 +59,7 @@ struct Cluster {
     /// By receiver and sender.
     connections: BTreeMap<(MachineId, MachineId), Connection>,
     /// The order that the operator is trying to give.
-    order: Option<Order>,
+    op: Option<AdminOp>,
     /// The commands that are running, and the requests on their way, which may outlive their commands.
     runs: Vec<Run>,
     in_flight: Vec<InFlight>,
@@ -117,7 +117,7 @@ impl Cluster {
             rng,
             is_traced,
             connections: BTreeMap::new(),
-            order: None,
+            op: None,
             runs: Vec::new(),
             in_flight: Vec::new(),
             claims: BTreeMap::new(),

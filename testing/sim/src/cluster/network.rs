@@ -6,7 +6,7 @@ use ed_raft::{NodeId, Time};
 use edkv_cluster::Placement;
 use edkv_core::Frame;
 use edkv_core::bootstrap::{Admission, admit, is_in_touch};
-use edkv_core::rebalance::{Briefing, Host, neighbours};
+use edkv_core::rebalance::{GossipCursor, Host, neighbours};
 
 use super::process::Node;
 use super::{Cluster, MachineId, TICK};
@@ -18,7 +18,7 @@ pub(super) struct Connection {
     caller: NodeId,
     /// Each with the time at which it may arrive.
     frames: VecDeque<(Time, Frame)>,
-    briefing: Briefing,
+    gossip_cursor: GossipCursor,
 }
 
 impl Cluster {
@@ -34,7 +34,7 @@ impl Cluster {
     }
 
     /// Sends a frame, if there is a connection or one can be made.
-    pub(super) fn send(&mut self, from: MachineId, to: NodeId, frame: impl FnOnce(&mut Briefing, &Node) -> Frame) {
+    pub(super) fn send(&mut self, from: MachineId, to: NodeId, frame: impl FnOnce(&mut GossipCursor, &Node) -> Frame) {
         let Some(placement) = self.node(from).map(Host::placement) else { return };
         let Some(to) = placement.node(to.0).and_then(|node| self.machine_named(&node.id)) else { return };
         if !self.are_joined(from, to) {
@@ -42,8 +42,8 @@ impl Cluster {
         } else if self.connections.contains_key(&(to, from)) || self.connect(from, to).is_some() {
             let connection = self.connections.get_mut(&(to, from)).expect("it was just found or made");
             let sender = &self.machines[from].process().expect("it was just found running").node;
-            let arrival = self.now + self.rng.up_to(2 * TICK);
-            connection.frames.push_back((arrival, frame(&mut connection.briefing, sender)));
+            let finished_move = self.now + self.rng.up_to(2 * TICK);
+            connection.frames.push_back((finished_move, frame(&mut connection.gossip_cursor, sender)));
         }
     }
 
@@ -62,8 +62,8 @@ impl Cluster {
         }
         match judge() {
             Admission::Member => {
-                let briefing = Briefing::new(listener.placement().version);
-                let connection = Connection { caller: caller.id(), frames: VecDeque::new(), briefing };
+                let gossip_cursor = GossipCursor::new(listener.placement().version);
+                let connection = Connection { caller: caller.id(), frames: VecDeque::new(), gossip_cursor };
                 self.connections.insert((to, from), connection);
                 return Some(());
             }
@@ -85,14 +85,15 @@ impl Cluster {
         let mut listeners = neighbours(placement, me);
         listeners.extend(next.map(|node| NodeId(node.number)));
         for to in listeners {
-            self.send(from, to, |briefing, sender| Frame::News(briefing.next(sender)));
+            self.send(from, to, |gossip_cursor, sender| Frame::Gossip(gossip_cursor.next(sender)));
         }
     }
 
     pub(super) fn deliver_to(&mut self, id: MachineId) {
         let Some(process) = self.machines[id].process() else { return };
         for (_, connection) in self.connections.range_mut((id, 0)..=(id, MachineId::MAX)) {
-            while let Some((_, frame)) = connection.frames.pop_front_if(|(arrival, _)| *arrival <= self.now) {
+            while let Some((_, frame)) = connection.frames.pop_front_if(|(finished_move, _)| *finished_move <= self.now)
+            {
                 process.receive(connection.caller, frame);
             }
         }

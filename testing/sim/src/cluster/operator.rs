@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use edkv_cluster::{Order, Placement};
-use edkv_core::rebalance::{Host, Outcome, take_order};
-use edkv_core::recovery::{Options, Outlook, Source, is_pending};
+use edkv_cluster::{AdminOp, Placement};
+use edkv_core::rebalance::{Host, Outcome, submit_admin_op};
+use edkv_core::recovery::{Options, QuorumStatus, Source, is_pending};
 use edkv_wire::status::ReplicaStatus;
 
 use super::commands::Backup;
@@ -32,8 +32,8 @@ impl Cluster {
             Some(placement) => {
                 // Now and then the operator gives up on an order, which may or may not have been taken.
                 if self.rng.percent(1) {
-                    self.order = Some(self.draw_order(&placement));
-                    self.trace(format_args!("ORDER {:?}", self.order));
+                    self.op = Some(self.draw_admin_op(&placement));
+                    self.trace(format_args!("ADMIN {:?}", self.op));
                 }
                 if self.rng.u32(..300) == 0 {
                     self.take_a_backup(&placement);
@@ -43,7 +43,7 @@ impl Cluster {
                 }
             }
         }
-        self.give_order();
+        self.give_admin_op();
     }
 
     fn make_a_cluster(&mut self) {
@@ -60,7 +60,7 @@ impl Cluster {
         let id = self.any_machine();
         let known = self.node(id).map(Host::placement).filter(|known| known.cluster_id == latest.cluster_id);
         let placement = known.as_deref().unwrap_or(latest).clone();
-        let shards = BTreeSet::from_iter(self.rng.bool().then(|| self.rng.u32(..latest.registry_number())));
+        let shards = BTreeSet::from_iter(self.rng.bool().then(|| self.rng.u32(..latest.meta_group_number())));
         match self.rng.u32(..6) {
             0 => self.make_a_cluster(),
             1 => self.start_recover(placement, None),
@@ -85,14 +85,14 @@ impl Cluster {
         if !self.audit.as_ref().is_some_and(|audit| audit.may_need_operator) {
             return;
         }
-        let outlooks: Vec<Outlook> = placement.groups().map(|(group, _)| self.outlook(group)).collect();
+        let outlooks: Vec<QuorumStatus> = placement.groups().map(|(group, _)| self.quorum_status(group)).collect();
         let has_pending =
             placement.groups().any(|(group, _)| self.statuses(group).iter().any(|(_, it)| is_pending(it)));
-        if has_pending && (!outlooks.iter().any(Outlook::is_stuck) || (!self.is_healed && self.rng.percent(40))) {
+        if has_pending && (!outlooks.iter().any(QuorumStatus::is_stuck) || (!self.is_healed && self.rng.percent(40))) {
             self.start_recover(placement.clone(), None);
-        } else if outlooks.iter().any(Outlook::is_stuck) {
+        } else if outlooks.iter().any(QuorumStatus::is_stuck) {
             let has_no_copy = |shard| self.statuses(shard).iter().all(|(_, it)| it.history.is_none());
-            let must_choose = (0..placement.registry_number()).any(has_no_copy) && self.rng.percent(80);
+            let must_choose = (0..placement.meta_group_number()).any(has_no_copy) && self.rng.percent(80);
             let source = if must_choose { self.choose_a_source(placement) } else { Source::Replica };
             self.start_recover(placement.clone(), Some(Options { shards: BTreeSet::new(), source }));
         }
@@ -108,8 +108,8 @@ impl Cluster {
         self.awake().filter_map(describe).collect()
     }
 
-    pub(super) fn outlook(&self, group: u32) -> Outlook {
-        Outlook::of(&self.statuses(group).iter().map(|(name, status)| (*name, status)).collect::<Vec<_>>())
+    pub(super) fn quorum_status(&self, group: u32) -> QuorumStatus {
+        QuorumStatus::of(&self.statuses(group).iter().map(|(name, status)| (*name, status)).collect::<Vec<_>>())
     }
 
     fn take_a_backup(&mut self, placement: &Placement) {
@@ -117,49 +117,49 @@ impl Cluster {
             let node = self.leader(shard)?;
             node.with_shard(shard, |replica| replica.export()).flatten().map(|export| chunks_of(export.keys))
         };
-        let chunks = (0..placement.registry_number()).map(copy).collect::<Option<Vec<_>>>();
+        let chunks = (0..placement.meta_group_number()).map(copy).collect::<Option<Vec<_>>>();
         if let Some((chunks, audit)) = chunks.zip(self.audit.as_ref()) {
             self.backup = Some(Backup { chunks: Rc::new(chunks), keys: Rc::new(audit.all_keys().collect()) });
             self.stats.count(Count::Backups);
         }
     }
 
-    fn draw_order(&mut self, placement: &Placement) -> Order {
+    fn draw_admin_op(&mut self, placement: &Placement) -> AdminOp {
         let (id, zone) = (self.any_machine(), self.rng.pick(&ZONES[..=self.file.replicas]));
         let (old, new) = (self.machines[id].name.clone(), entry(zone, self.machines.len()));
         match self.rng.u32(..9) {
             // The machine of an earlier cluster may be put to use again, disk and all.
             0 if placement.node_named(&old).is_none() => {
-                Order::Add(entry(&old[..1], old[1..].parse().expect("a serial")))
+                AdminOp::Add(entry(&old[..1], old[1..].parse().expect("a serial")))
             }
-            0 => Order::Add(new),
-            1 | 2 => Order::Drain(old),
-            3 => Order::Undrain(old),
-            4 => Order::Remove(old),
-            5 => Order::Replace { new: entry(&old[..1], self.machines.len()), old },
-            6 => Order::Home { shards: vec![self.rng.u32(..placement.registry_number())], zone: zone.to_owned() },
+            0 => AdminOp::Add(new),
+            1 | 2 => AdminOp::Drain(old),
+            3 => AdminOp::Undrain(old),
+            4 => AdminOp::Remove(old),
+            5 => AdminOp::Replace { new: entry(&old[..1], self.machines.len()), old },
+            6 => AdminOp::Home { shards: vec![self.rng.u32(..placement.meta_group_number())], zone: zone.to_owned() },
             7 => {
                 let (name, values) = self.rng.pick(&SETTINGS);
-                Order::Set { name: name.to_owned(), value: self.rng.pick(values).to_owned() }
+                AdminOp::Set { name: name.to_owned(), value: self.rng.pick(values).to_owned() }
             }
-            _ => Order::Pace(self.rng.pick(&[0, 1, 1, 4, 4, 4])),
+            _ => AdminOp::Pace(self.rng.pick(&[0, 1, 1, 4, 4, 4])),
         }
     }
 
     /// Gives the order to every node, as the command line would in turn.
-    pub(super) fn give_order(&mut self) {
-        let Some(order) = &self.order else { return };
-        let is_setting = matches!(order, Order::Set { .. });
-        let outcomes: Vec<_> = self.awake().filter_map(|(_, node)| take_order(node, order).ok()).collect();
+    pub(super) fn give_admin_op(&mut self) {
+        let Some(op) = &self.op else { return };
+        let is_setting = matches!(op, AdminOp::Set { .. });
+        let outcomes: Vec<_> = self.awake().filter_map(|(_, node)| submit_admin_op(node, op).ok()).collect();
         for outcome in outcomes {
             match outcome {
                 Outcome::Pending => continue,
                 Outcome::InForce(_) => {
-                    self.stats.count(if is_setting { Count::SettingsChanged } else { Count::Orders })
+                    self.stats.count(if is_setting { Count::SettingsChanged } else { Count::AdminOps })
                 }
                 Outcome::Refused(why) => self.trace(format_args!("refused: {why}")),
             }
-            self.order = None;
+            self.op = None;
         }
         // Whoever confirmed it has the version that says so, and the audit must see that before a crash can hide it.
         let placements: Vec<_> = self.members().map(|(_, node)| node.placement()).collect();

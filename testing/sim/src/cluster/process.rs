@@ -9,7 +9,7 @@ use edkv_cluster::{ClusterId, Placement};
 use edkv_core::Frame;
 use edkv_core::bootstrap::save_placement;
 use edkv_core::flow::Limits;
-use edkv_core::rebalance::{self, Detector, Host, Leaders, Planning, Reign};
+use edkv_core::rebalance::{self, Detector, Host, LeaderInfo, Leaders, Planning};
 use edkv_core::replica::{FlushToken, Now, Output, Shard};
 use edkv_log::{Batch, Log, Maintenance, MemDisk, Recovered};
 use fastrand::Rng;
@@ -83,8 +83,10 @@ impl Process {
     pub(super) fn receive(&self, from: NodeId, frame: Frame) {
         let node = &self.node;
         match frame {
-            Frame::Letter { shard, letter } => _ = node.with_shard(shard, |it| it.receive(node.now(), from, letter)),
-            Frame::News(news) => news.tell(node),
+            Frame::PeerMessage { shard, peer_message } => {
+                _ = node.with_shard(shard, |it| it.receive(node.now(), from, peer_message))
+            }
+            Frame::Gossip(gossip_update) => gossip_update.apply(node),
             Frame::Served(_) | Frame::Padding(_) | Frame::Addresses(_) => unreachable!("the simulator sends none"),
         }
     }
@@ -93,9 +95,9 @@ impl Process {
     pub(super) fn round(&mut self) -> Vec<(NodeId, Frame)> {
         let (mut frames, mut output) = (Vec::new(), Output::default());
         for (&shard, replica) in self.node.shards.borrow_mut().iter_mut() {
-            replica.collect(self.node.now(), true, &mut self.limits, &mut output);
-            Reign::of(replica).into_iter().for_each(|reign| self.node.leaders.learn(reign));
-            let send = |to, letter| frames.push((to, Frame::Letter { shard, letter }));
+            replica.poll_ready(self.node.now(), true, &mut self.limits, &mut output);
+            LeaderInfo::of(replica).into_iter().for_each(|leader_info| self.node.leaders.learn(leader_info));
+            let send = |to, peer_message| frames.push((to, Frame::PeerMessage { shard, peer_message }));
             self.tokens.extend(output.deliver(shard, &mut self.batch, send).map(|token| (shard, token)));
         }
         frames
@@ -122,8 +124,8 @@ impl Process {
             self.saved = placement.version;
         }
         for shard in self.node.shards.borrow_mut().values_mut().filter(|shard| shard.is_superseded()) {
-            shard.remains();
-            shard.give_way(self.node.now());
+            shard.orphaned_data();
+            shard.reset_to_empty(self.node.now());
             superseded += 1;
         }
         rebalance::reconcile_replicas(&self.node, &placement, self.boot);
@@ -131,12 +133,12 @@ impl Process {
     }
 
     pub(super) fn plan(&mut self) {
-        if self.node.placement().registry.is_held_by(self.node.id.0) {
+        if self.node.placement().meta_group.is_held_by(self.node.id.0) {
             self.planning.review(&self.node);
         }
     }
 
-    /// Whether each replica that it should have is proved and has caught up.
+    /// Whether each replica that it should have is verified and has caught up.
     pub(super) fn is_ready(&self) -> bool {
         let is_ready = |group| self.node.with_shard(group, |shard| shard.is_ready(self.node.now()));
         self.node.placement().groups_on(self.node.id.0).all(|group| is_ready(group) == Some(true))

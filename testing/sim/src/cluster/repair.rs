@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_cluster::{Duty, Node, Order, Placement};
+use edkv_cluster::{AdminOp, Node, NodeState, Placement};
 
 use super::faults::Fault;
 use super::{Cluster, MachineId};
@@ -41,17 +41,17 @@ impl Cluster {
     }
 
     fn prepare_a_trial(&mut self) -> Option<Trial> {
-        self.order = Some(Order::Pace(2));
+        self.op = Some(AdminOp::Pace(2));
         // The detector must have heard the nodes that were the last to return.
         self.pass(REPAIR_AFTER);
         self.await_rest(&[]);
         let before = self.placement().filter(|placement| placement.copies() > 1)?;
-        let active = || before.nodes.iter().filter(|node| node.duty == Duty::Active);
+        let active = || before.nodes.iter().filter(|node| node.state == NodeState::Active);
         let others = |of: &Node| Vec::from_iter(active().filter(|it| it.zone == of.zone && it.id != of.id));
         let mut victims: Vec<_> =
             active().filter(|it| !others(it).is_empty() && before.groups_on(it.number).next().is_some()).collect();
         // Half of the time it is the planner that fails, if it can be replaced.
-        let planner = before.home_node(before.registry_number());
+        let planner = before.home_node(before.meta_group_number());
         if self.rng.bool() && victims.contains(&planner) {
             victims = vec![planner];
         }
@@ -136,7 +136,7 @@ impl Cluster {
         let is_moving =
             |cluster: &Self| cluster.placement().is_some_and(|it| it.groups().any(|(_, it)| it.is_moving()));
         self.wait_until_none(|cluster| (!is_moving(cluster)).then(|| format!("{name} is dead, and nothing moves")));
-        // The version that ends one move begins the next, even if the registry has a new leader.
+        // The version that ends one move begins the next, even if the meta group has a new leader.
         self.wait_until_none(|cluster| is_moving(cluster).then(|| format!("the moves off {name} never end")));
         let left = left(self);
         self.violations.require(left == 0, Rule::Repair, || format!("the moves stop with {left} replicas on {name}"));
@@ -146,7 +146,7 @@ impl Cluster {
             |placement: &Placement, group| BTreeSet::from_iter(placement.replicas(group).map(|it| it.zone.clone()));
         let astray = after.groups().map(|(group, _)| group).find(|&group| zones(&after, group) != zones(before, group));
         self.violations.require(astray.is_none(), Rule::Repair, || format!("group {astray:?} has changed zones"));
-        let is_new = |node: &&Node| before.node(node.number).is_some_and(|old| old.duty != node.duty);
+        let is_new = |node: &&Node| before.node(node.number).is_some_and(|old| old.state != node.state);
         let dead: Vec<_> = after.nodes.iter().filter(is_new).map(|node| &node.id).collect();
         self.violations.require(dead == [&name], Rule::Storm, || format!("{name} died, but {dead:?} are drained"));
         self.stats.count(Count::RepairTrials);
@@ -171,7 +171,7 @@ impl Cluster {
             if self.now > deadline {
                 return self.violations.report(Rule::Repair, || complaint);
             }
-            self.give_order();
+            self.give_admin_op();
             self.tick();
         }
     }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use ed_raft::{
-    Barrier, Change, Config, Fate, Message, NodeId, Offer, Passage, Receipt, Refusal, Replica, Stored, SyncError, Term,
-    Time, WriteId,
+    Barrier, BarrierState, Change, Config, Fate, Message, NodeId, Receipt, Refusal, Replica, SnapshotMeta, Stored,
+    SyncError, Term, Time, WriteId,
 };
 use fastrand::Rng;
 
@@ -41,7 +41,7 @@ pub(crate) struct Bare {
 #[derive(Clone)]
 pub(crate) enum Packet {
     Message(Message),
-    Snapshot(Box<(Offer, Keys)>),
+    Snapshot(Box<(SnapshotMeta, Keys)>),
 }
 
 impl Host for Bare {
@@ -50,9 +50,10 @@ impl Host for Bare {
     const MAX_SHARDS: usize = 1;
 
     fn start(id: NodeId, scenario: &Scenario, is_new: bool, disk: &mut BareDisk, io: &mut Io<Packet>) -> Self {
-        let blank = if is_new { Stored::initial(ed_raft::History(1), scenario.founders()) } else { Stored::default() };
+        let blank =
+            if is_new { Stored::initial(ed_raft::HistoryId(1), scenario.founders()) } else { Stored::default() };
         let (stored, committed, boot) = disk.open(blank, &mut io.rng);
-        let config = Config { favoured: io.rng.percent(20), ..scenario.config.clone() };
+        let config = Config { preferred: io.rng.percent(20), ..scenario.config.clone() };
         Self {
             replica: Replica::start(id, config, stored, boot, io.now),
             committed,
@@ -82,8 +83,8 @@ impl Host for Bare {
         match packet {
             Packet::Message(message) => self.replica.step(io.now, message),
             Packet::Snapshot(snapshot) => {
-                let (offer, keys) = *snapshot;
-                if self.replica.install(io.now, offer) {
+                let (snapshot_meta, keys) = *snapshot;
+                if self.replica.install(io.now, snapshot_meta) {
                     (self.committed, self.installed) = (keys, Some(keys));
                     io.stats.count(Count::Snapshots);
                 }
@@ -109,13 +110,13 @@ impl Host for Bare {
     }
 
     fn configure(&mut self, config: Config) {
-        self.replica.configure(Config { favoured: self.replica.config().favoured, ..config });
+        self.replica.configure(Config { preferred: self.replica.config().preferred, ..config });
     }
 
     fn retire(&mut self, io: &mut Io<Packet>) {
         self.replica.retire();
         if io.rng.bool() {
-            self.replica.abdicate(io.now);
+            self.replica.step_down(io.now);
         }
     }
 
@@ -124,7 +125,7 @@ impl Host for Bare {
     }
 
     fn work_control(&mut self, io: &mut Io<Packet>) {
-        self.replica.pulse(io.now);
+        self.replica.send_lease_probes(io.now);
         self.replica.poll_control(&mut self.messages);
         io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));
     }
@@ -221,26 +222,26 @@ impl Bare {
             }
         }
         while let Some(to) = self.replica.snapshot_wanted(io.now) {
-            let offer = self.replica.offer_snapshot(to, size_of::<Keys>() as u64).expect("it was wanted");
-            io.packets.push((to, Packet::Snapshot(Box::new((offer, self.committed)))));
+            let snapshot_meta = self.replica.begin_snapshot(to, size_of::<Keys>() as u64).expect("it was wanted");
+            io.packets.push((to, Packet::Snapshot(Box::new((snapshot_meta, self.committed)))));
             self.transfers.retain(|&(other, _)| other != to);
             self.transfers.push((to, io.now + self.replica.config().lease));
         }
     }
 
     fn answer_waiting(&mut self, io: &mut Io<Packet>) {
-        let (replica, ledger) = (&self.replica, self.replica.ledger());
+        let (replica, committed_meta) = (&self.replica, self.replica.committed_meta());
         while let Some((barrier, ticket, request)) =
-            self.waiting.pop_front_if(|(barrier, ..)| replica.passage(*barrier) != Passage::Waiting)
+            self.waiting.pop_front_if(|(barrier, ..)| replica.barrier_state(*barrier) != BarrierState::Waiting)
         {
             let reply = match request {
-                _ if replica.passage(barrier) == Passage::Void => continue,
-                Request::Sync(from) => match ledger.sync(from) {
+                _ if replica.barrier_state(barrier) == BarrierState::Void => continue,
+                Request::Sync(from) => match committed_meta.sync(from) {
                     Ok(receipt) => Reply::Synced(receipt),
                     Err(SyncError::Lost(cut)) => Reply::Lost(cut),
                     Err(SyncError::NeverIssued) => Reply::NeverIssued,
                 },
-                Request::Fate(receipt) => match ledger.fate(receipt) {
+                Request::Fate(receipt) => match committed_meta.fate(receipt) {
                     Fate::Durable => Reply::Durable,
                     Fate::Lost(cut) => Reply::Lost(cut),
                     Fate::Open => Reply::NeverIssued,
@@ -257,8 +258,8 @@ impl super::Packet for Packet {
         matches!(self, Self::Message(message) if message.body.is_control())
     }
 
-    fn is_probe(&self) -> bool {
-        matches!(self, Self::Message(Message { body: ed_raft::Body::Probe(_), .. }))
+    fn is_health_probe(&self) -> bool {
+        matches!(self, Self::Message(Message { body: ed_raft::Body::HealthProbe(_), .. }))
     }
 
     fn payload_bytes(&self) -> u64 {
@@ -273,7 +274,7 @@ impl fmt::Display for Packet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Message(message) => Traced(message).fmt(f),
-            Self::Snapshot(snapshot) => write!(f, "snapshot at {}", Traced(&snapshot.0.ledger.last())),
+            Self::Snapshot(snapshot) => write!(f, "snapshot at {}", Traced(&snapshot.0.committed_meta.last())),
         }
     }
 }

@@ -30,7 +30,7 @@ pub(crate) struct BareDisk {
 #[derive(Clone)]
 struct Contents {
     stored: Stored,
-    /// The state as of `stored.ledger`.
+    /// The state as of `stored.committed_meta`.
     keys: Keys,
     extent: Extent,
     boot: Boot,
@@ -98,10 +98,10 @@ impl Disk for BareDisk {
         let Some(Contents { stored, is_damaged, .. }) = &mut self.contents else { return };
         *is_damaged = true;
         stored.entries.truncate(rng.u32(..=stored.entries.len() as u32) as usize);
-        stored.commit = stored.commit.min(stored.ledger.last().index + stored.entries.len() as u64);
+        stored.commit = stored.commit.min(stored.committed_meta.last().index + stored.entries.len() as u64);
         // What is left is a prefix of the records, so its term is no earlier than that of its last entry.
         if let Some(hard) = stored.hard.as_mut().filter(|_| rng.percent(50)) {
-            hard.term = stored.entries.last().map_or(stored.ledger.last().term, |entry| entry.term);
+            hard.term = stored.entries.last().map_or(stored.committed_meta.last().term, |entry| entry.term);
             hard.vote = None;
         }
     }

@@ -54,9 +54,9 @@ pub(crate) trait Host: Sized {
     /// Returns whether it began.
     fn change(&mut self, shard: usize, change: Change, io: &mut Io<Self::Packet>) -> bool;
     /// Says where a shard should be.
-    fn aim(&mut self, _shard: usize, _: Target, _: &mut Io<Self::Packet>) {}
+    fn set_target(&mut self, _shard: usize, _: Target, _: &mut Io<Self::Packet>) {}
     /// The revision of a target that it has taken the shard to.
-    fn arrival(&self, _shard: usize) -> Option<u64> {
+    fn finished_move(&self, _shard: usize) -> Option<u64> {
         None
     }
     /// Whether it has deleted its replica. [`Host::replica`] then shows that as it last was.
@@ -93,11 +93,11 @@ pub(crate) trait Packet: Clone + Display {
     /// The size of the entries or keys in it.
     fn payload_bytes(&self) -> u64;
     /// Whether it is padded to the size of a probe.
-    fn is_probe(&self) -> bool;
+    fn is_health_probe(&self) -> bool;
 }
 
 fn entry_bytes(message: &Message) -> u64 {
-    if let Body::Append(append) = &message.body { append.entries.iter().map(Entry::size).sum() } else { 0 }
+    if let Body::AppendEntries(append) = &message.body { append.entries.iter().map(Entry::size).sum() } else { 0 }
 }
 
 /// What a process says as it exits.

@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Wake;
 use std::time::Duration;
 
-use ed_raft::{Boot, Change, Config, Cut, History, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
+use ed_raft::{Boot, Change, Config, Cut, HistoryId, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_core::flow::{Limits, Load, WriteRate};
 use edkv_core::replica::{
-    Awaited, Checkpoint, DiskLimits, DurabilityQuery, DurabilityResult, FlushToken, Letter, Now, Output, Part, Shard,
-    Shortage, Start, Target, Throttled, Wait,
+    Awaited, Checkpoint, DiskLimits, DurabilityQuery, DurabilityResult, FlushToken, Now, Output, PeerMessage, Shard,
+    Shortage, SnapshotChunk, Start, Target, Throttled, Wait,
 };
 use edkv_core::stopping::Stopping;
 use edkv_log::{Batch, Log, Maintenance, Options, Space};
@@ -77,9 +77,9 @@ struct Waiter {
 #[derive(Default)]
 struct Alarm(AtomicBool);
 
-/// A letter, with the number of its shard.
+/// A peer message, with the number of its shard.
 #[derive(Clone)]
-pub(crate) struct Packet(usize, Letter);
+pub(crate) struct Packet(usize, PeerMessage);
 
 impl Host for Node {
     type Disk = NodeDisk;
@@ -127,7 +127,7 @@ impl Host for Node {
             is_retiring: false,
             stopping: None,
             exit: None,
-            has_one_history: !scenario.salvage,
+            has_one_history: !scenario.recovery,
         }
     }
 
@@ -140,16 +140,16 @@ impl Host for Node {
     }
 
     fn packet(shard: usize, message: Message) -> Packet {
-        Packet(shard, Letter::Raft(message, None))
+        Packet(shard, PeerMessage::Raft(message, None))
     }
 
-    fn receive(&mut self, from: NodeId, Packet(number, letter): Packet, io: &mut Io<Packet>) {
+    fn receive(&mut self, from: NodeId, Packet(number, peer_message): Packet, io: &mut Io<Packet>) {
         let shard = &mut self.shards[number].0;
-        let is_part = matches!(letter, Letter::Part { .. });
-        let committed = shard.replica().ledger().last();
+        let is_chunk = matches!(peer_message, PeerMessage::SnapshotChunk { .. });
+        let committed = shard.replica().committed_meta().last();
         shard.note_received(io.received);
-        shard.receive(io.clocks(), from, letter);
-        if is_part && shard.replica().ledger().last() > committed {
+        shard.receive(io.clocks(), from, peer_message);
+        if is_chunk && shard.replica().committed_meta().last() > committed {
             io.stats.count(Count::Snapshots);
         }
     }
@@ -210,12 +210,12 @@ impl Host for Node {
         self.shards[shard].0.change(io.clocks(), change).is_ok()
     }
 
-    fn aim(&mut self, number: usize, target: Target, io: &mut Io<Packet>) {
+    fn set_target(&mut self, number: usize, target: Target, io: &mut Io<Packet>) {
         let (shard, connection) = &mut self.shards[number];
         let (node, config) = (shard.replica().id(), shard.replica().config().clone());
         if shard.is_superseded() {
-            shard.remains();
-            shard.give_way(io.clocks());
+            shard.orphaned_data();
+            shard.reset_to_empty(io.clocks());
             *connection = Connection::default();
             io.stats.count(Count::Supersessions);
         }
@@ -226,11 +226,11 @@ impl Host for Node {
             *connection = Connection::default();
         }
         shard.set_home(target.members[0]);
-        shard.aim(target);
+        shard.set_target(target);
     }
 
-    fn arrival(&self, shard: usize) -> Option<u64> {
-        self.shards[shard].0.arrival()
+    fn finished_move(&self, shard: usize) -> Option<u64> {
+        self.shards[shard].0.finished_move()
     }
 
     fn has_deleted(&self, shard: usize) -> bool {
@@ -239,7 +239,12 @@ impl Host for Node {
 
     fn work_control(&mut self, io: &mut Io<Packet>) {
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
-            io.packets.extend(shard.pulse(io.clocks()).into_iter().map(|(to, letter)| (to, Packet(number, letter))));
+            io.packets.extend(
+                shard
+                    .send_lease_probes(io.clocks())
+                    .into_iter()
+                    .map(|(to, peer_message)| (to, Packet(number, peer_message))),
+            );
         }
     }
 
@@ -251,8 +256,8 @@ impl Host for Node {
             shard.set_disk_limits(disk_limits);
             shard.set_load(self.load);
             shard.set_shortage(Shortage::default());
-            self.deadline = self.deadline.min(shard.collect(io.clocks(), true, &mut self.limits, &mut self.output));
-            let send = |to, letter| io.packets.push((to, Packet(number, letter)));
+            self.deadline = self.deadline.min(shard.poll_ready(io.clocks(), true, &mut self.limits, &mut self.output));
+            let send = |to, peer_message| io.packets.push((to, Packet(number, peer_message)));
             let token = self.output.deliver(shard.number(), &mut self.batch, send);
             self.collected.extend(token.map(|token| (number, token)));
             self.output.take_garbage();
@@ -417,7 +422,7 @@ fn to_wire(shard: usize, Receipt { history, epoch, index }: Receipt) -> edkv_wir
 }
 
 fn from_wire(edkv_wire::Receipt { history, epoch, index, .. }: edkv_wire::Receipt) -> Receipt {
-    Receipt { history: History(history), epoch: Term(epoch), index: Index(index) }
+    Receipt { history: HistoryId(history), epoch: Term(epoch), index: Index(index) }
 }
 
 impl super::Packet for Packet {
@@ -425,14 +430,14 @@ impl super::Packet for Packet {
         self.1.is_control()
     }
 
-    fn is_probe(&self) -> bool {
-        self.1.is_probe()
+    fn is_health_probe(&self) -> bool {
+        self.1.is_health_probe()
     }
 
     fn payload_bytes(&self) -> u64 {
         match &self.1 {
-            Letter::Raft(message, _) => entry_bytes(message),
-            Letter::Part { part: Part::Keys(chunk), .. } => chunk.len() as u64,
+            PeerMessage::Raft(message, _) => entry_bytes(message),
+            PeerMessage::SnapshotChunk { chunk: SnapshotChunk::Keys(keys), .. } => keys.len() as u64,
             _ => 0,
         }
     }
@@ -442,14 +447,14 @@ impl fmt::Display for Packet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "shard {}, ", self.0)?;
         match &self.1 {
-            Letter::Raft(message, _) => Traced(message).fmt(f),
-            Letter::Part { number, .. } => write!(f, "part {number} of a snapshot"),
-            Letter::ShortHanded(message) => write!(f, "short-handed: {}", Traced(message)),
-            Letter::HistoryQuery(_) => write!(f, "asks about histories"),
-            Letter::HistoryInfo(info) => write!(f, "{info:?}"),
-            Letter::Stored { parts, .. } => write!(f, "has stored {parts} parts of a snapshot"),
-            Letter::Leaving => write!(f, "asks to go"),
-            Letter::Dismissed(dismissal) => write!(f, "{dismissal:?}"),
+            PeerMessage::Raft(message, _) => Traced(message).fmt(f),
+            PeerMessage::SnapshotChunk { number, .. } => write!(f, "chunk {number} of a snapshot"),
+            PeerMessage::UnderReplicated(message) => write!(f, "under-replicated: {}", Traced(message)),
+            PeerMessage::HistoryQuery(_) => write!(f, "asks about histories"),
+            PeerMessage::HistoryInfo(info) => write!(f, "{info:?}"),
+            PeerMessage::ChunksStored { chunks, .. } => write!(f, "has stored {chunks} chunks of a snapshot"),
+            PeerMessage::GcRequest => write!(f, "asks to go"),
+            PeerMessage::GcAck(gc_ack) => write!(f, "{gc_ack:?}"),
         }
     }
 }

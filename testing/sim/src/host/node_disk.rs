@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ed_raft::{History, NodeId};
+use ed_raft::{HistoryId, NodeId};
 use edkv_core::replica::{FirstReplica, create_replicas};
 use edkv_log::{FreshnessMarker, Log, MemDisk, Options, Owner, Recovered};
 use fastrand::Rng;
@@ -74,7 +74,7 @@ impl NodeDisk {
     pub(crate) fn create(&mut self, id: NodeId, groups: impl Iterator<Item = (u32, Vec<NodeId>)>, rng: &mut Rng) {
         let (mut log, _) = self.open(id, Options::default(), rng);
         let replicas = groups.map(|(shard, voters)| FirstReplica { shard, voters, chunks: Vec::new() });
-        create_replicas(&mut log, History(1), replicas).expect("no fault has been planned yet");
+        create_replicas(&mut log, HistoryId(1), replicas).expect("no fault has been planned yet");
     }
 
     /// Ends the process at some step of `work`, or after it.

@@ -174,15 +174,15 @@ impl World {
         outcome.longest_queue = queues.fold(outcome.longest_queue, Duration::max);
         for shard in 0..plan.shards {
             let (nodes, replica) = (plan.replicas(shard), |node: &usize| self.nodes[*node].shards[&shard].0.replica());
-            let latest = nodes.iter().map(replica).max_by_key(|it| (it.leading(), it.ledger().last()));
+            let latest = nodes.iter().map(replica).max_by_key(|it| (it.leading(), it.committed_meta().last()));
             let latest = latest.expect("a shard has replicas");
             if let Some(tail) = latest.tail(event_queue.now) {
                 outcome.tails = (outcome.tails.0 + tail.entries, outcome.tails.1 + tail.age, outcome.tails.2 + 1);
             }
             for node in &nodes {
                 let (index, since) = self.owed.entry((*node, shard)).or_default();
-                if replica(node).ledger().last().index >= *index {
-                    (*index, *since) = (latest.ledger().last().index, event_queue.now);
+                if replica(node).committed_meta().last().index >= *index {
+                    (*index, *since) = (latest.committed_meta().last().index, event_queue.now);
                 } else if event_queue.now - *since > BEHIND_AFTER {
                     self.last_behind = event_queue.now;
                 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ed_raft::{NodeId, Time};
-use edkv_core::replica::Letter;
+use edkv_core::replica::PeerMessage;
 
 use super::clients::Call;
 use super::{Event, EventQueue};
@@ -19,7 +19,7 @@ const BETWEEN_ZONES: Duration = Duration::from_micros(2500);
 const TO_A_CLIENT: Duration = Duration::from_micros(200);
 
 pub(super) enum Frame {
-    Letter(u32, Box<Letter>),
+    PeerMessage(u32, Box<PeerMessage>),
     Call(Call),
     /// Whether the call succeeded, and who leads its shard as far as the node knows.
     Reply(Call, bool, Option<NodeId>),

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Wake;
 use std::time::Duration;
 
-use ed_raft::{Boot, Config, History, NodeId, Refusal, Time};
+use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
 use edkv_core::flow::tuning::{LONGEST_THROTTLE, MAX_TRANSFERS};
 use edkv_core::flow::{Limits, Load, Rounds, WriteRate};
 use edkv_core::replica::{
-    Awaited, DurabilityQuery, FirstReplica, FlushToken, Letter, Now, Output, Shard, Start, Throttled, Wait,
+    Awaited, DurabilityQuery, FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, Start, Throttled, Wait,
     create_replicas,
 };
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
@@ -23,7 +23,7 @@ use super::{Event, Io};
 
 /// For how long a node waits for a sync's verdict.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
-/// What a frame adds to a letter.
+/// What a frame adds to a peer message.
 const FRAME_BYTES: u64 = 10;
 
 pub(super) struct Node {
@@ -97,7 +97,9 @@ impl Node {
             voters: plan.replicas(shard).into_iter().map(id).collect(),
             chunks: Vec::new(),
         };
-        open().and_then(|(mut log, _)| create_replicas(&mut log, History(1), held().map(first))).expect("a disk works");
+        open()
+            .and_then(|(mut log, _)| create_replicas(&mut log, HistoryId(1), held().map(first)))
+            .expect("a disk works");
         let log = Some(open().expect("a disk works").1).filter(|_| incarnation == 1);
         let start = |shard: u32| {
             let boot = Boot { disk_incarnation: incarnation, loss: None, seed: seed ^ u64::from(shard) };
@@ -136,14 +138,14 @@ impl Node {
         let (now, received) = (io.event_queue.now, io.network.received(from, self.number));
         for frame in frames {
             match frame {
-                Frame::Letter(number, letter) => {
-                    let is_control = letter.is_control();
+                Frame::PeerMessage(number, peer_message) => {
+                    let is_control = peer_message.is_control();
                     let answers = self.visit(number, now, |shard| {
                         shard.note_received(received);
-                        shard.receive(clocks(now), NodeId(from as u32), *letter);
+                        shard.receive(clocks(now), NodeId(from as u32), *peer_message);
                         if is_control { shard.take_control() } else { Vec::new() }
                     });
-                    answers.into_iter().for_each(|(to, letter)| send(self.number, to, number, letter, io));
+                    answers.into_iter().for_each(|(to, peer_message)| send(self.number, to, number, peer_message, io));
                 }
                 Frame::Call(call) => self.sessions.entry(from).or_default().unread.push_back(call),
                 Frame::Reply(..) => unreachable!("only clients make calls"),
@@ -229,7 +231,7 @@ impl Node {
             let may_transfer = transfers < MAX_TRANSFERS;
             transfers -= usize::from(shard.is_transferring());
             shard.set_load(load);
-            *due = shard.collect(clocks(now), may_transfer, &mut self.limits, &mut output);
+            *due = shard.poll_ready(clocks(now), may_transfer, &mut self.limits, &mut output);
             transfers += usize::from(shard.is_transferring());
             let token = output.deliver(number, &mut self.disk.batch, |to, it| send(self.number, to, number, it, io));
             self.disk.tokens.extend(token.map(|token| (number, token)));
@@ -275,13 +277,14 @@ impl Node {
     }
 }
 
-fn send(from: usize, to: NodeId, shard: u32, letter: Letter, io: &mut Io) {
-    let (route, config) = (Route { from, to: to.0 as usize, is_control: letter.is_control() }, Config::default());
-    let mut bytes = FRAME_BYTES + postcard::experimental::serialized_size(&letter).expect("it can be encoded") as u64;
+fn send(from: usize, to: NodeId, shard: u32, peer_message: PeerMessage, io: &mut Io) {
+    let (route, config) = (Route { from, to: to.0 as usize, is_control: peer_message.is_control() }, Config::default());
+    let mut bytes =
+        FRAME_BYTES + postcard::experimental::serialized_size(&peer_message).expect("it can be encoded") as u64;
     // The probes of one lease share their padding.
-    if letter.is_probe() && io.padded_until.get(&route).is_none_or(|&until| io.event_queue.now >= until) {
+    if peer_message.is_health_probe() && io.padded_until.get(&route).is_none_or(|&until| io.event_queue.now >= until) {
         io.padded_until.insert(route, io.event_queue.now + config.lease);
         bytes += config.probe_bytes();
     }
-    io.network.write(route, bytes, Frame::Letter(shard, Box::new(letter)));
+    io.network.write(route, bytes, Frame::PeerMessage(shard, Box::new(peer_message)));
 }

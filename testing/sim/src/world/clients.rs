@@ -94,7 +94,7 @@ impl<H: Host> World<H> {
             65..87 => Step::Set(key, number),
             87..94 => Step::Delete(key),
             // The model could not tell when the keys of a backup expire.
-            _ if self.scenario.salvage => Step::Delete(key),
+            _ if self.scenario.recovery => Step::Delete(key),
             _ if !self.scenario.wrong_wall_clocks.is_empty() && rng.bool() => Step::Expire(key, 1 << rng.u32(9..24)),
             _ => Step::Expire(key, rng.u64(1..300)),
         }

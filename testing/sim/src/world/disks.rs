@@ -1,6 +1,6 @@
 //! The faults that lose data, and the limits within which the promises must hold all the same.
 //!
-//! Only a minority may have lost data and not been proved since. A *disaster* goes beyond that, with losses that all
+//! Only a minority may have lost data and not been verified since. A *disaster* goes beyond that, with losses that all
 //! show: the group may then stop, but must still give no false answer.
 
 use ed_raft::{NodeId, Time};
@@ -147,7 +147,7 @@ impl<H: Host> World<H> {
         let is_intact = |&id: &NodeId| self.machines[id].loss.is_none();
         let mut intact: Vec<NodeId> = self.scenario.machines().filter(is_intact).collect();
         self.io.rng.shuffle(&mut intact);
-        let committed = |id| self.replica(id, shard).map(|replica| replica.ledger().last());
+        let committed = |id| self.replica(id, shard).map(|replica| replica.committed_meta().last());
         intact.sort_by_key(|&id| (!self.is_deposed_leader(id, shard), committed(id)));
         let spared = self.io.rng.u32(1..=(self.scenario.founders / 2).max(1)) as usize;
         if intact.len() <= spared {

@@ -221,9 +221,9 @@ impl<H: Host> World<H> {
     pub(super) fn change_members(&mut self, shard: usize) {
         let Some(leader) = self.any_leader(shard) else { return };
         let id = self.any_machine();
-        let Some(roster) = self.replica(leader, shard).map(|replica| replica.roster()) else { return };
-        let has_spare_voter = roster.voters().count() as u32 > self.scenario.fewest_voters;
-        let change = match roster.member(id).map(|member| member.voter) {
+        let Some(membership) = self.replica(leader, shard).map(|replica| replica.membership()) else { return };
+        let has_spare_voter = membership.voters().count() as u32 > self.scenario.fewest_voters;
+        let change = match membership.member(id).map(|member| member.voter) {
             None => Change::Add(id),
             Some(false) if self.io.rng.percent(85) => Change::Promote(id),
             Some(true) if !has_spare_voter => return,

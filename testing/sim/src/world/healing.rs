@@ -78,8 +78,8 @@ impl<H: Host> World<H> {
 
     /// Cuts off, for good, as many voters as the shard can do without.
     fn lose_a_minority(&mut self, shard: usize) {
-        let roster = self.shards[shard].invariants.durable().roster();
-        let mut voters: Vec<NodeId> = roster.voters().map(|member| member.id).collect();
+        let membership = self.shards[shard].invariants.durable().membership();
+        let mut voters: Vec<NodeId> = membership.voters().map(|member| member.id).collect();
         self.io.rng.shuffle(&mut voters);
         let leader = self.any_leader(shard);
         voters.sort_by_key(|&id| Some(id) != leader);
@@ -107,20 +107,22 @@ impl<H: Host> World<H> {
         self.serves(shard)
     }
 
-    /// Whether every member is proved, and has committed and applied all that anybody has.
+    /// Whether every member is verified, and has committed and applied all that anybody has.
     fn is_caught_up(&self, shard: usize) -> bool {
         let durable = self.shards[shard].invariants.durable();
         durable.history().is_some()
-            && durable.roster().members().iter().all(|member| {
+            && durable.membership().members().iter().all(|member| {
                 self.replica(member.id, shard).is_some_and(|replica| {
-                    replica.is_ready(self.clock_of(member.id)) && replica.ledger() == durable && replica.is_applied()
+                    replica.is_ready(self.clock_of(member.id))
+                        && replica.committed_meta() == durable
+                        && replica.is_applied()
                 })
             })
     }
 
     /// Any member could be the next to lead, so none may hide a lost put or lack a surviving one.
     fn compare_members(&mut self, shard: usize) {
-        let members = self.shards[shard].invariants.durable().roster().members().iter();
+        let members = self.shards[shard].invariants.durable().membership().members().iter();
         let state_of = |id: NodeId| Some(self.machines[id].process.as_mut()?.host.committed(shard));
         let states: Vec<_> = members.map(|member| member.id).filter_map(state_of).collect();
         self.violations.require(states.iter().all(|state| *state == states[0]), Rule::History, || {

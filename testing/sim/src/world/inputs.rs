@@ -23,7 +23,7 @@ pub(super) enum Input<P> {
     HandOver(usize, NodeId),
     Change(usize, Change),
     /// A revision of a shard's placement.
-    Aim(usize, usize),
+    SetTarget(usize, usize),
     Configure(Config),
     Retire,
     Terminate {
@@ -111,7 +111,7 @@ impl<H: Host> World<H> {
             }
             Input::Call(ticket) => host.request(ticket, &self.shards[ticket.shard].calls[ticket.number].request, io),
             Input::HandOver(shard, successor) => host.hand_over(shard, successor, io),
-            Input::Aim(shard, revision) => self.aim(id, shard, revision),
+            Input::SetTarget(shard, revision) => self.set_target(id, shard, revision),
             Input::Configure(config) => {
                 trace!(self, "n{id} takes up a lease of {:?}", config.lease);
                 host.configure(config);
@@ -122,7 +122,7 @@ impl<H: Host> World<H> {
                 trace!(self, "n{id} begins to change shard {shard}: {change:?}");
                 io.stats.count(Count::Changes);
                 if let Change::Add(member) = change
-                    && self.replica(member, shard).is_some_and(|it| it.ledger().history().is_some())
+                    && self.replica(member, shard).is_some_and(|it| it.committed_meta().history().is_some())
                 {
                     self.io.stats.count(Count::Rejoins);
                 }

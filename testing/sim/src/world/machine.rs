@@ -31,7 +31,7 @@ pub(super) struct Machine<H: Host> {
     pub(super) slow_until: Time,
     /// Until then, it does only its control work.
     pub(super) behind_until: Time,
-    /// How it has lost data, if it has not been proved since.
+    /// How it has lost data, if it has not been verified since.
     pub(super) loss: Option<DataLoss>,
 }
 
@@ -94,7 +94,7 @@ impl<H: Host> World<H> {
             death_notices: vec![Vec::new(); self.scenario.shards],
         });
         if self.scenario.moves {
-            (0..self.scenario.shards).for_each(|shard| self.aim(id, shard, 0));
+            (0..self.scenario.shards).for_each(|shard| self.set_target(id, shard, 0));
         }
         self.wake_by(id, self.event_queue.now);
         self.ambush(id, Moment::Started);

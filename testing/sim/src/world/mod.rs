@@ -15,7 +15,7 @@ mod machine;
 mod moves;
 mod network;
 mod per_machine;
-mod salvage;
+mod recovery;
 mod stops;
 mod traced;
 mod trials;
@@ -127,7 +127,7 @@ impl<H: Host> World<H> {
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
             shards: (0..scenario.shards).map(|_| ShardRecord::default()).collect(),
             placements: (0..scenario.shards)
-                .map(|_| Placements::founding(scenario.founders(), scenario.machines))
+                .map(|_| Placements::initial(scenario.founders(), scenario.machines))
                 .collect(),
             pause_before_sending: None,
             replaced: None,

@@ -1,4 +1,4 @@
-//! Moves, for hosts that make them by themselves. This stands in for the registry and the gossip.
+//! Moves, for hosts that make them by themselves. This stands in for the meta group and the gossip.
 //!
 //! It is harsher than they are. Any member may be swapped for any other machine at any moment, so moves pile up and
 //! turn back; and a machine hears of them late, skips some, and forgets them with its disk.
@@ -23,7 +23,7 @@ pub(super) struct Placements {
 }
 
 impl Placements {
-    pub(super) fn founding(founders: impl Iterator<Item = NodeId>, machines: u32) -> Self {
+    pub(super) fn initial(founders: impl Iterator<Item = NodeId>, machines: u32) -> Self {
         let first = Target { members: founders.collect(), ..Target::default() };
         Self { targets: vec![first], heard: PerMachine::new(machines, || 0) }
     }
@@ -61,12 +61,12 @@ impl<H: Host> World<H> {
         !self.scenario.moves || self.any_leader(shard) == Some(self.placements[shard].latest().members[0])
     }
 
-    /// Ends the moves that a leader has finished, and brings some machines some news.
+    /// Ends the moves that a leader has finished, and brings some machines a later target.
     pub(super) fn review_moves(&mut self) {
         for shard in 0..self.scenario.shards {
             let Target { members, revision, .. } = self.placements[shard].latest().clone();
             let mut hosts = self.machines.iter().filter_map(|machine| machine.process.as_ref()).map(|it| &it.host);
-            if hosts.any(|host| host.arrival(shard) == Some(revision)) {
+            if hosts.any(|host| host.finished_move(shard) == Some(revision)) {
                 trace!(self, "shard {shard} has moved to {members:?}");
                 self.io.stats.count(Count::Moves);
                 self.placements[shard].publish(members, Vec::new());
@@ -75,8 +75,8 @@ impl<H: Host> World<H> {
                 let Placements { targets, heard } = &self.placements[shard];
                 let (known, latest) = (heard[id], targets.len() - 1);
                 if !self.unlucky(60) {
-                    let news = if self.unlucky(30) { latest.min(known + 1) } else { latest };
-                    self.feed(id, Input::Aim(shard, news));
+                    let revision_heard = if self.unlucky(30) { latest.min(known + 1) } else { latest };
+                    self.feed(id, Input::SetTarget(shard, revision_heard));
                 }
             }
         }
@@ -84,12 +84,12 @@ impl<H: Host> World<H> {
     }
 
     /// A machine saves a revision, unless it has a later one, and acts on what it has saved.
-    pub(super) fn aim(&mut self, id: NodeId, shard: usize, revision: usize) {
+    pub(super) fn set_target(&mut self, id: NodeId, shard: usize, revision: usize) {
         let Placements { targets, heard } = &mut self.placements[shard];
         let heard = &mut heard[id];
         *heard = revision.max(*heard);
         if let Some(process) = &mut self.machines[id].process {
-            process.host.aim(shard, targets[*heard].clone(), &mut self.io);
+            process.host.set_target(shard, targets[*heard].clone(), &mut self.io);
         }
     }
 
@@ -104,9 +104,9 @@ impl<H: Host> World<H> {
     /// No replica is deleted while the shard counts on it.
     pub(super) fn on_deleted(&mut self, id: NodeId, shard: usize) {
         let Some(replica) = self.replica(id, shard) else { return };
-        let (standing, had_data) = (replica.standing(), replica.ledger().history().is_some());
-        let member = self.shards[shard].invariants.durable().roster().member(id);
-        let is_needed = member.is_some_and(|member| member.voter && member.is_proved_by(standing));
+        let (disk_state, had_data) = (replica.disk_state(), replica.committed_meta().history().is_some());
+        let member = self.shards[shard].invariants.durable().membership().member(id);
+        let is_needed = member.is_some_and(|member| member.voter && member.is_verified_by(disk_state));
         self.violations.require(!is_needed, Rule::Deletion, || format!("n{id} deletes shard {shard}, and is a voter"));
         if had_data {
             trace!(self, "n{id} deletes shard {shard}");
@@ -114,11 +114,12 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Whether the shard's last move is over, and its roster is just what the placement says.
+    /// Whether the shard's last move is over, and its membership is just what the placement says.
     pub(super) fn is_in_place(&self, shard: usize) -> bool {
-        let (target, roster) = (self.placements[shard].latest(), self.shards[shard].invariants.durable().roster());
-        let has_members = target.members.iter().all(|&id| roster.is_voter(id));
+        let (target, membership) =
+            (self.placements[shard].latest(), self.shards[shard].invariants.durable().membership());
+        let has_members = target.members.iter().all(|&id| membership.is_voter(id));
         !self.scenario.moves
-            || (target.leaving.is_empty() && has_members && roster.members().len() == target.members.len())
+            || (target.leaving.is_empty() && has_members && membership.members().len() == target.members.len())
     }
 }

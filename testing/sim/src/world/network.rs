@@ -42,7 +42,7 @@ impl<H: Host> World<H> {
 
     /// The size of a packet, apart from its header.
     pub(super) fn size_of(&self, packet: &H::Packet) -> u64 {
-        if packet.is_probe() { self.scenario.config.probe_bytes() } else { packet.payload_bytes() }
+        if packet.is_health_probe() { self.scenario.config.probe_bytes() } else { packet.payload_bytes() }
     }
 
     /// How many bytes of entries and keys have crossed a link, with those of a packet that is still crossing.
@@ -95,7 +95,7 @@ impl<H: Host> World<H> {
     /// A packet reaches the far end of its link. Judging the link only now lets a fault catch packets in flight.
     pub(super) fn on_arrival(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
         // A path's limit is not scaled down, so neither is the probe that must fit through it.
-        let size = |it: Hardware| self.size_of(&packet) * if packet.is_probe() { it.scale } else { 1 };
+        let size = |it: Hardware| self.size_of(&packet) * if packet.is_health_probe() { it.scale } else { 1 };
         match self.scenario.hardware.and_then(|hardware| self.refuses(from, to, size(hardware))) {
             Some((until, true)) => self.link(from, to).blocked_until = until,
             Some((_, false)) => return,

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use ed_raft::{Body, Message, Outcome, Payload, Position, Receipt, Release, Replica, Roster, Standing, Status};
+use ed_raft::{Body, DiskState, Membership, Message, Outcome, Payload, Position, Receipt, Release, Replica, Status};
 
 use crate::model::{Reply, Request};
 
@@ -20,19 +20,19 @@ impl Display for Traced<'_, Receipt> {
     }
 }
 
-impl Display for Traced<'_, Standing> {
+impl Display for Traced<'_, DiskState> {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         write!(f, "#{:04x} ", self.0.incarnation.0 as u16)?;
         match self.0.status {
-            Status::Proved(index) => write!(f, "proved at {index}"),
-            Status::Unproved => f.write_str("unproved"),
+            Status::Verified(index) => write!(f, "verified at {index}"),
+            Status::Unverified => f.write_str("unverified"),
             Status::Empty => f.write_str("empty"),
             Status::Damaged => f.write_str("damaged"),
         }
     }
 }
 
-impl Display for Traced<'_, Roster> {
+impl Display for Traced<'_, Membership> {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         self.0.members().iter().try_for_each(|member| {
             write!(f, " n{}{}", member.id, if member.voter { "" } else { "(learner)" })?;
@@ -44,9 +44,9 @@ impl Display for Traced<'_, Roster> {
 impl Display for Traced<'_, Replica> {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         let replica = self.0;
-        write!(f, "{:?} in term {}, {}, ", replica.role(), replica.term(), Traced(&replica.standing()))?;
-        write!(f, "log to {}, committed to {}, ", Traced(&replica.last()), Traced(&replica.ledger().last()))?;
-        write!(f, "roster{}", Traced(replica.roster()))
+        write!(f, "{:?} in term {}, {}, ", replica.role(), replica.term(), Traced(&replica.disk_state()))?;
+        write!(f, "log to {}, committed to {}, ", Traced(&replica.last()), Traced(&replica.committed_meta().last()))?;
+        write!(f, "membership{}", Traced(replica.membership()))
     }
 }
 
@@ -54,40 +54,42 @@ impl Display for Traced<'_, Message> {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         let Message { header, body, .. } = self.0;
         let pre = |pre: bool| if pre { "pre-vote" } else { "vote" };
-        write!(f, "(term {}, {}) ", header.term, Traced(&header.standing))?;
+        write!(f, "(term {}, {}) ", header.term, Traced(&header.disk_state))?;
         match body {
-            Body::Append(append) => {
+            Body::AppendEntries(append) => {
                 write!(
                     f,
                     "round {}, commit {}, after {}:",
-                    append.stamp.round,
+                    append.round_id.round,
                     append.commit,
                     Traced(&append.previous)
                 )?;
                 append.entries.iter().try_for_each(|entry| match &entry.payload {
                     Payload::Data(_) => f.write_str(" put"),
                     Payload::Settle { previous } => write!(f, " settle({previous:?})"),
-                    Payload::Roster(_) => f.write_str(" roster"),
+                    Payload::Membership(_) => f.write_str(" membership"),
                 })
             }
-            Body::Answer(answer) => match answer.outcome {
-                Outcome::Present => write!(f, "to round {}: present", answer.stamp.round),
+            Body::AppendResponse(answer) => match answer.outcome {
+                Outcome::Present => write!(f, "to round {}: present", answer.round_id.round),
                 Outcome::Matched { held, flushed } => {
-                    write!(f, "to round {}: holds {held}, flushed {flushed}", answer.stamp.round)
+                    write!(f, "to round {}: holds {held}, flushed {flushed}", answer.round_id.round)
                 }
-                Outcome::Missing(last) => write!(f, "to round {}: try after {}", answer.stamp.round, Traced(&last)),
+                Outcome::Missing(last) => write!(f, "to round {}: try after {}", answer.round_id.round, Traced(&last)),
             },
-            Body::Canvass(canvass) => write!(f, "asks a {}, log to {}", pre(canvass.pre), Traced(&canvass.last)),
-            Body::Vote { pre: is_pre, .. } => write!(f, "gives a {}", pre(*is_pre)),
+            Body::RequestVote(request) => write!(f, "asks a {}, log to {}", pre(request.pre), Traced(&request.last)),
+            Body::VoteResponse { pre: is_pre, .. } => write!(f, "gives a {}", pre(*is_pre)),
             Body::Release { release: Release(last), successor } => {
                 write!(f, "released at {} to {successor:?}", Traced(last))
             }
             Body::EarlyVote { .. } => f.write_str("votes early, for the next term"),
-            Body::Farewell => f.write_str("farewell"),
+            Body::ShutdownAck => f.write_str("shutdown ack"),
             Body::Draining { progress } => write!(f, "draining, at {progress}"),
-            Body::Stalled | Body::StallReport(_) | Body::Probe(_) | Body::ProbeAck(_) => write!(f, "{body:?}"),
-            Body::Outdated => f.write_str("outdated"),
-            Body::Pulse(stamp) => write!(f, "round {}: pulse", stamp.round),
+            Body::Stalled | Body::StallReport(_) | Body::HealthProbe(_) | Body::HealthProbeAck(_) => {
+                write!(f, "{body:?}")
+            }
+            Body::StaleTerm => f.write_str("stale term"),
+            Body::LeaseProbe(round_id) => write!(f, "round {}: lease probe", round_id.round),
         }
     }
 }

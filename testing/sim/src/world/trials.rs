@@ -269,7 +269,7 @@ impl<H: Host> World<H> {
     }
 
     fn voters(&self, shard: usize) -> Vec<NodeId> {
-        self.shards[shard].invariants.durable().roster().voters().map(|member| member.id).collect()
+        self.shards[shard].invariants.durable().membership().voters().map(|member| member.id).collect()
     }
 
     fn latest_term(&self, shard: usize) -> Term {

@@ -20,11 +20,11 @@ pub(crate) enum Moment {
     Elected,
     Settled,
     Released,
-    /// It leads, and has appended a roster.
-    ChangedRoster,
+    /// It leads, and has appended a membership.
+    ChangedMembership,
     /// Its log has become shorter.
     Truncated,
-    /// It has been proved, or has ended a loss of data.
+    /// It has been verified, or has ended a loss of data.
     ChangedStatus,
     /// It has told a client that something is durable.
     Confirmed,
@@ -42,7 +42,7 @@ pub(super) struct Seen {
     status: Option<Status>,
     last: Index,
     commit: Position,
-    is_changing_roster: bool,
+    is_changing_membership: bool,
     is_handing_over: bool,
     is_deleted: bool,
 }
@@ -53,11 +53,12 @@ impl Seen {
             is_deleted,
             term: replica.term(),
             role: Some(replica.role()),
-            status: Some(replica.standing().status),
+            status: Some(replica.disk_state().status),
             last: replica.last().index,
-            commit: replica.ledger().last(),
+            commit: replica.committed_meta().last(),
             is_handing_over: replica.serving(Time::ZERO) == Err(Refusal::HandingOver),
-            is_changing_roster: replica.leading().is_some() && replica.roster() != replica.ledger().roster(),
+            is_changing_membership: replica.leading().is_some()
+                && replica.membership() != replica.committed_meta().membership(),
         }
     }
 
@@ -71,7 +72,7 @@ impl Seen {
             RoleName::Leader if self.commit.term > before.commit.term => Some(Moment::Settled),
             RoleName::Candidate if is_new_role => Some(Moment::Campaigned),
             RoleName::Follower if self.term > before.term => Some(Moment::Voted),
-            _ if self.is_changing_roster && !before.is_changing_roster => Some(Moment::ChangedRoster),
+            _ if self.is_changing_membership && !before.is_changing_membership => Some(Moment::ChangedMembership),
             _ if self.status != before.status => Some(Moment::ChangedStatus),
             _ if self.last < before.last => Some(Moment::Truncated),
             _ => None,
@@ -88,12 +89,12 @@ impl<H: Host> World<H> {
                     self.exploit_deposed_leader(shard);
                 }
             }
-            if !self.scenario.wild_clocks && !self.scenario.salvage {
+            if !self.scenario.wild_clocks && !self.scenario.recovery {
                 self.watch_serving(id, shard);
             }
         }
-        if self.machines[id].loss.is_some() && self.is_proved(id) {
-            trace!(self, "n{id} is proved again");
+        if self.machines[id].loss.is_some() && self.is_verified(id) {
+            trace!(self, "n{id} is verified again");
             self.machines[id].loss = None;
         }
     }
@@ -107,7 +108,7 @@ impl<H: Host> World<H> {
             return None;
         }
         trace!(self, "n{id} shard {shard} is now {}", Traced(replica));
-        if !invariants.follow(replica.ledger()) {
+        if !invariants.follow(replica.committed_meta()) {
             return None;
         }
         let moment = seen.moment_since(before);
@@ -124,7 +125,7 @@ impl<H: Host> World<H> {
         if seen.commit != before.commit {
             invariants.on_committed(replica, &mut self.violations);
         }
-        if before.status.is_some_and(|status| Some(status) != seen.status) && replica.is_proved() {
+        if before.status.is_some_and(|status| Some(status) != seen.status) && replica.is_verified() {
             self.io.stats.count(Count::Admissions);
         }
         if seen.is_deleted && !before.is_deleted {
@@ -152,13 +153,13 @@ impl<H: Host> World<H> {
         Some(replica.serving(self.clock_of(id)).ok()?.epoch)
     }
 
-    /// Whether the committed roster of every shard has a machine as proved.
-    pub(super) fn is_proved(&self, id: NodeId) -> bool {
+    /// Whether the committed membership of every shard has a machine as verified.
+    pub(super) fn is_verified(&self, id: NodeId) -> bool {
         self.shards.iter().enumerate().all(|(number, shard)| {
-            let member = shard.invariants.durable().roster().member(id);
+            let member = shard.invariants.durable().membership().member(id);
             member
                 .zip(self.replica(id, number))
-                .is_some_and(|(member, replica)| member.is_proved_by(replica.standing()))
+                .is_some_and(|(member, replica)| member.is_verified_by(replica.disk_state()))
         })
     }
 

@@ -114,7 +114,7 @@ impl Load {
         credentials: Credentials,
         workload: Workload,
     ) -> Self {
-        let placement = Placement::founding(file);
+        let placement = Placement::initial(file);
         let shared = Arc::new(Shared {
             keys: Keys::new(file, &placement, &shards, workload.drivers),
             recent_writes: RecentWrites::new(file.shards),

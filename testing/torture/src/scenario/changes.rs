@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use edkv_cluster::Order;
+use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Node, wait_for, wait_until};
 
 use super::aim::MAX_REPEATS;
@@ -37,17 +37,17 @@ pub(super) fn drain(harness: &mut Harness) -> Result<()> {
     let before = elsewhere()?;
     if harness.lease > harness.spell {
         // A new replica counts only after a lease, so with a long one the moves had better go side by side.
-        cluster.order(&Order::Pace(u32::MAX))?;
+        cluster.admin(&AdminOp::Pace(u32::MAX))?;
     }
 
     let new = cluster.add_node(old.zone())?;
     await_order(harness, format!("{} is added", new.id()))?;
-    cluster.order(&Order::Drain(old.id().to_owned()))?;
+    cluster.admin(&AdminOp::Drain(old.id().to_owned()))?;
     await_order(harness, format!("{} is drained", old.id()))?;
     old.restart()?;
-    cluster.order(&Order::Undrain(old.id().to_owned()))?;
+    cluster.admin(&AdminOp::Undrain(old.id().to_owned()))?;
     await_order(harness, format!("{} has been restarted, and fills again", old.id()))?;
-    cluster.order(&Order::Remove(new.id().to_owned()))?;
+    cluster.admin(&AdminOp::Remove(new.id().to_owned()))?;
     await_order(harness, format!("{} is removed", new.id()))?;
 
     let won = elsewhere()? - before;
@@ -60,10 +60,10 @@ pub(super) fn interrupted(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::faults_bite);
     let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
     let shift = |from: &Node, to: &Node| {
-        cluster.order(&Order::Undrain(to.id().to_owned()))?;
-        cluster.order(&Order::Drain(from.id().to_owned()))
+        cluster.admin(&AdminOp::Undrain(to.id().to_owned()))?;
+        cluster.admin(&AdminOp::Drain(from.id().to_owned()))
     };
-    cluster.order(&Order::Pace(1))?;
+    cluster.admin(&AdminOp::Pace(1))?;
 
     let new = cluster.add_node(old.zone())?;
     let mut has_trapped_puts = crash_amid_moves(harness, new, "is killed as it fills", |_| Ok(()))?;
@@ -83,8 +83,8 @@ pub(super) fn interrupted(harness: &mut Harness) -> Result<()> {
     cluster.kill_all();
     harness.hold("The power fails during a drain".to_owned(), Stranded::Everybody, harness.spell)?;
     cluster.members().into_iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
-    cluster.order(&Order::Pace(4))?;
-    cluster.order(&Order::Remove(old.id().to_owned()))?;
+    cluster.admin(&AdminOp::Pace(4))?;
+    cluster.admin(&AdminOp::Remove(old.id().to_owned()))?;
     await_order(harness, format!("{} is removed", old.id()))
 }
 
@@ -97,7 +97,7 @@ pub(super) fn replace(harness: &mut Harness) -> Result<()> {
     wait_until("another leader to take a put", || Ok(harness.load.recent_writes().has_left_behind(&trapped)))?;
     cluster.heal();
     let new = cluster.start_spare(old.zone())?;
-    cluster.order(&Order::Replace { old: old.id().to_owned(), new: new.entry() })?;
+    cluster.admin(&AdminOp::Replace { old: old.id().to_owned(), new: new.entry() })?;
     crash_amid_moves(harness, new, "is killed as it replaces a dead node", |_| Ok(()))?;
     harness.note(format!("{} is replaced", old.id()), Stranded::Nobody, || {
         wait_for("the replacement to finish", || cluster.check_ready())
@@ -113,7 +113,7 @@ pub(super) fn replace(harness: &mut Harness) -> Result<()> {
     harness.heal()
 }
 
-/// The node that leads the registry dies, and nobody gives an order. Once it has been repaired, a minority of the other
+/// The node that leads the meta group dies, and nobody gives an order. Once it has been repaired, a minority of the other
 /// zones dies too. It returns, and then crashes while it takes over from a node that is frozen.
 pub(super) fn repair(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::faults_bite);
@@ -151,7 +151,7 @@ pub(super) fn home(harness: &mut Harness) -> Result<()> {
     for pair in harness.nodes().windows(2).take(2) {
         let (old, new) = (&pair[0], &pair[1]);
         let how = format!("is killed, after {} has become the home", new.zone());
-        harness.cluster.order(&Order::Home { shards: shards.clone(), zone: new.zone().to_owned() })?;
+        harness.cluster.admin(&AdminOp::Home { shards: shards.clone(), zone: new.zone().to_owned() })?;
         // This cut cannot be aimed: the handovers are under way.
         harness.isolate(&[old]);
         harness.hold_isolated(old, harness.lease / 2)?;

@@ -81,7 +81,7 @@ fn play(harness: &mut Harness, target: &Target, limit: usize) -> Result<()> {
 /// The term of every replica.
 fn terms_of(nodes: &[Node]) -> Result<Vec<u64>> {
     let statuses = nodes.iter().map(Node::status).collect::<Result<Vec<_>>>()?;
-    Ok(statuses.iter().flat_map(|node| node.replicas.iter().chain(&node.registry)).map(|it| it.term).collect())
+    Ok(statuses.iter().flat_map(|node| node.replicas.iter().chain(&node.meta_group)).map(|it| it.term).collect())
 }
 
 fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {

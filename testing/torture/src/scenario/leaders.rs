@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::Order;
+use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Flushes, LinkLimit, Node, wait_until};
 use edkv_wire::key_for_shard;
 
@@ -52,9 +52,9 @@ fn do_planned_work(harness: &mut Harness) -> Result<()> {
 
     step(format!("{} is sent SIGTERM", home.id()), &|| home.stop())?;
     step(format!("{} returns, and is handed its shards", home.id()), &|| home.start().and_then(|()| await_lead(home)))?;
-    let order = Order::Home { shards: vec![0], zone: next.zone().to_owned() };
+    let order = AdminOp::Home { shards: vec![0], zone: next.zone().to_owned() };
     step(format!("{} becomes the home of shard 0", next.zone()), &|| {
-        cluster.order(&order).and_then(|()| await_lead(next))
+        cluster.admin(&order).and_then(|()| await_lead(next))
     })?;
     step("every node is sent SIGTERM".to_owned(), &|| cluster.stop_all())?;
     // Only what the last leader got to the others can survive this.

@@ -2,7 +2,7 @@
 //!
 //! A scenario is a script that hurts the cluster through a `Harness`, and says what it expects beyond the promises.
 //! The scripts are grouped by what they strike: `processes`, the `network`, `disks`, `clocks`, and `changes` to the
-//! cluster. Those in `salvage` back it up, restore it and recover it. In `greed`, other clients do the harm.
+//! cluster. Those in `recovery` back it up, restore it and recover it. In `greed`, other clients do the harm.
 
 mod aim;
 mod changes;
@@ -14,7 +14,7 @@ mod harness;
 mod leaders;
 mod network;
 mod processes;
-mod salvage;
+mod recovery;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -75,9 +75,9 @@ pub static ALL: [Scenario; 28] = [
     Scenario::new("repair", "A node dies, and then another freezes, with no operator", changes::repair)
         .arranged(changes::for_repair),
     Scenario::new("home", "Leaders die as their shards change home", changes::home),
-    Scenario::new("backup", "Backups are taken while the tool or a node is killed", salvage::backup),
-    Scenario::new("restore", "A recovery from a backup meets a crash and a power cut", salvage::restore),
-    Scenario::new("recover", "A lost quorum is recovered, and an old replica returns", salvage::recover),
+    Scenario::new("backup", "Backups are taken while the tool or a node is killed", recovery::backup),
+    Scenario::new("restore", "A recovery from a backup meets a crash and a power cut", recovery::restore),
+    Scenario::new("recover", "A lost quorum is recovered, and an old replica returns", recovery::recover),
 ];
 
 /// The cluster, load and pace with which a scenario is played.

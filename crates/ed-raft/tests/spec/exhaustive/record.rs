@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ed_raft::{Barrier, Data, Fate, NodeId, Passage, Receipt, Term};
+use ed_raft::{Barrier, BarrierState, Data, Fate, NodeId, Receipt, Term};
 use stateright::Property;
 
 use super::Search;
@@ -96,11 +96,11 @@ impl Record {
     pub(super) fn answer_syncs(&mut self, host: &Host, skips_barrier: bool) {
         let Some(Process { replica, committed, .. }) = &host.process else { return };
         self.syncs.retain(|sync| {
-            let fact = match replica.passage(sync.barrier) {
+            let fact = match replica.barrier_state(sync.barrier) {
                 _ if sync.at != host.id => return true,
-                Passage::Waiting if !skips_barrier => return true,
-                Passage::Void => return false,
-                _ if replica.ledger().sync(None).is_err() => Fact::SyncFailed,
+                BarrierState::Waiting if !skips_barrier => return true,
+                BarrierState::Void => return false,
+                _ if replica.committed_meta().sync(None).is_err() => Fact::SyncFailed,
                 _ if self.puts[..sync.puts].iter().all(|put| committed.contains(&put.value)) => Fact::SyncSucceeded,
                 _ => Fact::FalseSync,
             };
@@ -127,7 +127,7 @@ impl Record {
 
     fn inspect_fates(&mut self, Process { replica, committed, .. }: &Process) {
         for put in &mut self.puts {
-            let fate = replica.ledger().fate(put.receipt);
+            let fate = replica.committed_meta().fate(put.receipt);
             if put.fate == Fate::Open {
                 put.fate = fate;
             }

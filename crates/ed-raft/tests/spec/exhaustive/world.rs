@@ -103,7 +103,7 @@ impl World {
                 (Event::EmptyDisk, left.bad_disks > 0),
                 (Event::OldDisk, left.bad_disks > 0),
             ];
-            let possible = events.into_iter().filter_map(|(event, is_possible)| is_possible.then_some(event));
+            let possible = events.into_iter().filter_map(|(event, is_valid)| is_valid.then_some(event));
             moves.extend(possible.chain(successors.into_iter().map(Event::HandOver)).map(|e| Move::At(host.id, e)));
         }
     }

@@ -244,7 +244,7 @@ impl Waiting {
                     claim.id
                 );
             }
-            Stage::Unidentified => "has lost the files `identity` and `charter`",
+            Stage::Unidentified => "has lost the files `identity` and `cluster_meta`",
             _ => "is empty (is its volume mounted?)",
         };
         let wait = match self.heard.lock().clone() {

@@ -1,0 +1,50 @@
+//! What no replica can have sent. Such a message comes of a bug or of damage, and is dropped as if it had been lost.
+//!
+//! This is no defence against a liar, who could say possible things that are false. It keeps out only what would break
+//! the invariants that the rest of the crate takes for granted, and so stop the process, now or at every later start.
+
+use crate::{AppendEntries, Body, Header, Index, Message, Payload, Position, SnapshotMeta, Term};
+
+/// No term or index ever gets this far, so there is always room to count on from one.
+const UNREACHABLE: u64 = 1 << 62;
+
+impl Message {
+    pub(crate) fn is_valid(&self) -> bool {
+        let is_body_valid = match &self.body {
+            Body::AppendEntries(append) => append.is_valid(self.header),
+            _ => true,
+        };
+        self.header.from != self.to && self.header.term < Term(UNREACHABLE) && is_body_valid
+    }
+}
+
+impl AppendEntries {
+    /// Each term of a log begins with a settle entry, and terms never fall, nor pass the leader's.
+    fn is_valid(&self, leader: Header) -> bool {
+        let mut term = self.previous.term;
+        let is_in_order = self.entries.iter().all(|entry| {
+            let earlier = std::mem::replace(&mut term, entry.term);
+            match entry.payload {
+                Payload::Settle { .. } => entry.term > earlier,
+                _ => entry.term == earlier && entry.term > Term(0),
+            }
+        });
+        is_in_order && term <= leader.term && is_within(self.previous, leader)
+    }
+}
+
+impl SnapshotMeta {
+    pub(crate) fn is_valid(&self) -> bool {
+        let Self { header, committed_meta } = self;
+        header.term < Term(UNREACHABLE)
+            && is_within(committed_meta.last(), *header)
+            && committed_meta.history() == header.history
+            && committed_meta.epochs().last().map_or(Term(0), |epoch| epoch.term) == committed_meta.last().term
+    }
+}
+
+/// Whether `leader` could have an entry at `position`, or its first snapshot.
+fn is_within(position: Position, leader: Header) -> bool {
+    let is_entry = (Term(1)..=leader.term).contains(&position.term) && (1..UNREACHABLE).contains(&position.index.0);
+    leader.history.is_some() && (is_entry || position == Position { term: Term(0), index: Index(1) })
+}

@@ -1,0 +1,195 @@
+//! What an operator can ask for. An order only states a wish, and the [planner](crate::plan) finds the moves.
+//!
+//! Giving an order twice is the same as giving it once, so whoever is unsure whether it arrived sends it again.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Node, NodeEntry, NodeState, Placement};
+
+/// A wish about the cluster. Nodes are named by their ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AdminOp {
+    /// Adds a node, or gives one that is there new addresses.
+    Add(NodeEntry),
+    /// A running node's word on its own addresses. Another node may have had them, and not yet have announced its own.
+    Announce(NodeEntry),
+    /// Takes a node's replicas away from it.
+    Drain(String),
+    /// Undoes a drain, or a removal that has not finished. The moves under way turn back.
+    Undrain(String),
+    /// Drains a node, dead or alive, and then forgets it.
+    Remove(String),
+    /// Removes one node and adds another in one step, so that the replicas move only once.
+    Replace {
+        /// The node to remove.
+        old: String,
+        /// The node to add.
+        new: NodeEntry,
+    },
+    /// Gives shards another home zone.
+    Home {
+        /// The shards.
+        shards: Vec<u32>,
+        /// Their home.
+        zone: String,
+    },
+    /// Sets [`Placement::pace`].
+    Pace(u32),
+    /// Changes a setting: see [`Settings::with`](crate::Settings::with).
+    Set {
+        /// The setting.
+        name: String,
+        /// Its new value.
+        value: String,
+    },
+}
+
+/// Why an order was refused.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadAdminOp(String);
+
+impl From<Error> for BadAdminOp {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Invalid { field, problem } => Self(format!("{field} {problem}")),
+            other => Self(other.to_string()),
+        }
+    }
+}
+
+fn check(entry: &NodeEntry) -> Result<(), BadAdminOp> {
+    Ok(entry.check(|field| format!("the node's {field}"))?)
+}
+
+fn refuse<T>(why: String) -> Result<T, BadAdminOp> {
+    Err(BadAdminOp(why))
+}
+
+impl Placement {
+    /// The next version, or `None` if this one already says what `op` does.
+    pub fn apply(&self, op: &AdminOp) -> Result<Option<Self>, BadAdminOp> {
+        let mut draft = self.clone();
+        match op {
+            AdminOp::Add(entry) => draft.add(entry)?,
+            AdminOp::Announce(entry) => {
+                check(entry)?;
+                draft.node_mut(&entry.id)?.take_addresses(entry);
+            }
+            AdminOp::Drain(id) => draft.node_mut(id)?.state = NodeState::Draining,
+            AdminOp::Undrain(id) => draft.undrain(id)?,
+            AdminOp::Remove(id) => draft.remove(id)?,
+            AdminOp::Replace { old, new } if *old == new.id => {
+                return refuse(format!("the new node needs an id of its own; or just start {old} on an empty disk"));
+            }
+            AdminOp::Replace { old, new } => draft.add(new).and_then(|()| draft.remove(old))?,
+            AdminOp::Home { shards, zone } => draft.set_home(shards, zone)?,
+            AdminOp::Pace(pace) => draft.pace = *pace,
+            AdminOp::Set { name, value } => draft.settings = self.settings.with(name, value)?,
+        }
+        Ok(self.succeeded_by(draft))
+    }
+
+    pub(crate) fn node_mut(&mut self, id: &str) -> Result<&mut Node, BadAdminOp> {
+        self.nodes.iter_mut().find(|node| node.id == id).ok_or_else(|| BadAdminOp(format!("there is no node {id:?}")))
+    }
+
+    fn add(&mut self, entry: &NodeEntry) -> Result<(), BadAdminOp> {
+        let NodeEntry { id, zone, .. } = entry;
+        check(entry)?;
+        if self.has_removed(id) {
+            return refuse(format!("{id} was removed, and an id is never used again: its old disk might come back"));
+        }
+        let clashes = |node: &&Node| {
+            let taken = [Some(&node.client), Some(&node.peer), node.http.as_ref()];
+            node.id != *id && entry.addresses().any(|(_, address)| taken.contains(&Some(address)))
+        };
+        if let Some(other) = self.nodes.iter().find(clashes) {
+            return refuse(format!("{} already has one of those addresses", other.id));
+        }
+        let number = self.next_number();
+        match self.node_mut(id) {
+            Ok(node) if node.zone != *zone => {
+                return refuse(format!("{id} is in zone {}, and a node cannot change its zone", node.zone));
+            }
+            Ok(node) => node.take_addresses(entry),
+            Err(_) => self.nodes.push(Node::new(number, entry.clone())),
+        }
+        Ok(())
+    }
+
+    fn undrain(&mut self, id: &str) -> Result<(), BadAdminOp> {
+        let node = self.node_mut(id)?;
+        if std::mem::replace(&mut node.state, NodeState::Active) == NodeState::Active {
+            return Ok(());
+        }
+        let node = node.clone();
+        for group in self.groups_on(node.number).collect::<Vec<_>>() {
+            if let Some(other) = self.in_place_of(&node, group).filter(|&other| other != node.number) {
+                self.group_mut(group).begin_move(other, node.number);
+            }
+        }
+        Ok(())
+    }
+
+    /// The replica of `group` in the zone of `node`. If there is none, it is on its way to another zone.
+    fn in_place_of(&self, node: &Node, group: u32) -> Option<u32> {
+        let placed = self.group(group);
+        let is_new_zone = |zone: &String| {
+            *zone != placed.home_zone
+                && self.holders(group).all(|it| it.zone != *zone || !placed.leaving.contains(&it.number))
+        };
+        let elsewhere = || self.replicas(group).find(|it| placed.joining.contains(&it.number) && is_new_zone(&it.zone));
+        self.replicas(group).find(|other| other.zone == node.zone).or_else(elsewhere).map(|other| other.number)
+    }
+
+    fn remove(&mut self, id: &str) -> Result<(), BadAdminOp> {
+        if self.has_removed(id) {
+            return Ok(());
+        }
+        let node = self.node_mut(id)?;
+        node.state = NodeState::Removing;
+        let (zone, needed) = (node.zone.clone(), self.copies());
+        let staying = self.nodes.iter().filter(|node| node.state != NodeState::Removing);
+        let zones: BTreeSet<&String> = staying.map(|node| &node.zone).collect();
+        if !zones.contains(&zone) && self.shards.iter().any(|placed| placed.home_zone == zone) {
+            return refuse(format!(
+                "{id} is the last node of zone {zone}, where shards are at home; add a node there first"
+            ));
+        }
+        if zones.len() < needed {
+            return refuse(format!(
+                "without {id} there would be fewer than {needed} zones; add a node to zone {zone} first"
+            ));
+        }
+        Ok(())
+    }
+
+    fn set_home(&mut self, shards: &[u32], zone: &str) -> Result<(), BadAdminOp> {
+        if !self.has_active_node(zone) {
+            return refuse(format!("there is no active node in zone {zone:?}"));
+        }
+        for &shard in shards {
+            let Some(placed) = self.shards.get_mut(shard as usize) else {
+                return refuse(format!("there is no shard {shard}"));
+            };
+            let old_home = std::mem::replace(&mut placed.home_zone, zone.to_owned());
+            if old_home != zone {
+                self.turn_back_from(&old_home, shard);
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns back the move, if there is one, that was bringing `shard` to a zone that is no longer its home.
+    fn turn_back_from(&mut self, old_home: &str, shard: u32) -> Option<()> {
+        let to = self.replicas(shard).find(|it| it.zone == old_home && self.group(shard).joining.contains(&it.number));
+        let is_given_up = |node: &&Node| node.is_active() && self.replicas(shard).all(|other| other.zone != node.zone);
+        let (to, from) = (to?.number, self.holders(shard).find(is_given_up)?.number);
+        self.group_mut(shard).begin_move(to, from);
+        Some(())
+    }
+}

@@ -1,0 +1,146 @@
+//! The meta group: the group that keeps the placement. It is a [`Shard`] like any other, but owns no slot, and has one
+//! key.
+//!
+//! Its leader takes operators' orders, runs the planner, and tells the gossip of each version once that is durable.
+//! Nothing else reads it. While it is down the placement stands still, and nothing worse happens.
+
+use ed_raft::{Payload, Refusal};
+use edkv_cluster::{AdminOp, BadAdminOp, Health, NodeState, Placement};
+use edkv_wire::Receipt;
+use edkv_wire::resp::{Reply, Writer};
+
+use super::Host;
+use crate::replica::{Now, Shard};
+
+const KEY: &[u8] = b"placement";
+
+/// What the meta group held at one moment.
+struct Reading {
+    placement: Placement,
+    is_durable: bool,
+    mark: Receipt,
+}
+
+/// What has come of an order.
+pub enum Outcome {
+    /// This durable version says what the order does.
+    InForce(u64),
+    /// Give it again in a moment.
+    Pending,
+    /// It cannot be obeyed.
+    Refused(BadAdminOp),
+}
+
+/// Takes an order, if this node leads the meta group.
+pub fn submit_admin_op(host: &impl Host, op: &AdminOp) -> Result<Outcome, Refusal> {
+    let reading = read(host)?;
+    Ok(match reading.placement.apply(op) {
+        Ok(Some(next)) => write(host, reading.mark, &next).map(|()| Outcome::Pending)?,
+        _ if !reading.is_durable => Outcome::Pending,
+        Ok(None) => {
+            // Whoever is told of this version may ask this node for the placement next.
+            let version = reading.placement.version;
+            host.learn(reading.placement);
+            Outcome::InForce(version)
+        }
+        Err(why) => Outcome::Refused(why),
+    })
+}
+
+/// The version of the last placement that this node's replica holds and does not know to be durable.
+pub fn unconfirmed_version(host: &impl Host) -> Option<u64> {
+    let entries = visit(host, |meta_group| Ok(meta_group.replica().uncommitted())).ok()?;
+    entries.iter().rev().find_map(|entry| {
+        let Payload::Data(effect) = &entry.payload else { return None };
+        Some(postcard::from_bytes::<Placement>(edkv_store::strings_in(effect).next()?).ok()?.version)
+    })
+}
+
+/// Runs the planner, on the meta group's leader.
+#[derive(Default)]
+pub struct Planning {
+    /// A mark of the meta group at which there was nothing left to do.
+    idle_at: Option<Receipt>,
+}
+
+impl Planning {
+    /// Ends the moves that are over and begins the next. Call it every so often, and sooner if it returns true.
+    pub fn review(&mut self, host: &impl Host) -> bool {
+        let has_work =
+            visit(host, |meta_group| meta_group.mark(host.now())).is_ok_and(|mark| Some(mark) != self.idle_at);
+        let known = host.placement();
+        let health = host.detector().assess(&known, host.now().time);
+        if has_work || known.may_need_repair(&health) {
+            self.idle_at = plan(host, known.version, &health).ok().flatten();
+        }
+        has_work
+    }
+}
+
+/// Returns a mark if there will be nothing to do until the meta group has moved on from it.
+fn plan(host: &impl Host, assessed_version: u64, health: &Health) -> Result<Option<Receipt>, Refusal> {
+    let Reading { placement, is_durable, mark } = read(host)?;
+    if !is_durable {
+        return Ok(None);
+    }
+    host.learn(placement.clone());
+    let finished_move = |group| host.leaders().of(group).and_then(|leader_info| leader_info.finished_move);
+    // The detector has yet to see what this version says, such as that an operator has just undrained a silent node.
+    if placement.version != assessed_version {
+        return Ok(None);
+    }
+    match placement.advance_repairing(health, |group, placed| finished_move(group) == Some(placed.revision)) {
+        Some(next) => write(host, mark, &next).map(|()| log_repairs(&placement, &next)).map(|()| None),
+        None => Ok(placement.groups().all(|(_, placed)| !placed.is_moving()).then_some(mark)),
+    }
+}
+
+fn log_repairs(before: &Placement, after: &Placement) {
+    for node in &after.nodes {
+        match (before.node(node.number).map(|node| node.state), node.state) {
+            (Some(NodeState::Active), NodeState::Dead) => {
+                tracing::warn!("repair drains {}, which has long been silent", node.id)
+            }
+            (Some(NodeState::Dead), NodeState::Active) => tracing::info!("repair gives {} work again", node.id),
+            _ => {}
+        }
+    }
+}
+
+fn read(host: &impl Host) -> Result<Reading, Refusal> {
+    let mut reply = Writer::default();
+    let (is_durable, mark, generation) = visit(host, |meta_group| {
+        let (now, receipt) = (host.now(), run(meta_group, host.now(), &[b"get", KEY], &mut reply)?);
+        let generation = meta_group.replica().committed_meta().recovery_generation().unwrap_or_default();
+        Ok((receipt.index <= meta_group.serving(now)?.index, meta_group.mark(now)?, generation))
+    })?;
+    let decode = |bytes: &[u8]| postcard::from_bytes::<Placement>(bytes).expect("only `write` sets the key");
+    let stored = Reply::parse(reply.as_bytes()).ok().flatten().and_then(|(reply, _)| reply.as_bytes().map(decode));
+    // The meta group starts empty, and one that was recovered by force may have gone back.
+    let known = host.placement();
+    let placement = stored.filter(|stored| stored.version > known.version).unwrap_or_else(|| Placement::clone(&known));
+    if let Some(recovered) = placement.recovered_in(generation.0, mark.history) {
+        return write(host, mark, &recovered).and(Err(Refusal::Settling));
+    }
+    Ok(Reading { placement, is_durable, mark })
+}
+
+/// Does nothing if the meta group has moved on from `mark`: whoever wants the change reads again and finds it undone.
+fn write(host: &impl Host, mark: Receipt, placement: &Placement) -> Result<(), Refusal> {
+    let bytes = postcard::to_stdvec(placement).expect("plain data can be written to memory");
+    visit(host, |meta_group| {
+        if meta_group.mark(host.now())? == mark {
+            run(meta_group, host.now(), &[b"set", KEY, &bytes], &mut Writer::default())?;
+        }
+        Ok(())
+    })
+}
+
+fn visit<T>(host: &impl Host, visit: impl FnOnce(&mut Shard) -> Result<T, Refusal>) -> Result<T, Refusal> {
+    host.with_shard(host.placement().meta_group_number(), visit).unwrap_or(Err(Refusal::NotLeader(None)))
+}
+
+fn run(meta_group: &mut Shard, now: Now, args: &[&[u8]], out: &mut Writer) -> Result<Receipt, Refusal> {
+    let spec = edkv_store::lookup(args[0]).expect("the store has it");
+    meta_group.execute(now, out, |transaction, out| transaction.run(spec, args, out))
+}

@@ -1,0 +1,292 @@
+//! Bringing a snapshot to a follower that is too far behind for the log.
+//!
+//! The leader reads it from its keys in memory. The follower adds each part to a second store and to its log, and says
+//! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Parts are cut
+//! to fit [flow control](crate::flow)'s limit for catching up. Nothing is sent twice: a transfer that stalls is given up,
+//! and the protocol asks for a new one. A transfer for a [move](super::moving) is in no hurry, and also keeps to a rate.
+//!
+//! The leader takes the snapshot only once the follower has flushed the first part, which holds no keys. A snapshot keeps
+//! old versions alive, and writes wait when those fill the memory, so none is kept for a disk that has hung. A shard sends
+//! one snapshot at a time. So the first part goes to every follower that needs a snapshot, and the rest to whichever
+//! flushes the first part first: a hung disk delays no other follower.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed_raft::{NodeId, SnapshotMeta, Time};
+use edkv_store::{Snapshot, Store};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::output::LogEntry;
+use super::records::Record;
+use super::{FlushToken, Now, PeerMessage, Shard};
+use crate::flow::{Limits, Sample, Traffic};
+
+/// How many parts may be sent that the follower has not yet flushed.
+pub(super) const CHUNKS_IN_FLIGHT: u64 = 4;
+/// Either end gives up after this many leases without progress.
+const PATIENCE_IN_LEASES: u32 = 10;
+
+/// Names one transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferId(pub(super) u64);
+
+/// A piece of a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotChunk {
+    /// The first.
+    Begin,
+    /// A keys of keys.
+    Keys(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The last.
+    End(Box<SnapshotMeta>),
+}
+
+pub(super) struct Outgoing {
+    source: Source,
+    /// The other followers that have been sent the first part.
+    others: Vec<NodeId>,
+    has_snapshot: bool,
+    requested: u64,
+    stored: u64,
+    progressed_at: Time,
+    /// In bytes a second.
+    rate: Option<u64>,
+    /// When the rate allows another part.
+    next_chunk_at: Time,
+    /// The part whose round trip is being timed, as a count of the parts up to it.
+    timed: Option<(u64, Sample)>,
+}
+
+/// Makes a snapshot's parts, in order. Reading keys takes a while, so it is done away from the shard's lock.
+#[derive(Clone)]
+pub(super) struct Source {
+    to: NodeId,
+    transfer: TransferId,
+    /// The size to aim for.
+    chunk_bytes: u64,
+    rest: Arc<Mutex<Rest>>,
+}
+
+struct Rest {
+    made: u64,
+    /// The size of the last part that was made.
+    last_bytes: u64,
+    /// From when the first part is flushed until the last is made.
+    snapshot: Option<(Snapshot, SnapshotMeta)>,
+}
+
+pub(super) struct Incoming {
+    pub(super) from: NodeId,
+    pub(super) transfer: TransferId,
+    pub(super) store: Store,
+    pub(super) received: u64,
+    pub(super) reported: u64,
+    pub(super) progressed_at: Time,
+}
+
+/// Counts the parts of all the snapshots that a replica has received.
+#[derive(Default)]
+pub(super) struct ChunkCounts {
+    /// How many it has given to the log.
+    pub(super) logged: u64,
+    flushed: u64,
+}
+
+impl Source {
+    pub(super) fn next_chunk(&self) -> Option<(NodeId, PeerMessage)> {
+        let rest = &mut *self.rest.lock();
+        let mut keys = Vec::new();
+        let has_keys = rest.made > 0 && rest.snapshot.as_mut()?.0.next_chunk_of(self.chunk_bytes as usize, &mut keys);
+        rest.last_bytes = keys.len() as u64;
+        let chunk = match rest.made {
+            0 => SnapshotChunk::Begin,
+            _ if has_keys => SnapshotChunk::Keys(keys),
+            _ => SnapshotChunk::End(Box::new(rest.snapshot.take()?.1)),
+        };
+        rest.made += 1;
+        Some((self.to, PeerMessage::SnapshotChunk { transfer: self.transfer, number: rest.made - 1, chunk }))
+    }
+}
+
+impl Outgoing {
+    /// Orders the parts that are due, and returns when the next will be.
+    fn request_chunks(&mut self, now: Time, chunks: &mut Vec<Source>) -> Time {
+        while self.requested < if self.has_snapshot { self.stored + CHUNKS_IN_FLIGHT } else { 1 } {
+            if now < self.next_chunk_at {
+                return self.next_chunk_at;
+            }
+            self.requested += 1;
+            chunks.push(self.source.clone());
+            let in_flight = CHUNKS_IN_FLIGHT * self.source.chunk_bytes;
+            self.timed.get_or_insert((self.requested, Sample::begin(now, Traffic::CatchUp, in_flight)));
+            // A part's size is known only once it is made, so each waits for the one before. The least pause makes sure
+            // that it has been.
+            if let Some(rate) = self.rate {
+                let nanos = self.source.rest.lock().last_bytes * 1_000_000_000 / rate;
+                self.next_chunk_at = now + Duration::from_nanos(nanos.max(1));
+            }
+        }
+        Time::NEVER
+    }
+}
+
+impl Incoming {
+    pub(super) fn progress(&self) -> (TransferId, u64) {
+        (self.transfer, self.received)
+    }
+}
+
+impl Shard {
+    /// Whether it is sending a snapshot.
+    pub fn is_transferring(&self) -> bool {
+        self.outgoing.is_some()
+    }
+
+    /// Ends the transfers that are finished or have stalled, starts one if it may, and orders the parts that are due.
+    /// Returns when more will be.
+    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &Limits) -> Time {
+        let patience: Duration = self.replica.config().lease * PATIENCE_IN_LEASES;
+        if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > patience) {
+            self.output.garbage.push(Box::new(stalled));
+        }
+        let is_over = |outgoing: &mut Outgoing| {
+            !self.replica.is_awaiting_snapshot(outgoing.source.to) || now.time - outgoing.progressed_at > patience
+        };
+        if let Some(over) = self.outgoing.take_if(is_over) {
+            over.others.iter().for_each(|&other| self.abandon_transfer(other));
+            self.abandon_transfer(over.source.to);
+            self.output.garbage.push(Box::new(over));
+        }
+
+        if self.outgoing.is_none() && may_start && self.is_store_current() {
+            self.outgoing = self.start_transfer(now);
+        }
+        while self.is_store_current()
+            && let Some(outgoing) = self.outgoing.as_mut().filter(|it| it.stored == 0)
+            && let Some(to) = self.replica.snapshot_wanted(now.time)
+            && self.replica.begin_snapshot(to, 0).is_some()
+        {
+            let transfer = outgoing.source.transfer;
+            outgoing.others.push(to);
+            self.output
+                .peer_messages
+                .push((to, PeerMessage::SnapshotChunk { transfer, number: 0, chunk: SnapshotChunk::Begin }));
+        }
+        if self.is_store_current()
+            && let Some(outgoing) = self.outgoing.as_mut().filter(|it| it.stored > 0 && !it.has_snapshot)
+            && let Some(snapshot_meta) = self.replica.begin_snapshot(outgoing.source.to, self.store.memory() as u64)
+        {
+            outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
+            outgoing.has_snapshot = true;
+        }
+        let Some(outgoing) = &mut self.outgoing else { return Time::NEVER };
+        outgoing.source.chunk_bytes = limits.snapshot_bytes(outgoing.source.to) / CHUNKS_IN_FLIGHT;
+        outgoing.request_chunks(now.time, &mut self.output.chunks)
+    }
+
+    fn start_transfer(&mut self, now: Now) -> Option<Outgoing> {
+        let to = self.replica.snapshot_wanted(now.time)?;
+        // This offer only tells the protocol of the transfer. The one that is sent is made with the snapshot.
+        self.replica.begin_snapshot(to, 0)?;
+        let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, snapshot: None }));
+        let source = Source { to, transfer: TransferId(self.rng.u64(..)), chunk_bytes: 0, rest };
+        Some(Outgoing {
+            source,
+            others: Vec::new(),
+            has_snapshot: false,
+            requested: 0,
+            stored: 0,
+            progressed_at: now.time,
+            rate: None,
+            next_chunk_at: now.time,
+            timed: None,
+        })
+    }
+
+    fn abandon_transfer(&mut self, to: NodeId) {
+        if self.replica.is_awaiting_snapshot(to) {
+            self.replica.abandon_snapshot(to);
+        }
+    }
+
+    pub(super) fn chunks_stored(&mut self, now: Now, from: NodeId, transfer: TransferId, chunks: u64) {
+        let is_new = |it: &mut Outgoing| {
+            let is_expected = it.source.to == from || it.others.contains(&from);
+            it.source.transfer == transfer && is_expected && chunks > it.stored && chunks <= it.requested
+        };
+        let Some(mut outgoing) = self.outgoing.take_if(is_new) else { return };
+        if outgoing.stored == 0 {
+            // The first to answer gets the rest.
+            outgoing.timed.take_if(|_| outgoing.source.to != from);
+            outgoing.others.push(std::mem::replace(&mut outgoing.source.to, from));
+            outgoing.others.drain(..).filter(|&other| other != from).for_each(|other| self.abandon_transfer(other));
+            outgoing.rate = self.next_copy_rate(from);
+        }
+        (outgoing.stored, outgoing.progressed_at) = (chunks, now.time);
+        if let Some((_, sample)) = outgoing.timed.take_if(|(count, _)| *count <= chunks) {
+            self.end_sample(now, from, sample);
+        }
+        self.outgoing = Some(outgoing);
+    }
+
+    pub(super) fn receive_chunk(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        transfer: TransferId,
+        number: u64,
+        chunk: SnapshotChunk,
+    ) {
+        let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
+        let has_room = self.budget.may_receive_snapshot || self.store.is_empty();
+        // Each transfer is paced by this disk, but one after another would not be, and would queue without limit.
+        // The last parts of one may overlap the next, since a refusal costs the leader all of its patience.
+        let has_flushed = self.chunk_counts.logged - self.chunk_counts.flushed < CHUNKS_IN_FLIGHT;
+        if number == 0 && !is_known && has_room && has_flushed && self.replica.leader() == Some(from) {
+            self.expect_chunks(now, from, transfer);
+        }
+        let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.progress() == (transfer, number)) else {
+            return;
+        };
+        let record = match chunk {
+            SnapshotChunk::Begin if number == 0 => Record::Begin,
+            SnapshotChunk::Keys(keys) if number > 0 && incoming.store.load_chunk(&keys).is_ok() => {
+                Record::Keys(keys.into())
+            }
+            SnapshotChunk::End(snapshot_meta) if number > 0 => return self.install(now, *snapshot_meta),
+            _ => return,
+        };
+        (incoming.received, incoming.progressed_at) = (number + 1, now.time);
+        self.chunk_counts.logged += 1;
+        self.output.log.push(LogEntry::Record(record));
+    }
+
+    pub(super) fn expect_chunks(&mut self, now: Now, from: NodeId, transfer: TransferId) {
+        let store = Store::new(self.rng.u64(..));
+        let incoming = Incoming { from, transfer, store, received: 0, reported: 0, progressed_at: now.time };
+        self.output.garbage.extend(self.incoming.replace(incoming).map(|old| Box::new(old) as _));
+    }
+
+    fn install(&mut self, now: Now, snapshot_meta: SnapshotMeta) {
+        let Some(Incoming { mut store, .. }) = self.incoming.take() else { return };
+        if self.replica.install(now.time, snapshot_meta) {
+            std::mem::swap(&mut self.store, &mut store);
+            // The write that installs these keys must come before the records of any later snapshot.
+            self.gather_writes();
+        }
+        self.output.garbage.push(Box::new(store));
+    }
+
+    pub(super) fn chunks_flushed(&mut self, token: FlushToken) {
+        self.chunk_counts.flushed = self.chunk_counts.flushed.max(token.chunks_logged);
+        let Some((incoming, (transfer, chunks))) = self.incoming.as_mut().zip(token.chunks) else { return };
+        if incoming.transfer == transfer && chunks > incoming.reported {
+            incoming.reported = chunks;
+            if incoming.from != self.replica.id() {
+                self.output.peer_messages.push((incoming.from, PeerMessage::ChunksStored { transfer, chunks }));
+            }
+        }
+    }
+}

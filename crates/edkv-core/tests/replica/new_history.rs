@@ -1,0 +1,174 @@
+//! What a fence forbids, which of two histories stands, and when a new one may serve.
+
+use ed_raft::{HistoryId, Refusal, Term};
+use edkv_core::replica::StepError;
+
+use crate::group::Group;
+
+impl Group {
+    /// Nobody reaches anybody, so nobody knows of a leader.
+    fn leaderless(members: &[u32], leaving: &[u32]) -> Self {
+        let mut group = Self::new();
+        group.set(0, b"old", b"synced").unwrap();
+        group.wait();
+        group.cut_off.extend(0..4);
+        group.set_target(members, leaving);
+        group.wait();
+        group
+    }
+
+    fn fence(&mut self, nodes: &[u32], generation: u64) {
+        for &node in nodes {
+            let (now, history) = (self.now, HistoryId(generation));
+            let fence = |group: &mut Self| group.shards[node as usize].fence(now, Term(generation), history);
+            assert_eq!(fence(self), Err(StepError::Busy), "the fence is not on disk yet");
+            self.turn(node);
+            assert_eq!(fence(self), Ok(()));
+        }
+    }
+
+    fn lift(&mut self, nodes: &[u32], generation: u64) {
+        nodes.iter().for_each(|&node| _ = self.shards[node as usize].lift_fence(self.now, Term(generation)));
+    }
+
+    /// Reconnects `nodes`, and waits. Returns those that were superseded, which have then given way.
+    fn reconnect(&mut self, nodes: &[u32]) -> Vec<usize> {
+        self.cut_off.retain(|node| !nodes.contains(node));
+        self.wait();
+        let superseded: Vec<usize> = (0..4).filter(|&node| self.shards[node].is_superseded()).collect();
+        superseded.iter().for_each(|&node| self.shards[node].reset_to_empty(self.now));
+        self.wait();
+        superseded
+    }
+
+    fn served_history(&self) -> Option<u64> {
+        self.shards.iter().find_map(|shard| shard.serving(self.now).ok()).map(|receipt| receipt.history)
+    }
+}
+
+#[test]
+fn a_replica_that_knows_of_a_leader_or_a_later_generation_refuses_a_fence() {
+    let mut group = Group::new();
+    for shard in &mut group.shards[..3] {
+        assert_eq!(shard.fence(group.now, Term(100), HistoryId(1)), Err(StepError::HasLeader));
+    }
+    let mut group = Group::leaderless(&[0, 1, 2], &[]);
+    group.fence(&[0], 100);
+    group.lift(&[1], 100);
+    for shard in &mut group.shards[..2] {
+        assert_eq!(shard.fence(group.now, Term(100), HistoryId(1)), Err(StepError::Outdated));
+    }
+    group.fence(&[0], 101);
+    assert_eq!(group.shards[0].force_new_history(group.now, Term(100)), Err(StepError::Outdated));
+}
+
+#[test]
+fn a_fenced_majority_keeps_the_old_history_down_until_the_fences_are_lifted() {
+    let mut group = Group::leaderless(&[0, 1, 2], &[]);
+    let old = group.shards[0].export().unwrap().as_of.history;
+    group.fence(&[0, 1], 100);
+    group.reconnect(&[0, 1, 2]);
+    assert_eq!(group.served_history(), None);
+    group.lift(&[0, 1], 100);
+    group.wait();
+    assert_eq!(group.served_history(), Some(old));
+}
+
+#[test]
+fn a_cancelled_recovery_gathers_nobody_and_gives_way_to_the_old_history() {
+    let mut group = Group::leaderless(&[0, 1, 3], &[]);
+    group.fence(&[0, 3], 100);
+    group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+    group.lift(&[3], 100);
+    group.reconnect(&[0, 3]);
+    assert_eq!(group.served_history(), None);
+
+    group.set_target(&[0, 1, 2], &[]);
+    assert_eq!(group.reconnect(&[1, 2]), [0]);
+    assert!(group.served_history().is_some_and(|history| history != 100));
+}
+
+/// Nodes that lose their disks forget their fences, so the abandoned recovery may well have the later generation.
+#[test]
+fn an_abandoned_recovery_does_not_supersede_the_next_whatever_its_generation() {
+    let mut group = Group::leaderless(&[0, 2, 3], &[]);
+    group.fence(&[2], 3_600_000);
+    group.shards[2].force_new_history(group.now, Term(3_600_000)).unwrap();
+    group.wait();
+
+    group.fence(&[0, 3], 100);
+    group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+    group.reconnect(&[0, 3]);
+    group.set(0, b"trip", b"paid").unwrap();
+
+    assert_eq!(group.reconnect(&[2]), [2]);
+    assert_eq!(group.shards[0].count(group.now), Ok(2));
+}
+
+#[test]
+fn a_replica_that_gives_way_while_its_node_is_stopping_goes_on_stopping() {
+    let mut group = Group::leaderless(&[0, 1, 2], &[]);
+    group.fence(&[0, 1], 100);
+    group.shards[0].retire();
+    assert_eq!(group.shards[0].begin_restore(group.now, Term(100)), Err(StepError::Busy));
+    group.shards[0].reset_to_empty(group.now);
+    group.shards[0].begin_restore(group.now, Term(100)).unwrap();
+    group.shards[0].finish_restore(group.now, Term(100), 0).unwrap();
+    group.wait();
+    assert_eq!(group.shards[0].replica().term(), Term(100), "it stood for election");
+}
+
+#[test]
+fn a_new_history_waits_for_three_nodes_of_a_move_but_only_once() {
+    let mut group = Group::leaderless(&[0, 2, 3], &[1]);
+    group.fence(&[0, 3], 100);
+    group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+    group.reconnect(&[0, 3]);
+    assert_eq!(group.set(0, b"trip", b"paid"), Err(Refusal::Settling));
+
+    group.set_target(&[0, 2, 3], &[]);
+    group.set(0, b"trip", b"paid").unwrap();
+    group.set_target(&[0, 1, 3], &[2]);
+    group.set(0, b"tip", b"paid").unwrap();
+}
+
+#[test]
+fn a_stop_reports_the_unconfirmed_writes_of_a_replica_that_is_superseded_or_deleted_meanwhile() {
+    let supersede = |group: &mut Group| {
+        group.fence(&[0], 100);
+        assert_eq!(group.shards[0].begin_restore(group.now, Term(100)), Err(StepError::Busy));
+        assert!(group.shards[0].is_superseded());
+    };
+    let delete = |group: &mut Group| {
+        group.set_target(&[1, 2, 3], &[]);
+        group.reconnect(&[0]);
+        assert!(group.shards[0].is_gone());
+    };
+    for halt in [supersede, delete] {
+        for is_stopping in [true, false] {
+            let mut group = Group::new();
+            group.cut_off.insert(0);
+            group.set(0, b"trip", b"paid").unwrap();
+            if is_stopping {
+                group.shards[0].retire();
+            }
+            group.wait();
+            halt(&mut group);
+            group.shards[0].retire();
+            let status = group.shards[0].stop_status();
+            assert_eq!((status.has_retired, status.unconfirmed), (true, u64::from(is_stopping)));
+        }
+    }
+}
+
+/// `edkv recover` waits until no replica names a leader, and takes that to mean that the leases have run out.
+#[test]
+fn a_follower_names_its_leader_for_as_long_as_that_leader_may_serve() {
+    let mut group = Group::new();
+    group.cut_off.insert(0);
+    while group.shards[0].serving(group.now).is_ok() {
+        let named = |node: usize| group.shards[node].status(group.now, |id| Some(id.to_string())).leader;
+        assert_eq!([named(1), named(2)], [named(0), named(0)]);
+        group.tick();
+    }
+}

@@ -1,0 +1,345 @@
+//! `edkv recover`: the flags, the sockets and the words. The steps are in [`edkv_core::recovery`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use edkv_client::{Client, Connection};
+use edkv_cluster::{Node, Placement};
+use edkv_core::bootstrap;
+use edkv_core::recovery::{self, Chunks, Command, Environment, Options, Planned, Problem, Reply, Request, Source};
+use edkv_server::backup::{self, Label, Reader};
+use edkv_wire::resp;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
+use crate::node::placement;
+use crate::remote::{Exit, Failure, Remote, Report, line};
+use crate::text::{group_names, shard_range, table};
+
+const WHAT_MAY_BE_LOST: &str = "\
+- Every put that is not in what a shard goes on from is lost, EVEN IF IT WAS SYNCED. Nothing that is left can tell how many.
+- A replica's entries after DURABLE are kept, since they may have been synced. Some may be puts that were reported as lost.
+- Each gets a new history. No receipt from before will be confirmed again, and a sync with no receipt reports a loss.
+- Any other replica of the old history, now or when it returns, saves its keys in its data directory and is rebuilt.";
+
+const ONLY_ADMITTING: &str = "\
+No shard has lost its quorum, and none will change. But some nodes wait with empty disks, and this gives them the cluster's id,
+so that they are rebuilt. If their volumes are only unmounted, mount them instead.";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Only these shards, such as 0-7,12 [default: all that have lost their quorum]. The meta group goes first if it has too
+    #[arg(long, alias = "shard", value_delimiter = ',', value_parser = shard_range)]
+    shards: Vec<RangeInclusive<u32>>,
+    /// Take the keys from this backup, a directory or one shard's file: for the shards named, or else for those with no copy
+    #[arg(long, value_name = "BACKUP", group = "choice")]
+    from: Option<PathBuf>,
+    /// Start with no keys: the shards named, or else those with no copy
+    #[arg(long, group = "choice")]
+    empty: bool,
+    /// Cancel a recovery that is pending, so that the old history may go on
+    #[arg(long, group = "choice")]
+    cancel: bool,
+    /// Go ahead without asking
+    #[arg(long)]
+    yes: bool,
+    /// How long to wait for the shards to be copied to their other nodes, and to serve
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = edkv_cluster::parse_duration)]
+    wait: Duration,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+/// By shard.
+type Files = BTreeMap<u32, (PathBuf, Label)>;
+
+/// The real nodes, clock, operator and backup.
+struct Shell<'a> {
+    args: &'a Args,
+    client: Client,
+    files: Files,
+    began: Instant,
+    /// By address, from the last round of requests if that was small.
+    connections: BTreeMap<String, Connection>,
+    /// The addresses that the operator gave, by the id of the node there. No other can change while the meta group is down.
+    given: BTreeMap<String, String>,
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    let files = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
+    args.remote.run(async |client| {
+        let placement = placement::latest(&client, args.remote.timeout).await.context("no node answers")?;
+        let meta_group = placement.meta_group_number();
+        if let Some((_, label)) = files.values().find(|(_, label)| label.shards != meta_group) {
+            let why = format!("the backup is of {} shards, and this cluster has {meta_group}", label.shards);
+            return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv init --from` can change the number."));
+        }
+        let source = match (&args.from, args.empty) {
+            (Some(_), _) => Source::Backup,
+            (None, true) => Source::Empty,
+            (None, false) => Source::Replica,
+        };
+        let options = Options { shards: args.shards.iter().cloned().flatten().collect(), source };
+        let given = identify(&client, &args.remote.addr, &placement).await;
+        let shell = Shell { args: &args, client, files, began: Instant::now(), connections: BTreeMap::new(), given };
+        let command = Command::new(shell, placement, options, args.remote.timeout, args.wait);
+        let outcome = match args.cancel {
+            true => command.cancel().await.map(|groups| report_cancelled(&groups, meta_group)),
+            false => command.recover().await.map(|histories| report_recovered(&histories, meta_group)),
+        };
+        outcome.map_err(|failure| explain(&failure, meta_group))
+    })
+}
+
+/// Finds which node runs at each of `addresses` that `placement` does not have, unless it is of another cluster.
+async fn identify(client: &Client, addresses: &[String], placement: &Placement) -> BTreeMap<String, String> {
+    let mut found = BTreeMap::new();
+    for address in addresses.iter().filter(|&address| placement.nodes.iter().all(|node| node.client != *address)) {
+        let asking = async { client.connection_to(address).await?.status().await };
+        if let Ok(Ok(status)) = tokio::time::timeout(NODE_TIMEOUT, asking).await
+            && status.cluster_id.is_none_or(|id| id == placement.cluster_id.to_string())
+        {
+            found.insert(status.node, address.clone());
+        }
+    }
+    found
+}
+
+/// Reads every byte, so that a damaged backup is found before any shard is touched.
+fn check_backup(backup: &Path) -> Result<Files> {
+    let (mut files, paths) = (Files::new(), if backup.is_dir() { backup::list(backup)? } else { vec![backup.into()] });
+    ensure!(!paths.is_empty(), "there is no backup in {}", backup.display());
+    for path in paths {
+        let check = || {
+            let mut file = Reader::open(&path)?;
+            while file.next_chunk()?.is_some() {}
+            io::Result::Ok(file.label().clone())
+        };
+        let label = check().with_context(|| format!("cannot use {}", path.display()))?;
+        let shard = label.as_of.shard;
+        ensure!(files.insert(shard, (path, label)).is_none(), "there are two backups of shard {shard}: name one file");
+    }
+    Ok(files)
+}
+
+impl Shell<'_> {
+    /// Sends each node `command`, with its id and its request in `postcard`.
+    async fn call_each<R>(&mut self, command: &'static str, requests: Vec<(Node, impl Serialize)>) -> Vec<Option<R>>
+    where
+        R: DeserializeOwned + Clone,
+    {
+        let (permits, is_small) = (Arc::new(Semaphore::new(MAX_ASKING)), requests.len() <= MAX_ASKING);
+        let (mut open, mut calls) = (std::mem::take(&mut self.connections), JoinSet::new());
+        let mut replies = vec![None; requests.len()];
+        for (place, (Node { id, client: address, .. }, request)) in requests.into_iter().enumerate() {
+            let address = self.given.get(&id).cloned().unwrap_or(address);
+            let (client, permits, open) = (self.client.clone(), permits.clone(), open.remove(&address));
+            let time_limit = self.args.remote.timeout.min(NODE_TIMEOUT);
+            let request = postcard::to_stdvec(&request).expect("plain data can be written to memory");
+            calls.spawn(async move {
+                let _permit = permits.acquire().await;
+                let (connection, reply) = tokio::time::timeout(
+                    time_limit,
+                    ask(&client, &address, open, [command.as_bytes(), id.as_bytes(), &request]),
+                )
+                .await
+                .ok()??;
+                Some((place, reply, is_small.then_some((address, connection))))
+            });
+        }
+        for (place, reply, connection) in calls.join_all().await.into_iter().flatten() {
+            replies[place] = postcard::from_bytes(&reply).ok();
+            self.connections.extend(connection);
+        }
+        replies
+    }
+}
+
+impl Environment for Shell<'_> {
+    async fn call(&mut self, requests: Vec<(Node, Request)>) -> Vec<Option<Reply>> {
+        self.call_each("ED.RECOVER", requests).await
+    }
+
+    async fn call_newcomers(&mut self, requests: Vec<(Node, bootstrap::Request)>) -> Vec<Option<bootstrap::Stage>> {
+        self.call_each("ED.INIT", requests).await
+    }
+
+    async fn pause(&mut self, span: Duration) {
+        tokio::time::sleep(span).await;
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    fn entropy(&mut self) -> u64 {
+        fastrand::u64(..)
+    }
+
+    async fn confirm(&mut self, placement: &Placement, plan: &[Planned]) -> bool {
+        let is_shown = writeln!(io::stderr(), "{}", self.warning(placement, plan)).is_ok();
+        if !is_shown || self.args.yes {
+            return is_shown;
+        }
+        eprint!("\nThis cannot be undone. To go ahead, type the cluster's name ({}): ", placement.name);
+        let answer = tokio::task::spawn_blocking(|| io::stdin().lines().next()).await;
+        matches!(answer, Ok(Some(Ok(answer))) if answer.trim() == placement.name)
+    }
+
+    fn backup(&mut self, shard: u32) -> Result<Chunks, String> {
+        let (path, _) = self.files.get(&shard).ok_or_else(|| format!("it does not hold shard {shard}"))?;
+        let mut file = Reader::open(path).map_err(|error| error.to_string())?;
+        Ok(Box::new(std::iter::from_fn(move || file.next_chunk().map_err(|error| error.to_string()).transpose())))
+    }
+}
+
+async fn ask(
+    client: &Client,
+    address: &str,
+    open: Option<Connection>,
+    args: [&[u8]; 3],
+) -> Option<(Connection, Vec<u8>)> {
+    let mut connection = match open {
+        Some(connection) => connection,
+        None => client.connection_to(address).await.ok()?,
+    };
+    match connection.call(&args).await.ok()? {
+        resp::Reply::Bulk(reply) => Some((connection, reply)),
+        resp::Reply::Error(error) if error.to_string().starts_with("NOPERM") => {
+            eprintln!("{address}: {error}");
+            None
+        }
+        _ => None,
+    }
+}
+
+impl Shell<'_> {
+    fn warning(&self, placement: &Placement, plan: &[Planned]) -> String {
+        if plan.is_empty() {
+            return ONLY_ADMITTING.to_owned();
+        }
+        let row = |planned: &Planned| {
+            let mut doubts: Vec<_> = planned.doubts.iter().map(|(node, why)| format!("{node} ({why})")).collect();
+            let mut row = vec![group_names([&planned.group], placement.meta_group_number())];
+            match (planned.source, &planned.best) {
+                (Source::Replica, Some((node, replica))) => row.extend([
+                    node.clone(),
+                    replica.keys.to_string(),
+                    replica.commit_index.to_string(),
+                    format!("epoch {}, index {}", replica.last_term, replica.last_index),
+                ]),
+                (source, best) => {
+                    row.extend([
+                        self.describe(placement, source, planned.group),
+                        String::new(),
+                        String::new(),
+                        String::new(),
+                    ]);
+                    doubts.extend(best.iter().map(|(node, it)| format!("{node} (HAS {} KEYS)", it.keys)));
+                }
+            }
+            row.push(doubts.join(", "));
+            row
+        };
+        let header = ["WHAT", "GOES ON FROM", "KEYS", "DURABLE", "LAST ENTRY", "MAY HAVE HELD MORE"];
+        format!(
+            "These have lost their quorum. If any of the disks in the last column can be brought back, do that instead.\n\n\
+             {}\n\n{WHAT_MAY_BE_LOST}",
+            table(&header, plan.iter().map(row))
+        )
+    }
+
+    fn describe(&self, placement: &Placement, source: Source, group: u32) -> String {
+        match (source, self.files.get(&group)) {
+            (Source::Backup, Some((_, Label { cluster, cluster_id, unix_ms, .. }))) => {
+                let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(*unix_ms));
+                let other = if *cluster_id == placement.cluster_id { "" } else { ", OF ANOTHER CLUSTER ID" };
+                format!("the backup of {cluster} made at {made}{other}")
+            }
+            (Source::Replica, _) => "the latest placement that a node has".into(),
+            _ => "nothing: ALL IS LOST".into(),
+        }
+    }
+}
+
+fn report_recovered(histories: &recovery::Recovered, meta_group: u32) -> Report {
+    let text = match histories.len() {
+        0 => "Every shard has a quorum, and no node waits to join.".to_owned(),
+        _ => format!("Recovered: {}. All of it serves again.", group_names(histories.keys(), meta_group)),
+    };
+    let histories: BTreeMap<_, _> = histories.iter().map(|(group, it)| (group, format!("{:016x}", it.0))).collect();
+    Report { exit: Exit::Done, text: line(text), advice: String::new(), json: json!({ "histories": histories }) }
+}
+
+fn report_cancelled(groups: &BTreeSet<u32>, meta_group: u32) -> Report {
+    let text = match groups.len() {
+        0 => "No recovery is pending on the nodes that answer.".to_owned(),
+        _ => format!("Cancelled the recovery of {}. It will not take effect.", group_names(groups, meta_group)),
+    };
+    let advice = "If a node that is down shows a pending recovery when it returns, run this again.".to_owned();
+    Report { exit: Exit::Done, text: line(text), advice, json: json!({ "cancelled": groups }) }
+}
+
+fn explain(recovery::Failure { problem, recovered, pending }: &recovery::Failure, meta_group: u32) -> Failure {
+    let mut next = Vec::new();
+    if !recovered.is_empty() {
+        next.push(format!("Recovered: {}.", group_names(recovered.keys(), meta_group)));
+    }
+    next.push(match (pending.is_empty(), recovered.is_empty()) {
+        (true, true) => "No shard was changed, and nothing will take effect later.".to_owned(),
+        (true, false) => "Nothing else was changed, and nothing will take effect later.".to_owned(),
+        (false, _) => format!(
+            "The recovery of {} is pending, and may still take effect. `edkv status` shows it. Run the same \
+             `edkv recover` again to finish it, or `edkv recover --cancel`.",
+            group_names(pending, meta_group)
+        ),
+    });
+    let exit = if pending.is_empty() { Exit::Failed } else { Exit::Unknown };
+    Failure::new(exit, &describe_problem(problem, meta_group), &next.join("\n"))
+}
+
+fn describe_problem(problem: &Problem, meta_group: u32) -> String {
+    let name = |group: &u32| group_names([group], meta_group);
+    match problem {
+        Problem::NoAnswer => "no node answers".into(),
+        Problem::NoSuchShard(shard) => format!("there is no shard {shard}"),
+        Problem::NothingToRecover => "no shard has lost its quorum".into(),
+        Problem::HasQuorum(group) => format!("{} has not lost its quorum, or still has a leader", name(group)),
+        Problem::MetaGroupUnsettled => {
+            "the meta group does not serve, though it has a quorum; check the network".into()
+        }
+        Problem::TooFewNodes { group, needed, found } => format!(
+            "{} needs {needed} of its nodes running and without a leader, and has {found}. Start a machine with an \
+             empty disk under the id of each node that is gone, and if it has new addresses, add it to --addr",
+            name(group)
+        ),
+        Problem::NoCopy(shards) => format!(
+            "no running node has a copy of {}. Bring a disk back if you can. If not, say what to hold with \
+             `--from BACKUP` or `--empty`, or name only other shards with `--shards`",
+            group_names(shards, meta_group)
+        ),
+        Problem::SourceUnused => "every shard that has lost its quorum still has a copy, which plain `edkv recover` \
+            goes on from. To replace such a shard's keys, name it with `--shards`"
+            .into(),
+        Problem::Backup(why) => format!("cannot use the backup: {why}"),
+        Problem::NotConfirmed => "that is not the cluster's name".into(),
+        Problem::NotStarted(node) => format!("{node} was sent the cluster's id, and has not started; see its log"),
+        Problem::Changed(group) => format!("the replicas of {} are no longer as shown; run this again", name(group)),
+        Problem::Step(group, node, None) => format!("{node} did not answer about {}", name(group)),
+        Problem::Step(group, node, Some(why)) => format!("{node} refused a step for {}: {why}", name(group)),
+        Problem::NotServing(group) => format!("{} is not on enough of its nodes yet", name(group)),
+        Problem::TooLateToCancel(group) => {
+            format!("the new history of {} has begun, so its recovery can only be finished", name(group))
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! `edkv backup` and `edkv inspect`. `edkv torture` tries backups under load, with crashes in the middle.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Cluster, DiskFile, wait_for};
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::Reply;
+use serde_json::Value;
+
+use crate::support::{Records, Router, is_lost, ok, ready_to_lose, receipt, single, start};
+
+/// Runs `edkv` with `answer` on its stdin, and returns all that it printed. It must end with exit code `code`.
+pub(crate) fn edkv(cluster: &Cluster, args: &[&str], answer: &str, code: i32) -> Result<String> {
+    let mut command = cluster.tool(args)?;
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    // This fails if it has ended without asking.
+    let _ = writeln!(child.stdin.take().context("it was asked for")?, "{answer}");
+    let output = child.wait_with_output()?;
+    let printed = String::from_utf8([output.stdout, output.stderr].concat())?;
+    ensure!(output.status.code() == Some(code), "edkv {args:?}: {}\n{printed}", output.status);
+    Ok(printed)
+}
+
+/// Fails if a mark from another history gets anything but an error, or a sync of all that ever was succeeds.
+pub(crate) fn check_disowned(router: &mut Router, marks: &[(String, String)]) -> Result<()> {
+    for (key, mark) in marks {
+        for question in ["ED.SYNC", "ED.FATE"] {
+            let reply = router.call(&[question, key, mark])?;
+            ensure!(matches!(reply, Reply::Error(ErrorReply::Err(_))), "{question} {mark} got {reply:?}");
+        }
+        ensure!(is_lost(&router.call(&["ED.SYNC", key])?));
+    }
+    Ok(())
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().expect("the lab's paths are text")
+}
+
+#[test]
+fn a_backup_holds_no_speculation() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let mut client = cluster.node("a0").connect()?;
+    let put = receipt(&client.call(&["ED.SET", "fare", "settled", "DURABLE"])?)?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    assert_eq!(client.call(&["SET", "fare", "doubtful"])?, ok());
+
+    let shard = put.split('-').nth(1).context("a receipt names its shard")?;
+    assert_eq!(receipt(&client.call(&["ED.BACKUP", "BEGIN", shard])?)?, put);
+    let chunk = client.call(&["ED.BACKUP", "NEXT"])?;
+    assert!(chunk.as_bytes().is_some_and(|bytes| bytes.ends_with(b"settled")), "{chunk:?}");
+    assert_eq!(client.call(&["ED.BACKUP", "NEXT"])?, Reply::Nil);
+    Ok(())
+}
+
+#[test]
+fn inspect_reads_and_exports_a_directory_without_changing_it() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, records) = (&cluster.nodes()[0], Records::small(0..100));
+    Router::new(&cluster).save(&records)?;
+    node.stop()?;
+    let data = node.data_dir();
+    let contents = || fs::read_dir(&data)?.map(|file| fs::read(file?.path())).collect::<Result<Vec<_>, _>>();
+    let before = contents()?;
+
+    let found: Value = serde_json::from_str(&edkv(&cluster, &["inspect", text(&data), "--json"], "", 0)?)?;
+    let replicas = found["replicas"].as_array().context("it lists replicas")?;
+    assert_eq!(replicas[..6].iter().filter_map(|replica| replica["keys"].as_u64()).sum::<u64>(), 100);
+    let printed = edkv(&cluster, &["inspect", text(&data), "--export=exported"], "", 0)?;
+    assert!(printed.contains("the data of a0") && printed.contains("All of it verifies"), "{printed}");
+    assert!(before == contents()?);
+
+    node.damage_disk(DiskFile::Log, 0.1)?;
+    assert!(edkv(&cluster, &["inspect", text(&data)], "", 1)?.contains("Damaged: "));
+    node.start()?;
+    wait_for("the node to listen", || node.status())?;
+    edkv(&cluster, &["recover", "--yes", "--shards=0-5", "--from=exported"], "", 0)?;
+    Router::new(&cluster).check(&records)
+}

@@ -1,0 +1,225 @@
+//! Scripts that run `edkv backup` and `edkv recover` under load, and crash the tool or the nodes in the middle.
+//!
+//! The checker judges one history. So a script that ends one [starts afresh](Harness::start_afresh) as soon as the next
+//! serves, and the [`DurablePuts`] that it made beforehand judge the change itself.
+
+use std::collections::BTreeSet;
+use std::process::{Child, Stdio};
+use std::thread::sleep;
+
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
+use edkv_wire::resp::Reply;
+use edkv_wire::{Receipt, key_for_shard};
+
+use super::Harness;
+use crate::record::Stranded;
+use crate::report::Line;
+
+/// Backups neither disturb the clients' promises nor miss anything that was synced before they began.
+pub(super) fn backup(harness: &mut Harness) -> Result<()> {
+    let cluster = harness.cluster;
+    let early = DurablePuts::make(cluster, "early")?;
+    let crawling = Tool::start(cluster, &["backup", "abandoned", "--rate=1B"])?;
+    harness.hold("A backup is under way, and is then killed".to_owned(), Stranded::Nobody, harness.spell)?;
+    drop(crawling);
+    ensure!(!cluster.dir().join("abandoned").exists(), "half of a backup passes for a whole one");
+
+    let (tool, victim) = (Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?, &harness.nodes()[1]);
+    wait_until("the backup to begin", || {
+        Ok(["whole", "whole.partial"].iter().any(|name| cluster.dir().join(name).exists()))
+    })?;
+    harness.kill(victim)?;
+    harness.fail_over_and_revive(victim, "is killed as the backup reads from it")?;
+    tool.finish()?;
+
+    let other = Cluster::start_uninitialized(Options { dir: None, ..cluster.options().clone() })?;
+    let path = cluster.dir().join("whole");
+    let restore = ["init", "--cluster=cluster.toml", "--from", &path.to_string_lossy()];
+    // The first attempt meets a power cut, as soon as a node has written anything.
+    let interrupted = Tool::start(&other, &restore)?;
+    wait_until("the init to begin", || Ok(other.nodes().iter().any(|node| node.data_dir().exists())))?;
+    other.kill_all();
+    drop(interrupted);
+    other.nodes().iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
+    // It rightly refuses, if the first attempt had sealed every node.
+    let outcome = Tool::start(&other, &restore)?.finish();
+    other.wait_ready().with_context(|| format!("the second init gave {outcome:?}"))?;
+    early.expect_kept(harness, &other, true, "Another cluster restores all that was synced before the backup")
+}
+
+/// Most disks are lost. A recovery from a backup is interrupted by a crash and by a power cut, and is then run again.
+pub(super) fn restore(harness: &mut Harness) -> Result<()> {
+    let (cluster, shards) = (harness.cluster, format!("--shards=0-{}", harness.cluster.file().shards - 1));
+    let restore = ["recover", "--yes", "--from=whole", &shards, "--timeout=60s"];
+    let early = DurablePuts::make(cluster, "early")?;
+    Tool::start(cluster, &["backup", "whole", "--timeout=60s"])?.finish()?;
+    let late = DurablePuts::make(cluster, "late")?;
+
+    let everyone: Vec<&Node> = harness.nodes().iter().collect();
+    for victims in [&everyone[..1], &everyone[..]] {
+        // The first node keeps its disk, and in the first round the later puts with it.
+        for node in &everyone[1..] {
+            harness.kill(node)?;
+            node.wipe_disk().and_then(|()| node.start())?;
+        }
+        wait_for("the nodes to listen", || everyone.iter().try_for_each(|node| node.status().map(drop)))?;
+        interrupt(harness, &restore, victims)?;
+        finish(cluster, &restore)?;
+        cluster.wait_ready()?;
+    }
+    go_on(harness, &early, &late)
+}
+
+/// Most disks are lost, and a node that is further on than the survivor is down. It returns after the recovery.
+pub(super) fn recover(harness: &mut Harness) -> Result<()> {
+    let (cluster, recover) = (harness.cluster, ["recover", "--yes"]);
+    let [survivor, blank @ .., absent] = harness.nodes() else { anyhow::bail!("this takes three nodes or more") };
+    let early = DurablePuts::make(cluster, "early")?;
+    wait_for("the survivor to hold them", || early.check_held_by(survivor))?;
+    harness.isolate(&[survivor]);
+    harness.hold_through_failover(format!("{} is cut off", survivor.id()), Stranded::Nobody, &[survivor])?;
+    let late = DurablePuts::make(cluster, "late")?;
+
+    // The survivor too, or the packets that the cut has held up would reach it.
+    cluster.kill_all();
+    cluster.heal();
+    blank.iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
+    survivor.start()?;
+    let running: Vec<&Node> = blank.iter().chain([survivor]).collect();
+    wait_for("the nodes to listen", || running.iter().try_for_each(|node| node.status().map(drop)))?;
+    interrupt(harness, &recover, &running)?;
+    finish(cluster, &recover)?;
+    go_on(harness, &early, &late)?;
+
+    let is_set_aside = |file: &std::fs::DirEntry| file.path().extension().is_some_and(|it| it == "backup");
+    let (files, shards) = (absent.data_dir().read_dir()?.flatten().filter(is_set_aside).count(), cluster.file().shards);
+    let claim = "The node that returns sets its old keys aside";
+    harness.expect(move |_| Line::new(claim, files >= shards as usize, format!("{files} files for {shards} shards")));
+    Ok(())
+}
+
+/// Runs a recovery again until every shard serves. It rightly refuses, if the first attempt got far enough.
+fn finish(cluster: &Cluster, args: &[&str]) -> Result<()> {
+    wait_for("every shard to be recovered", || {
+        let outcome = Tool::start(cluster, args)?.finish();
+        ensure!((0..cluster.file().shards).all(|shard| cluster.leader(shard).is_some()), "{outcome:?}");
+        Ok(())
+    })
+}
+
+/// Runs a tool until some shard has a new history and a little longer, and then reboots it and `victims`.
+fn interrupt(harness: &Harness, args: &[&str], victims: &[&Node]) -> Result<()> {
+    let histories = || {
+        let replicas = harness.nodes().iter().filter_map(|node| node.status().ok()).flat_map(|status| status.replicas);
+        replicas.filter_map(|replica| replica.recovery_generation.and(replica.history)).collect::<BTreeSet<_>>()
+    };
+    let (before, tool) = (histories(), Tool::start(harness.cluster, args)?);
+    wait_until("a new history", || Ok(!histories().is_subset(&before)))?;
+    sleep(harness.lease.mul_f64(4.0 * fastrand::f64().powi(3)));
+    victims.iter().try_for_each(|node| harness.kill(node))?;
+    drop(tool);
+    victims.iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
+    wait_for("the nodes to listen", || victims.iter().try_for_each(|node| node.status().map(drop)))
+}
+
+/// The new history must keep every promise from its first moment, while old replicas return and a leader dies.
+fn go_on(harness: &mut Harness, early: &DurablePuts, late: &DurablePuts) -> Result<()> {
+    harness.start_afresh()?;
+    harness.hold("The new history serves".to_owned(), Stranded::Nobody, harness.spell)?;
+    harness.nodes().iter().try_for_each(Node::start)?;
+    let (nodes, mut confirmed) = (harness.nodes(), 0);
+    harness.note("Any node that was down returns".to_owned(), Stranded::Nobody, || {
+        for node in nodes.iter().rev() {
+            confirmed += wait_for("a node to listen", || Ok(early.confirmed_by(node)? + late.confirmed_by(node)?))?;
+        }
+        Ok(())
+    })?;
+    harness.revive()?;
+    harness.expect(move |_| Line::new("No node confirms an old receipt", confirmed == 0, format!("{confirmed} were")));
+
+    let first = &harness.nodes()[0];
+    harness.isolate_and_kill(first, harness.lease / 2)?;
+    harness.fail_over_and_revive(first, "is killed")?;
+    early.expect_kept(harness, harness.cluster, true, "What the source held is there")?;
+    late.expect_kept(harness, harness.cluster, false, "What it lacked does not reappear")
+}
+
+/// A durable put on each shard: its key, and its receipt.
+struct DurablePuts(Vec<(String, String)>);
+
+impl DurablePuts {
+    fn make(cluster: &Cluster, name: &str) -> Result<Self> {
+        let pledge = |shard| {
+            let key = format!("{{{}}}:{name}", key_for_shard(shard, cluster.file().shards));
+            let reply = call(cluster, shard, &["ED.SET", &key, "pledged", "DURABLE"])?;
+            let receipt = reply.as_array().and_then(|pair| pair.last()?.as_str()).context("there is no receipt")?;
+            Ok((key, receipt.to_owned()))
+        };
+        (0..cluster.file().shards).map(pledge).collect::<Result<_>>().map(Self)
+    }
+
+    fn check_held_by(&self, node: &Node) -> Result<()> {
+        for (replica, (key, receipt)) in node.status()?.replicas.iter().zip(&self.0) {
+            ensure!(replica.commit_index >= Receipt::parse(receipt.as_bytes())?.index, "it lacks {key}");
+        }
+        Ok(())
+    }
+
+    /// How many of their syncs and fates succeed at `node`.
+    fn confirmed_by(&self, node: &Node) -> Result<usize> {
+        let (mut connection, mut confirmed) = (node.connect()?, 0);
+        connection.call(&["ED.HOLD", "0"])?;
+        for (key, receipt) in &self.0 {
+            for question in ["ED.FATE", "ED.SYNC"] {
+                confirmed += usize::from(!matches!(connection.call(&[question, key, receipt])?, Reply::Error(_)));
+            }
+        }
+        Ok(confirmed)
+    }
+
+    /// Expects that `cluster` has all of their keys now, or else none.
+    fn expect_kept(&self, harness: &mut Harness, cluster: &Cluster, all: bool, claim: &'static str) -> Result<()> {
+        let is_there = |(shard, (key, _)): (u32, &(String, String))| {
+            Ok(usize::from(call(cluster, shard, &["GET", key])? != Reply::Nil))
+        };
+        let (found, shards) = ((0..).zip(&self.0).map(is_there).sum::<Result<usize>>()?, self.0.len());
+        harness.expect(move |_| {
+            Line::new(claim, found == if all { shards } else { 0 }, format!("{found} of {shards} puts are"))
+        });
+        Ok(())
+    }
+}
+
+/// Asks a shard's leader until the reply is no error.
+fn call(cluster: &Cluster, shard: u32, command: &[&str]) -> Result<Reply> {
+    wait_for(&format!("shard {shard} to answer"), || {
+        match cluster.leader(shard).context("nobody serves it")?.connect()?.call(command)? {
+            Reply::Error(error) => Err(error.into()),
+            reply => Ok(reply),
+        }
+    })
+}
+
+/// A run of the `edkv` program against a cluster. Dropping it kills it.
+struct Tool(Child);
+
+impl Tool {
+    fn start(cluster: &Cluster, args: &[&str]) -> Result<Self> {
+        Ok(Self(cluster.tool(args)?.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?))
+    }
+
+    fn finish(mut self) -> Result<()> {
+        let said = std::io::read_to_string(self.0.stderr.take().context("it was asked for")?)?;
+        ensure!(self.0.wait()?.success(), "the tool failed: {}", said.lines().last().unwrap_or_default());
+        Ok(())
+    }
+}
+
+impl Drop for Tool {
+    fn drop(&mut self) {
+        // These fail only if it has ended already.
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
