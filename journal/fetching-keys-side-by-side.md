@@ -16,7 +16,7 @@ All runs below are of 4,000,000 uneven keys with no gets, on 32 cores that also 
 - **Records in append-only blocks**, with no allocation or count for each. This avoids the problem, and is what we would
   do next. It needs a cleaner, half as much memory again or more, and a log of other entries than `Arc<[u8]>`. Not built.
 - **Overlap the misses.** One key's cannot overlap, but a follower knows a whole batch of entries, and a session a whole
-  pipeline of requests. Built: [`prefetch.rs`](../crates/edkv-store/src/prefetch.rs).
+  pipeline of requests. Built: [`prefetch.rs`](../crates/edkv-store/src/table/prefetch.rs).
 - **Make misses cheaper**, with huge pages, or **rarer**, with an allocator that reuses the block freed last. Both tried.
 
 At 500,000 puts a second, without polling:

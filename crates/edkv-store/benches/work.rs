@@ -1,5 +1,5 @@
 //! For each kind of heavy command: the largest size that the limit on work allows, and the longest that any size takes,
-//! refused or not. The prices in `src/work.rs` come from here. Run it with `cargo bench -p edkv-store --bench work`.
+//! refused or not. The costs in `src/work.rs` come from here. Run it with `cargo bench -p edkv-store --bench work`.
 #![expect(clippy::print_stdout, reason = "it is a report")]
 
 use std::time::{Duration, Instant};

@@ -1,5 +1,6 @@
-//! What goes in the log. An effect is a run of changes, each of which says what a key *became*: no replica
-//! needs a clock or a command's logic to apply one. Snapshot chunks and records in memory use the same encoding.
+//! The encoding of log entries. An effect is a sequence of changes. Each change says what a key *became*, so a replica
+//! applies it without a clock and without the command's logic. Snapshot chunks and packed records use the same
+//! encoding.
 
 use std::sync::Arc;
 
@@ -11,25 +12,25 @@ pub type Effect = Arc<[u8]>;
 /// The largest effect. A command that needs more is refused whole.
 pub const MAX_EFFECT_BYTES: usize = 16 << 20;
 
-/// Bytes that no store can have written. Nothing of them was applied.
+/// An effect or chunk could not be decoded. No part of it was applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed effect or snapshot chunk")]
 pub struct Malformed;
 
-/// A kind's position is its code on disk: add new ones at the end.
+/// What a change does. A variant's position is its code on disk, so add new variants at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
-    /// The key holds the string in the body.
+    /// Sets the key to the string in the body.
     String,
-    /// The key is a hash, and the body lists [`Field`]s to set or remove in it. A hash with none left is gone.
+    /// Sets or removes fields of a hash. Removing the last field deletes the key.
     Fields,
-    /// The key keeps its value.
+    /// Changes only the key's expiry.
     Expiry,
-    /// The key holds what the key named in the body holds, so that renaming a huge hash takes a small entry.
+    /// Sets the key to the value of the key that the body names. Renaming a large value thus takes a small entry.
     Copy,
-    /// The key is gone.
+    /// Deletes the key.
     Delete,
-    /// Every key is gone.
+    /// Deletes every key.
     Clear,
 }
 
@@ -39,7 +40,7 @@ pub(crate) struct Change<'a> {
     pub kind: Kind,
     #[serde(with = "serde_bytes")]
     pub key: &'a [u8],
-    /// The key's last millisecond from now on, in Unix time, whatever it was before.
+    /// The key's expiry after the change: the last Unix millisecond in which the key exists.
     pub expires_at: Option<u64>,
     #[serde(with = "serde_bytes")]
     pub body: &'a [u8],
@@ -47,14 +48,6 @@ pub(crate) struct Change<'a> {
 
 impl<'a> Change<'a> {
     pub(crate) const CLEAR: Self = Self { kind: Kind::Clear, key: &[], expires_at: None, body: &[] };
-
-    pub(crate) fn string(key: &'a [u8], value: &'a [u8], expires_at: Option<u64>) -> Self {
-        Self { kind: Kind::String, key, expires_at, body: value }
-    }
-
-    pub(crate) fn fields(key: &'a [u8], fields: &'a [u8], expires_at: Option<u64>) -> Self {
-        Self { kind: Kind::Fields, key, expires_at, body: fields }
-    }
 
     pub(crate) fn expiry(key: &'a [u8], expires_at: Option<u64>) -> Self {
         Self { kind: Kind::Expiry, key, expires_at, body: &[] }
@@ -69,21 +62,12 @@ impl<'a> Change<'a> {
     }
 }
 
-/// One field in the body of a [`Kind::Fields`]. With no value, it is to be removed.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Field<'a> {
-    #[serde(with = "serde_bytes")]
-    pub name: &'a [u8],
-    #[serde(borrow, with = "serde_bytes")]
-    pub value: Option<&'a [u8]>,
-}
-
-/// Appends a [`Change`] or a [`Field`] to `out`.
+/// Appends a [`Change`], or one element of a change's body, to `out`.
 pub(crate) fn encode(item: &impl Serialize, out: &mut Vec<u8>) {
     postcard::to_io(item, out).expect("writing to memory cannot fail");
 }
 
-/// The [`Change`]s or [`Field`]s in `bytes`, each with its own encoding, up to the first that is malformed.
+/// Decodes the items in `bytes`, each with its encoding. Stops at the first malformed item.
 pub(crate) fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = (T, &'a [u8])> {
     std::iter::from_fn(move || {
         let (item, rest) = postcard::take_from_bytes(bytes).ok()?;
@@ -98,25 +82,24 @@ pub fn strings_in(effect: &[u8]) -> impl Iterator<Item = &[u8]> {
     decode::<Change>(effect).filter(|(change, _)| change.kind == Kind::String).map(|(change, _)| change.body)
 }
 
-/// The records of a snapshot's chunk, each with its key. Any of them, joined in order, make a chunk again.
+/// The changes in a snapshot chunk, each with its key. Any subsequence of them is a valid chunk.
 pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>, Malformed> {
     validate(chunk)?;
     Ok(decode::<Change>(chunk).map(|(change, encoded)| (change.key, encoded)))
 }
 
-/// Checks that an effect or a chunk can be decoded to its end, and so can every list of fields in it.
+/// Checks that an effect or a chunk can be decoded to its end, bodies included.
 pub fn validate(bytes: &[u8]) -> Result<(), Malformed> {
     decode_checked(bytes, |_, _| {})
 }
 
-/// Gives `visit` each change with its encoding, and [validates](validate) `bytes` in the same pass.
+/// Calls `visit` with each change and its encoding, and [validates](validate) `bytes` in the same pass.
 pub(crate) fn decode_checked<'a>(
     bytes: &'a [u8],
     mut visit: impl FnMut(Change<'a>, &'a [u8]),
 ) -> Result<(), Malformed> {
-    let fields_are_whole = |body| decode::<Field>(body).map(|(_, encoded)| encoded.len()).sum::<usize>() == body.len();
     let whole: usize = decode::<Change>(bytes)
-        .take_while(|(change, _)| change.kind != Kind::Fields || fields_are_whole(change.body))
+        .take_while(|(change, _)| change.has_valid_body())
         .inspect(|&(change, encoded)| visit(change, encoded))
         .map(|(_, encoded)| encoded.len())
         .sum();

@@ -1,19 +1,19 @@
-//! What a commit leaves to be freed.
+//! Deferred freeing of the values that a commit replaced.
 
-use crate::keyspace::Undo;
-use crate::prefetch::PREFETCH_KEYS;
 use crate::record::Record;
+use crate::table::prefetch::PREFETCH_KEYS;
+use crate::transaction::Undo;
 
-/// To free more of large hashes than this may take a millisecond.
+/// Freeing more than this many bytes of collections may take a millisecond.
 const LARGE_BYTES: usize = 1 << 20;
 
-/// Memory that the store no longer needs. Drop it after letting go of the store's lock.
+/// Memory that the store no longer needs. Drop it after releasing the shard's lock.
 #[derive(Default)]
 pub struct Garbage {
     small: Vec<Record>,
     large: Vec<Undo>,
-    /// The bytes of large hashes that it has been given. Each field is freed by itself.
-    hash_bytes: usize,
+    /// The bytes of indexed collections so far. These are slow to free, because each element is an allocation.
+    collection_bytes: usize,
 }
 
 impl Garbage {
@@ -22,20 +22,20 @@ impl Garbage {
         self.small.is_empty() && self.large.is_empty()
     }
 
-    /// Whether it may take long to free, like all the keys of a shard that was cleared.
+    /// Whether freeing may be slow, as after `FLUSHALL`, and so belongs on a background thread.
     pub fn is_large(&self) -> bool {
         !self.large.is_empty()
     }
 
     pub(crate) fn keep(&mut self, undo: Undo) {
-        match undo {
-            undo if self.takes_long(&undo) => self.large.push(undo),
-            Undo::Displaced { record, .. } => self.small.push(record),
-            _ => {}
+        if self.takes_long(&undo) {
+            self.large.push(undo);
+        } else if let Undo::Replaced { record, .. } = undo {
+            self.small.push(record);
         }
     }
 
-    /// For a record that has just been looked at, and so is cheapest to free now.
+    /// Like [`Self::keep`], but frees a small record at once, while it is still in the cache.
     pub(crate) fn keep_if_large(&mut self, undo: Undo) {
         if self.takes_long(&undo) {
             self.large.push(undo);
@@ -43,11 +43,14 @@ impl Garbage {
     }
 
     fn takes_long(&mut self, undo: &Undo) -> bool {
-        let Undo::Displaced { record: Record::Large(_), bytes, .. } = undo else {
-            return matches!(undo, Undo::Cleared(_));
-        };
-        self.hash_bytes += bytes;
-        self.hash_bytes >= LARGE_BYTES
+        match undo {
+            Undo::Replaced { record: Record::Indexed(_), bytes, .. } => {
+                self.collection_bytes += bytes;
+                self.collection_bytes >= LARGE_BYTES
+            }
+            Undo::Cleared(_) => true,
+            Undo::Replaced { record: Record::Packed(_), .. } | Undo::Created { .. } | Undo::Nothing => false,
+        }
     }
 }
 

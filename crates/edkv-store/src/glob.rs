@@ -1,11 +1,11 @@
-//! Redis's patterns, over bytes: `*`, `?`, `[a-z]`, `[^abc]`, and `\` to escape. The libraries for globs deal in
-//! paths or in UTF-8, and differ at the edges.
+//! Redis's glob patterns, over bytes: `*`, `?`, `[a-z]`, `[^abc]`, and `\` to escape. Glob libraries work on paths or
+//! UTF-8, and differ from Redis in edge cases.
 
 use crate::work::{COMPARISON, TooMuchWork, Work};
 
-/// Goes back only to the last `*`, so the work is at worst the product of the two lengths.
+/// Backtracks only to the last `*`, so the work is at most the product of the two lengths.
 pub(crate) fn matches(mut pattern: &[u8], mut text: &[u8], work: &mut Work) -> Result<bool, TooMuchWork> {
-    // The pattern after the last `*`, and the text that this `*` has not swallowed yet.
+    // The pattern after the last `*`, and the text that the `*` has not consumed yet.
     let mut retry = None;
     loop {
         work.pay(COMPARISON)?;
@@ -19,8 +19,8 @@ pub(crate) fn matches(mut pattern: &[u8], mut text: &[u8], work: &mut Work) -> R
         work.pay(COMPARISON * (pattern.len() - rest.len()))?;
         if is_match {
             (pattern, text) = (rest, rest_of_text);
-        } else if let Some((after_star, [_, unswallowed @ ..])) = retry {
-            (pattern, text) = (after_star, unswallowed);
+        } else if let Some((after_star, [_, unconsumed @ ..])) = retry {
+            (pattern, text) = (after_star, unconsumed);
             retry = Some((pattern, text));
         } else {
             return Ok(false);
@@ -42,7 +42,7 @@ fn match_one(pattern: &[u8], byte: u8) -> (bool, &[u8]) {
     }
 }
 
-/// Whether `byte` is in the class, and what follows the class. One that is never closed runs to the end.
+/// Whether `byte` is in the class, and the pattern after the class. An unclosed class runs to the end.
 fn search_class(mut class: &[u8], byte: u8) -> (bool, &[u8]) {
     let mut found = false;
     loop {

@@ -1,8 +1,8 @@
-//! One shard's keys. This crate knows no Raft, no clock and no I/O.
+//! One shard's keys: the state machine. This crate has no Raft, no clock and no I/O.
 //!
-//! On a leader, [`Store::execute`] runs a command at once and hands back its [`Effect`]: the bytes to append to
-//! the log. The write is now *speculative*. Later commands see it and snapshots do not, until [`Store::commit`]
-//! makes it permanent or [`Store::drop_speculation`] takes it back. A follower only ever calls `commit`.
+//! On a leader, [`Store::execute`] runs a command at once and returns its [`Effect`]: the bytes to append to the log.
+//! The write is now *speculative*: later commands see it, and snapshots do not. [`Store::commit`] makes the write
+//! permanent, and [`Store::drop_speculation`] undoes it. A follower calls only `commit`.
 //!
 //! ```
 //! use edkv_store::{Context, Growth, Store, lookup};
@@ -19,35 +19,42 @@
 //! assert_eq!(follower.len(), 1);
 //! ```
 //!
-//! From the top down: `store` is the front door; `commands` give Redis's replies and ask a `transaction` for
-//! changes; `effect` encodes those; `keyspace` applies them and remembers how to take them back; `table` holds
-//! the `record`s in a form that can be copied for free. Beside them, `work` bounds how long any of it takes, and `prefetch` only makes things faster.
+//! | Module | What it holds |
+//! |---|---|
+//! | `store` | The public interface |
+//! | `commands/` | The command table, argument parsing, and the commands that work on any key |
+//! | `types/` | One folder for each data type, with its value, effects and commands |
+//! | `transaction/` | Turns the writes of a command or `MULTI` into one effect, within the limits; and undoes them |
+//! | `effect` | The encoding of log entries and snapshot chunks |
+//! | `keyspace` | The keys, and the undo log of the speculative entries |
+//! | `table/`, `record` | A copy-on-write hash table, and the key-value records in it |
+//! | `work` | The bound on the time that one call may take |
+
+// A new data type must fail to compile wherever it is not yet handled.
+#![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod commands;
 mod effect;
-mod fields;
 mod garbage;
 mod glob;
 mod keyspace;
-mod leaf;
-mod prefetch;
-mod queue;
 mod record;
 mod scan;
 mod snapshot;
 mod store;
 mod table;
 mod transaction;
+mod types;
 mod watch;
 mod work;
 
 pub use commands::{COMMANDS, Spec, fits_arity, lookup};
 pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, split_chunk, strings_in, validate};
 pub use garbage::Garbage;
-pub use prefetch::{PREFETCH_KEYS, Prefetch};
 pub use scan::{CURSOR_BITS, Scan};
 pub use snapshot::Snapshot;
 pub use store::{CommitError, Store};
+pub use table::prefetch::{PREFETCH_KEYS, Prefetch};
 pub use transaction::{Context, Growth, NeedsWindow, OUT_OF_MEMORY, Outcome, Transaction};
 pub use watch::Watch;
 pub use work::{TooMuchWork, Work};

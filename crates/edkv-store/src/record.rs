@@ -1,18 +1,16 @@
-//! A key with its value and its expiry. Records never change: a write makes a new one, so that the table, the
-//! undo log, snapshots and even the Raft log can share them.
+//! A key with its value and its expiry. A shared record never changes, so the table, the undo log, snapshots and the
+//! Raft log can all hold the same allocation.
 
 use std::sync::Arc;
 
 use crate::effect::{Change, Kind, encode};
-use crate::fields::Fields;
-use crate::prefetch::{fetch_counts, fetch_shared};
-use crate::table::Table;
+use crate::table::prefetch::{fetch_counts, fetch_shared};
+use crate::types::{Collection, Value};
 
-/// An `Arc` keeps its two counts just before its contents.
+/// The size of an `Arc`'s two reference counts, which precede its contents.
 pub(crate) const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 
-/// What `bytes` take behind an `Arc`: two counts more, and about an eighth for the allocator's size classes and the
-/// gaps in its pages.
+/// The heap bytes of an `Arc` that holds `bytes`, with an eighth added for the allocator's rounding and fragmentation.
 pub(crate) const fn allocation(bytes: usize) -> usize {
     (COUNTS_BYTES + bytes) * 9 / 8
 }
@@ -21,23 +19,18 @@ const WELL_FORMED: &str = "a packed record was validated, or encoded here";
 
 #[derive(Clone)]
 pub(crate) enum Record {
-    /// A string or a small hash, as the one [`Change`] that would create it. After a plain `SET` this is the
-    /// very allocation that is in the log.
+    /// A string or a small hash, encoded as the [`Change`] that would create it. After a plain `SET`, the log entry
+    /// is this same allocation.
     Packed(Arc<[u8]>),
-    /// A hash that is too large to be rewritten whenever one field changes.
-    Large(Arc<LargeHash>),
+    /// A collection with an index of its own, so that changing one element does not rewrite the others. All types
+    /// share this variant, which keeps a `Record` at 16 bytes.
+    Indexed(Arc<Indexed>),
 }
 
-pub(crate) struct LargeHash {
+pub(crate) struct Indexed {
     pub key: Box<[u8]>,
     pub expires_at: Option<u64>,
-    /// Each field is a string record, whose key is the field's name.
-    pub fields: Table,
-}
-
-pub(crate) enum Value<'a> {
-    String(&'a [u8]),
-    Hash(Fields<'a>),
+    pub collection: Collection,
 }
 
 impl Record {
@@ -48,15 +41,15 @@ impl Record {
         Self::Packed(bytes.into())
     }
 
-    pub(crate) fn large(key: &[u8], expires_at: Option<u64>, fields: Table) -> Self {
-        Self::Large(Arc::new(LargeHash { key: key.into(), expires_at, fields }))
+    pub(crate) fn indexed(key: &[u8], expires_at: Option<u64>, collection: Collection) -> Self {
+        Self::Indexed(Arc::new(Indexed { key: key.into(), expires_at, collection }))
     }
 
-    /// The same value under another key or with another expiry.
+    /// A record with the same value, under another key or with another expiry.
     pub(crate) fn relabel(&self, key: &[u8], expires_at: Option<u64>) -> Self {
         match self {
             Self::Packed(bytes) => Self::pack(&Change { key, expires_at, ..unpack(bytes) }),
-            Self::Large(hash) => Self::large(key, expires_at, hash.fields.clone()),
+            Self::Indexed(indexed) => Self::indexed(key, expires_at, indexed.collection.clone()),
         }
     }
 
@@ -74,16 +67,16 @@ impl Record {
 
     pub(crate) fn key(&self) -> &[u8] {
         match self {
-            // Every lookup comes here, so decode no further than the key.
+            // Every lookup calls this, so decode only as far as the key.
             Self::Packed(bytes) => postcard::from_bytes::<(Kind, &[u8])>(bytes).expect(WELL_FORMED).1,
-            Self::Large(hash) => &hash.key,
+            Self::Indexed(indexed) => &indexed.key,
         }
     }
 
     pub(crate) fn expires_at(&self) -> Option<u64> {
         match self {
             Self::Packed(bytes) => unpack(bytes).expires_at,
-            Self::Large(hash) => hash.expires_at,
+            Self::Indexed(indexed) => indexed.expires_at,
         }
     }
 
@@ -93,46 +86,35 @@ impl Record {
 
     pub(crate) fn value(&self) -> Value<'_> {
         match self {
-            Self::Packed(bytes) => match unpack(bytes) {
-                Change { kind: Kind::String, body, .. } => Value::String(body),
-                Change { body, .. } => Value::Hash(Fields::Packed(body)),
-            },
-            Self::Large(hash) => Value::Hash(Fields::Large(&hash.fields)),
+            Self::Packed(bytes) => Value::packed(unpack(bytes)),
+            Self::Indexed(indexed) => indexed.collection.value(),
         }
     }
 
-    /// The name that `TYPE` gives.
-    pub(crate) fn type_name(&self) -> &'static str {
-        match self.value() {
-            Value::String(_) => "string",
-            Value::Hash(_) => "hash",
-        }
-    }
-
-    /// The bytes that the record takes on the heap.
+    /// The record's heap bytes.
     pub(crate) fn memory(&self) -> usize {
         match self {
             Self::Packed(bytes) => allocation(bytes.len()),
-            Self::Large(hash) => self.memory_without_fields() + hash.fields.memory(),
+            Self::Indexed(indexed) => self.memory_without_elements() + indexed.collection.memory(),
         }
     }
 
-    /// The same, leaving out the fields of a large hash, which its versions and its copies can share.
-    pub(crate) fn memory_without_fields(&self) -> usize {
+    /// The record's heap bytes without a collection's elements, which other versions and copies may share.
+    pub(crate) fn memory_without_elements(&self) -> usize {
         match self {
             Self::Packed(bytes) => allocation(bytes.len()),
-            Self::Large(hash) => allocation(size_of::<LargeHash>() + hash.key.len()),
+            Self::Indexed(indexed) => allocation(size_of::<Indexed>() + indexed.key.len()),
         }
     }
 
-    /// What must not grow at the memory limit. It is blind to the expiry, so that one can still be set.
-    pub(crate) fn weight(&self) -> usize {
+    /// The size that must not grow at the memory limit. The expiry is not counted, so that `EXPIRE` still works there.
+    pub(crate) fn data_size(&self) -> usize {
         match self {
             Self::Packed(bytes) => {
                 let Change { key, body, .. } = unpack(bytes);
                 size_of::<Self>() + key.len() + body.len()
             }
-            Self::Large(_) => self.memory(),
+            Self::Indexed(_) => self.memory(),
         }
     }
 }

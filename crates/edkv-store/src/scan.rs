@@ -1,14 +1,14 @@
-//! `SCAN` and `HSCAN`. Keys are visited in order of hash, and a cursor is a position in that order, so a key that
-//! exists throughout is found however the table changes between steps.
+//! `SCAN` and `HSCAN`. Keys are visited in hash order, and a cursor is a position in that order. So a key that exists
+//! throughout the scan is found, however the table changes between steps.
 //!
-//! The order depends on the seed, and a scan may outlive a leader. So half of a cursor is a fingerprint of the seed,
-//! and a cursor with another store's fingerprint starts again: `SCAN` may repeat keys, but may not miss them.
+//! The order depends on the store's seed, and a scan may continue on a new leader. So half of a cursor is a fingerprint
+//! of the seed. A cursor with another fingerprint restarts the scan: `SCAN` may repeat keys, but must not miss any.
 
-use crate::commands::{self, Error, keyword};
+use crate::commands::Error;
+use crate::commands::arguments::{integer, keyword};
 use crate::glob;
-use crate::leaf::Slot;
 use crate::record::Record;
-use crate::table::Table;
+use crate::table::{Slot, Table};
 use crate::work::{ELEMENT, TooMuchWork, Work};
 
 /// Every cursor of [`Store::scan`](crate::Store::scan) fits in this many bits.
@@ -44,7 +44,7 @@ impl<'a> Scan<'a> {
                 "match" if value.len() > MAX_PATTERN_BYTES => return Err(Error::LONG_PATTERN),
                 "match" => scan.pattern = Some(value),
                 "type" => scan.type_name = Some(value),
-                "count" => match commands::integer(value)? {
+                "count" => match integer(value)? {
                     count @ 1.. => scan.count = count as usize,
                     _ => return Err(Error::SYNTAX),
                 },
@@ -54,7 +54,7 @@ impl<'a> Scan<'a> {
         Ok(scan)
     }
 
-    /// About how many keys a step really looks at.
+    /// `count`, clamped to the maximum.
     pub fn step_size(&self) -> usize {
         self.count.clamp(1, MAX_COUNT)
     }
@@ -63,7 +63,7 @@ impl<'a> Scan<'a> {
         self.pattern.map_or(Ok(true), |pattern| glob::matches(pattern, key, work))
     }
 
-    /// `reply_bytes` says how much of the reply a record that is found will take.
+    /// One step of a scan of `table`. `reply_bytes` estimates a record's size in the reply.
     pub(crate) fn step<'t>(
         &self,
         table: &'t Table,
@@ -90,7 +90,8 @@ impl<'a> Scan<'a> {
             work.pay(ELEMENT)?;
             previous = position(slot);
             let record = &slot.record;
-            let has_type = self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(record.type_name().as_bytes()));
+            let has_type =
+                self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(record.value().type_name().as_bytes()));
             if has_type && self.matches(record.key(), work)? {
                 work.pay(2 * reply_bytes(record))?;
                 found(record);

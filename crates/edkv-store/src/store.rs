@@ -1,4 +1,4 @@
-//! The front door.
+//! The store's public interface.
 
 use std::sync::Arc;
 
@@ -8,12 +8,12 @@ use smallvec::SmallVec;
 use crate::commands::Spec;
 use crate::effect::{Change, Effect, Malformed, decode, decode_checked, validate};
 use crate::garbage::Garbage;
-use crate::keyspace::{Keyspace, apply};
-use crate::prefetch::{HEAD, PREFETCH_KEYS, Prefetch, WHOLE, fetch_shared, prefetch_keys};
+use crate::keyspace::Keyspace;
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
+use crate::table::prefetch::{HEAD, PREFETCH_KEYS, Prefetch, WHOLE, fetch_shared, prefetch_keys};
 use crate::table::{Hasher, Key};
-use crate::transaction::{Context, NeedsWindow, Outcome, Transaction, Workspace};
+use crate::transaction::{Context, NeedsWindow, Outcome, Scratch, Transaction};
 use crate::watch::{Watch, Watches};
 use crate::work::{self, TooMuchWork, Work};
 
@@ -21,21 +21,21 @@ use crate::work::{self, TooMuchWork, Work};
 pub struct Store {
     keyspace: Keyspace,
     watches: Watches,
-    workspace: Workspace,
+    scratch: Scratch,
     /// Every unfinished [`Snapshot`] holds a clone.
     snapshots: Arc<()>,
 }
 
-/// A change that is about to be applied. Decoding it and hashing its key once serve for both the prefetch and the write.
+/// A change about to be applied. It is decoded and hashed once, for both the prefetch and the write.
 struct Decoded<'a> {
     change: Change<'a>,
     key: Key<'a>,
     encoded: &'a [u8],
-    /// The entry whose first change this is, with its index.
+    /// For the first change of an entry: the entry's index and effect.
     begins: Option<(u64, &'a Effect)>,
 }
 
-/// Why a committed entry could not be applied. It changed nothing.
+/// Why a committed entry could not be applied. The entry changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommitError {
     /// The entry is not an effect.
@@ -52,17 +52,17 @@ pub enum CommitError {
 }
 
 impl Store {
-    /// An empty store. Keep `seed` from clients: it is what stops them choosing keys that collide. Replicas need
-    /// not share it. Given the same seed and the same calls, a store always does the same.
+    /// An empty store. `seed` must be secret, so that clients cannot choose keys that collide. Replicas may have
+    /// different seeds. A store is deterministic for a given seed.
     pub fn new(seed: u64) -> Self {
         let hasher = Hasher { seed };
-        // Clients see the random choices, so those must not lead back to the seed.
-        let workspace = Workspace::new(hasher.hash(b"random choices"));
-        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), workspace, snapshots: Arc::default() }
+        // Clients see the random choices, so the choices must not reveal the seed.
+        let scratch = Scratch::new(hasher.hash(b"random choices"));
+        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), scratch, snapshots: Arc::default() }
     }
 
-    /// Runs one command, speculatively, and writes its reply to `out`. `args[0]` is the command's name, and is not
-    /// looked at. Even a read may have an effect: it deletes a key that it finds expired.
+    /// Runs one command speculatively, and writes its reply to `out`. `args[0]` is the command's name, and is ignored.
+    /// A read may also have an effect: it deletes an expired key.
     pub fn execute(
         &mut self,
         spec: &Spec,
@@ -73,22 +73,21 @@ impl Store {
         self.execute_all(context, out, |transaction, out| transaction.run(spec, args, out))
     }
 
-    /// Runs all that `commands` asks for as one log entry: this is `EXEC`.
+    /// Runs several commands as one log entry, as `EXEC` does.
     ///
-    /// `commands` writes the array's header, and may write replies of its own between those of
-    /// [`Transaction::run`]. If a limit on size or memory is met, nothing changes, and *one* error takes the place
-    /// of everything that it wrote.
+    /// `commands` writes the array's header, and may write its own replies between those of [`Transaction::run`]. If a
+    /// limit is reached, nothing changes, and *one* error replaces the whole reply.
     pub fn execute_all(
         &mut self,
         context: Context,
         out: &mut Writer,
         commands: impl FnOnce(&mut Transaction, &mut Writer),
     ) -> Result<Outcome, NeedsWindow> {
-        let mut transaction = Transaction::new(&mut self.keyspace, &mut self.workspace, context, out);
+        let mut transaction = Transaction::new(&mut self.keyspace, &mut self.scratch, context, out);
         commands(&mut transaction, out);
         let outcome = transaction.finish(out)?;
         if let Some(effect) = &outcome.effect {
-            self.watches.notice(effect);
+            self.watches.invalidate(effect);
         }
         Ok(outcome)
     }
@@ -98,25 +97,25 @@ impl Store {
         self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.clear())
     }
 
-    /// The Unix millisecond from which [`Self::expire`] may have work. It can be early, but is never late.
+    /// The Unix millisecond from which [`Self::expire`] may have work. The time can be early, but is never late.
     pub fn next_expiry(&self) -> Option<u64> {
         self.keyspace.table.next_expiry()
     }
 
-    /// Deletes up to `budget` expired keys, speculatively. A budget of 64 takes some tens of microseconds. There
-    /// is more to do, whatever this returns, for as long as [`Self::next_expiry`] is not in the future.
+    /// Speculatively deletes up to `budget` expired keys. A budget of 64 takes tens of microseconds. Call again until
+    /// [`Self::next_expiry`] is in the future, even after a result of `None`.
     pub fn expire(&mut self, context: Context, budget: usize) -> Option<Effect> {
         self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.expire(budget)).ok()?.effect
     }
 
-    /// Takes the next committed effect. One that this store holds speculatively becomes permanent, and any other
-    /// is applied. Indexes may have gaps, for the log's other kinds of entry.
+    /// Commits the next effect. A speculative effect becomes permanent, and any other effect is applied. Indexes may
+    /// have gaps, because the log has other kinds of entry.
     pub fn commit(&mut self, index: u64, effect: &Effect) -> Result<Garbage, CommitError> {
         Ok(self.commit_all([(index, effect)].into_iter(), &mut { Work::UNLIMITED })?.0)
     }
 
-    /// The same for several, which is much faster than one at a time. Once `work` is spent it applies no more, and
-    /// returns the index of the first that is left. Making speculation permanent is free.
+    /// Commits several effects, much faster than one at a time. Stops when `work` is spent, and returns the index of
+    /// the first effect not applied. Committing speculation costs no work.
     pub fn commit_all<'a>(
         &mut self,
         mut effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
@@ -152,49 +151,49 @@ impl Store {
         }
     }
 
-    /// Stops before the first entry for which no `work` is left, and returns its index.
+    /// Applies `changes`. Stops before the first entry for which no `work` is left, and returns that entry's index.
     fn apply(&mut self, changes: &[Decoded], work: &mut Work, garbage: &mut Garbage) -> Option<u64> {
         let table = &mut self.keyspace.table;
         for batch in changes.chunks(PREFETCH_KEYS) {
             prefetch_keys(table, batch.iter().map(|it| it.key));
             for &Decoded { ref change, key, encoded, begins } in batch {
-                // An entry is applied whole. Its leader has bounded it.
+                // Never stop inside an entry. The leader has already bounded each entry's work.
                 if let Some((index, _)) = begins.filter(|_| work.is_spent()) {
                     return Some(index);
                 }
-                _ = work.pay(work::change(table, change));
+                _ = work.pay(change.cost(table));
                 let record = || match begins {
                     Some((_, effect)) if effect.len() == encoded.len() => effect.clone(),
                     _ => encoded.into(),
                 };
-                garbage.keep_if_large(apply(table, change, key, record));
-                self.watches.notice(encoded);
+                garbage.keep_if_large(change.apply(table, key, record));
+                self.watches.invalidate(encoded);
             }
         }
         None
     }
 
-    /// Says that `key` will soon be used. Do so for several keys, and then [`Self::prefetch`] each a step at a time.
-    pub fn expect(&self, key: &[u8]) -> Prefetch {
+    /// Starts to fetch `key` into the cache. Start several keys, and then call [`Self::prefetch`] on each in turn.
+    pub fn start_prefetch(&self, key: &[u8]) -> Prefetch {
         let mut prefetch = Prefetch::new(self.keyspace.table.key(key), WHOLE);
         self.prefetch(&mut prefetch);
         prefetch
     }
 
-    /// Brings a key one step nearer, without waiting. Returns whether there are more steps.
+    /// Prefetches the next node on the path to a key, without waiting. Returns whether more steps remain.
     pub fn prefetch(&self, prefetch: &mut Prefetch) -> bool {
         self.keyspace.table.prefetch(prefetch)
     }
 
-    /// Goes back to the committed state, and breaks every watch. Those entries that commit after all are then
-    /// applied by [`Self::commit`], as on any follower.
+    /// Rolls back to the committed state, and breaks every watch. If a dropped entry commits later, [`Self::commit`]
+    /// applies it as on a follower.
     pub fn drop_speculation(&mut self) {
         self.keyspace.drop_speculation();
         self.watches = Watches::default();
     }
 
-    /// Takes back the newest speculative changes until `work` is spent. Returns true once it has done all of
-    /// [`Self::drop_speculation`]. Until then, nothing may be executed or committed.
+    /// [`Self::drop_speculation`] in steps: undoes the newest changes until `work` is spent. Returns true when all are
+    /// undone. Until then, nothing may be executed or committed.
     pub fn undo(&mut self, work: &mut Work) -> bool {
         while self.keyspace.undo_last() {
             if work.pay(work::CHANGE).is_err() {
@@ -205,22 +204,22 @@ impl Store {
         true
     }
 
-    /// The committed state as it is now, to be read at leisure on any thread.
+    /// Captures the committed state, which can then be read on any thread.
     pub fn snapshot(&self) -> Snapshot {
         Snapshot::new(self.keyspace.committed(), self.snapshots.clone())
     }
 
-    /// Whether a snapshot is being read. If so, a write may free nothing of what it replaces.
+    /// Whether a snapshot is being read. If so, a write may not free the value that it replaces.
     pub fn has_snapshot(&self) -> bool {
         Arc::strong_count(&self.snapshots) > 1
     }
 
-    /// Adds one chunk of a snapshot, in any order, to a store that began empty and has done nothing else.
+    /// Loads one chunk of a snapshot. Chunks may come in any order. The store must hold nothing but other chunks.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         validate(chunk)?;
         let table = &mut self.keyspace.table;
         for (change, encoded) in decode::<Change>(chunk) {
-            apply(table, &change, table.key(change.key), || encoded.into());
+            change.apply(table, table.key(change.key), || encoded.into());
         }
         Ok(())
     }
@@ -246,10 +245,10 @@ impl Store {
         table.get(table.key(key)).is_some_and(|record| !record.is_expired(now_ms))
     }
 
-    /// One step of `SCAN`: gives matching keys to `found`, and returns the next cursor, or 0 at the end. `KEYS` is a
-    /// loop over this, which can let go of the lock between steps.
+    /// One step of `SCAN`: calls `found` with matching keys, and returns the next cursor, or 0 at the end. `KEYS` loops
+    /// over this, releasing the lock between steps.
     ///
-    /// Like [`Self::len`], it shows what the log says: an expired key is listed until its delete is logged.
+    /// As in [`Self::len`], an expired key counts until its deletion is logged.
     pub fn scan(
         &self,
         cursor: u64,
@@ -270,13 +269,13 @@ impl Store {
         self.len() == 0
     }
 
-    /// The bytes of heap that the keys take, speculation included, with an allowance for the allocator's rounding. A
-    /// copy of a large hash counts in full, though it shares its fields until a restart.
+    /// The heap bytes of the keys and values, speculation included. A copy of a collection counts in full, because it
+    /// shares its elements only until a restart.
     pub fn memory(&self) -> usize {
         self.keyspace.table.memory()
     }
 
-    /// The further bytes that it takes to be able to undo the speculation.
+    /// The heap bytes of the undo log, which [`Self::memory`] does not include.
     pub fn undo_memory(&self) -> usize {
         self.keyspace.undo_memory()
     }

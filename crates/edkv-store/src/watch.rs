@@ -1,12 +1,12 @@
-//! `WATCH`. All who watch a key hold the same token, and the store forgets the token when the key is written.
-//! A key that only went away (deleted, cleared or expired) needs no such notice: its watcher sees that it is gone.
+//! `WATCH`. All watchers of a key share one token, and the store drops the token when the key is written. Deleting a
+//! key leaves the token: the watcher detects that the key no longer exists.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::effect::{Change, Kind, decode};
 
-/// One connection's watch on one key. Give it back with [`Store::unwatch`](crate::Store::unwatch).
+/// One connection's watch on one key. End it with [`Store::unwatch`](crate::Store::unwatch).
 #[derive(Debug)]
 pub struct Watch {
     token: Arc<[u8]>,
@@ -32,7 +32,7 @@ impl Watches {
     }
 
     pub(crate) fn remove(&mut self, watch: Watch) {
-        // One count is ours, and one is this watch's.
+        // The set holds one reference, and `watch` holds the other.
         if self.is_unwritten(&watch) && Arc::strong_count(&watch.token) == 2 {
             self.0.remove(watch.key());
         }
@@ -42,7 +42,7 @@ impl Watches {
         self.0.get(watch.key()).is_some_and(|token| Arc::ptr_eq(token, &watch.token))
     }
 
-    pub(crate) fn notice(&mut self, effect: &[u8]) {
+    pub(crate) fn invalidate(&mut self, effect: &[u8]) {
         if self.0.is_empty() {
             return;
         }

@@ -1,15 +1,12 @@
-//! One bound on the work that a store does in one call, and so on how long its caller holds the shard's lock.
+//! The bound on the work in one call to the store, and so on how long the caller holds the shard's lock.
 //!
-//! Work is counted and not timed, so a command is refused on every machine or on none. The unit is about the time to
-//! copy one byte. The prices here were measured on tables too large for any cache.
+//! Work is counted and not timed, so a command is refused on every machine or on none. One unit is about the time to
+//! copy one byte. `benches/work.rs` measures the costs, on tables too large for any cache.
 //!
-//! A command reaches keys only through its [`Transaction`](crate::Transaction), which charges for every argument, lookup,
-//! change and byte of reply. A command pays for itself only if it loops over one value, or computes.
+//! A [`Transaction`](crate::Transaction) charges for every argument, lookup, change and byte of reply. A command pays
+//! explicitly only when it loops over a value or computes.
 
-use crate::effect::{Change, Field, Kind, decode};
-use crate::fields::Fields;
-use crate::record::{Record, Value};
-use crate::table::Table;
+use crate::record::Record;
 
 /// Starting a command.
 pub(crate) const COMMAND: usize = 256;
@@ -19,7 +16,7 @@ pub(crate) const ARGUMENT: usize = 128;
 pub(crate) const ELEMENT: usize = 512;
 /// One step of matching a pattern.
 pub(crate) const COMPARISON: usize = 8;
-/// Changing one key or field, or undoing that. If a snapshot or an undo record shares its leaf, the leaf is copied.
+/// Changing one key or field, or undoing the change. Includes copying a leaf that a snapshot or an undo shares.
 pub(crate) const CHANGE: usize = 8 << 10;
 
 /// The work that is left to one command, one `MULTI`, or one step of a longer task.
@@ -38,14 +35,14 @@ pub struct Work {
 pub struct TooMuchWork;
 
 impl Work {
-    /// What a command or a `MULTI` may do: up to about 20 ms, a tenth of the default lease.
+    /// The limit for a command or `MULTI`: about 20 ms, a tenth of the default lease.
     pub const LIMIT: Self = Self::new(64 << 20);
-    /// What a command may do without holding up the commands of other clients: about half a millisecond.
+    /// The limit for a command that must not delay other clients: about half a millisecond.
     pub const LIGHT: Self = Self::new(2 << 20);
-    /// No limit, for a caller that holds up nobody.
+    /// No limit, for a caller that blocks no other work.
     pub const UNLIMITED: Self = Self::new(usize::MAX);
 
-    /// As much as it takes to copy so many bytes.
+    /// The work of copying `bytes` bytes.
     pub const fn new(bytes: usize) -> Self {
         Self { left: bytes, half: bytes / 2 }
     }
@@ -55,7 +52,7 @@ impl Work {
         self.pay(CHANGE + lookup(key) + 32 * key.len())
     }
 
-    /// Whether a scan should end its step, and keep the other half for a key that needs much.
+    /// Whether half of the work is spent. A scan then ends its step, leaving the rest for one expensive key.
     pub fn should_pause(self) -> bool {
         self.left < self.half
     }
@@ -64,9 +61,9 @@ impl Work {
         self.left == 0
     }
 
-    /// A price that is too high takes all that is left.
-    pub(crate) fn pay(&mut self, price: usize) -> Result<(), TooMuchWork> {
-        self.left = self.left.saturating_sub(price);
+    /// Deducts `cost`. If too little is left, spends the remainder and fails.
+    pub(crate) fn pay(&mut self, cost: usize) -> Result<(), TooMuchWork> {
+        self.left = self.left.saturating_sub(cost);
         if self.is_spent() { Err(TooMuchWork) } else { Ok(()) }
     }
 }
@@ -77,39 +74,15 @@ impl Default for Work {
     }
 }
 
-/// The price of hashing `key` and finding it.
+/// The cost of hashing `key` and finding it.
 pub(crate) fn lookup(key: &[u8]) -> usize {
     1536 + 4 * key.len()
 }
 
-/// The price of finding one field, beyond that of its name.
-pub(crate) fn search(fields: Fields) -> usize {
-    match fields {
-        Fields::Packed(bytes) => (4 * bytes.len()).min(4 << 10),
-        Fields::Large(_) => lookup(&[]),
-    }
-}
-
-/// The price of applying `change` to `table`, on the leader or on a follower.
-pub(crate) fn change(table: &Table, change: &Change) -> usize {
-    let get = |key| table.get(table.key(key));
-    let repacking = |record: Option<&Record>| match record {
+/// The cost of rewriting `record`, if it is packed.
+pub(crate) fn repack(record: Option<&Record>) -> usize {
+    match record {
         Some(Record::Packed(bytes)) => 3 * bytes.len(),
-        _ => 0,
-    };
-    let rewriting = match change.kind {
-        Kind::String | Kind::Delete | Kind::Clear => 0,
-        Kind::Expiry => repacking(get(change.key)),
-        Kind::Copy => repacking(get(change.body)) + lookup(change.body),
-        Kind::Fields => {
-            let (record, edits) = (get(change.key), decode::<Field>(change.body).count());
-            // The edits copy no leaf twice, and a small hash has few leaves.
-            let fields = match record.map(Record::value) {
-                Some(Value::Hash(Fields::Large(fields))) => fields.len(),
-                _ => 0,
-            };
-            repacking(record) + edits * 2 * ELEMENT + (edits * CHANGE).min(fields * ELEMENT / 4)
-        }
-    };
-    CHANGE + 8 * change.key.len() + 3 * change.body.len() + rewriting
+        Some(Record::Indexed(_)) | None => 0,
+    }
 }

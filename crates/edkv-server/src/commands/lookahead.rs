@@ -22,7 +22,7 @@ impl Session<'_> {
             // Nearly every command has a key there, and a wrong guess does no harm.
             let Some(key) = request.args.get(1) else { continue };
             let number = self.shard_of(slot(key));
-            underway.extend(self.node.try_with_shard(number, |shard| (number, shard.store().expect(key))));
+            underway.extend(self.node.try_with_shard(number, |shard| (number, shard.store().start_prefetch(key))));
         }
         while !underway.is_empty() {
             underway.retain(|(number, key)| {

@@ -2,7 +2,7 @@
 
 use super::{Error, Result};
 
-/// An option's name in lower case, held on the stack. Anything that is no option's name may come out as "".
+/// An option's name in lower case, on the stack. An argument that is too long to be an option becomes "".
 pub(crate) struct Keyword {
     letters: [u8; Self::LONGEST],
     len: usize,
@@ -33,7 +33,7 @@ pub(crate) fn integer(text: &[u8]) -> Result<i64> {
 }
 
 /// The names and values of `MSET` or `HSET`.
-pub(super) fn pairs<'a>(args: &'a [&'a [u8]], command: &str) -> Result<&'a [[&'a [u8]; 2]]> {
+pub(crate) fn pairs<'a>(args: &'a [&'a [u8]], command: &str) -> Result<&'a [[&'a [u8]; 2]]> {
     match args.as_chunks() {
         (pairs, []) => Ok(pairs),
         _ => Err(Error::arity(command)),

@@ -1,25 +1,37 @@
-//! Setting and reading expiry. However a client says it, the log gets a Unix millisecond.
+//! Setting and reading a key's expiry. The log always holds an absolute time, in Unix milliseconds.
 
 use super::arguments::{integer, keyword};
-use super::{Call, Error, Result};
+use super::{Call, Error, Result, Spec, read, write};
 use crate::effect::Change;
 use crate::record::Record;
 use crate::transaction::Transaction;
 
-/// One of the four ways to give a time.
+pub(super) const COMMANDS: &[Spec] = &[
+    write("expire", -3, expire),
+    write("expireat", -3, expireat),
+    read("expiretime", 2, expiretime),
+    write("persist", 2, persist),
+    write("pexpire", -3, pexpire),
+    write("pexpireat", -3, pexpireat),
+    read("pexpiretime", 2, pexpiretime),
+    read("pttl", 2, pttl),
+    read("ttl", 2, ttl),
+];
+
+/// The unit and origin of a time argument: `EX`, `PX`, `EXAT` or `PXAT`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct TimeFormat {
+pub(crate) struct TimeFormat {
     unit_ms: i64,
     from_now: bool,
 }
 
 impl TimeFormat {
-    pub(super) const SECONDS: Self = Self { unit_ms: 1000, from_now: true };
-    pub(super) const MILLISECONDS: Self = Self { unit_ms: 1, from_now: true };
+    pub(crate) const SECONDS: Self = Self { unit_ms: 1000, from_now: true };
+    pub(crate) const MILLISECONDS: Self = Self { unit_ms: 1, from_now: true };
     const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
     const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, from_now: false };
 
-    pub(super) fn of_option(name: &str) -> Option<Self> {
+    pub(crate) fn of_option(name: &str) -> Option<Self> {
         match name {
             "ex" => Some(Self::SECONDS),
             "px" => Some(Self::MILLISECONDS),
@@ -29,8 +41,8 @@ impl TimeFormat {
         }
     }
 
-    /// For `SET` and its kin, which refuse a time that is not above zero.
-    pub(super) fn positive_deadline(self, time: &[u8], call: &Call) -> Result<u64> {
+    /// The deadline in Unix milliseconds. Refuses a time of zero or less, as `SET` does.
+    pub(crate) fn positive_deadline(self, time: &[u8], call: &Call) -> Result<u64> {
         match integer(time)? {
             time @ 1.. => Ok(self.deadline(time, call)? as u64),
             _ => Err(invalid_time(call)),
@@ -38,7 +50,7 @@ impl TimeFormat {
     }
 
     fn deadline(self, time: i64, call: &Call) -> Result<i64> {
-        // A lifetime that is not above zero has ended by every clock.
+        // Count a lifetime of zero or less from the earliest possible time, so that the key expires at once.
         let origin = if time > 0 { self.origin(call) } else { self.origin(call).min(call.transaction.now_ms()) };
         let deadline = time.checked_mul(self.unit_ms).and_then(|ms| ms.checked_add_unsigned(origin));
         deadline.ok_or_else(|| invalid_time(call))
@@ -53,25 +65,25 @@ fn invalid_time(call: &Call) -> Error {
     Error::Reply(format!("ERR invalid expire time in '{}' command", call.name).into())
 }
 
-/// Gives an existing key a new expiry. One that has already come deletes it.
-pub(super) fn set_expiry(transaction: &mut Transaction, key: &[u8], expires_at: Option<u64>) -> Result {
-    let has_come = expires_at.is_some_and(|at| at <= transaction.now_ms());
-    Ok(transaction.write(if has_come { Change::delete(key) } else { Change::expiry(key, expires_at) })?)
+/// Sets the expiry of an existing key, or deletes the key if that time has been reached.
+pub(crate) fn set_expiry(transaction: &mut Transaction, key: &[u8], expires_at: Option<u64>) -> Result {
+    let is_due = expires_at.is_some_and(|at| at <= transaction.now_ms());
+    Ok(transaction.write(if is_due { Change::delete(key) } else { Change::expiry(key, expires_at) })?)
 }
 
-pub(super) fn expire(call: Call) -> Result {
+fn expire(call: Call) -> Result {
     expire_by(call, TimeFormat::SECONDS)
 }
 
-pub(super) fn pexpire(call: Call) -> Result {
+fn pexpire(call: Call) -> Result {
     expire_by(call, TimeFormat::MILLISECONDS)
 }
 
-pub(super) fn expireat(call: Call) -> Result {
+fn expireat(call: Call) -> Result {
     expire_by(call, TimeFormat::UNIX_SECONDS)
 }
 
-pub(super) fn pexpireat(call: Call) -> Result {
+fn pexpireat(call: Call) -> Result {
     expire_by(call, TimeFormat::UNIX_MILLISECONDS)
 }
 
@@ -87,7 +99,7 @@ fn expire_by(call: Call, format: TimeFormat) -> Result {
     Ok(())
 }
 
-pub(super) fn persist(call: Call) -> Result {
+fn persist(call: Call) -> Result {
     let key = call.args[0];
     let expires = call.transaction.get(key)?.and_then(Record::expires_at).is_some();
     if expires {
@@ -97,23 +109,23 @@ pub(super) fn persist(call: Call) -> Result {
     Ok(())
 }
 
-pub(super) fn ttl(call: Call) -> Result {
-    tell_expiry(call, TimeFormat::SECONDS)
+fn ttl(call: Call) -> Result {
+    reply_with_expiry(call, TimeFormat::SECONDS)
 }
 
-pub(super) fn pttl(call: Call) -> Result {
-    tell_expiry(call, TimeFormat::MILLISECONDS)
+fn pttl(call: Call) -> Result {
+    reply_with_expiry(call, TimeFormat::MILLISECONDS)
 }
 
-pub(super) fn expiretime(call: Call) -> Result {
-    tell_expiry(call, TimeFormat::UNIX_SECONDS)
+fn expiretime(call: Call) -> Result {
+    reply_with_expiry(call, TimeFormat::UNIX_SECONDS)
 }
 
-pub(super) fn pexpiretime(call: Call) -> Result {
-    tell_expiry(call, TimeFormat::UNIX_MILLISECONDS)
+fn pexpiretime(call: Call) -> Result {
+    reply_with_expiry(call, TimeFormat::UNIX_MILLISECONDS)
 }
 
-fn tell_expiry(call: Call, format: TimeFormat) -> Result {
+fn reply_with_expiry(call: Call, format: TimeFormat) -> Result {
     let (origin, unit) = (format.origin(&call), format.unit_ms as u64);
     call.out.int(match call.transaction.get(call.args[0])?.map(Record::expires_at) {
         None => -2,
@@ -126,10 +138,10 @@ fn tell_expiry(call: Call, format: TimeFormat) -> Result {
 /// The options of `EXPIRE`.
 #[derive(Default)]
 struct Conditions {
-    had_none: bool,
-    had_one: bool,
-    later: bool,
-    sooner: bool,
+    nx: bool,
+    xx: bool,
+    gt: bool,
+    lt: bool,
 }
 
 impl Conditions {
@@ -138,30 +150,30 @@ impl Conditions {
         let mut all = Self::default();
         for option in options {
             match keyword(option).as_str() {
-                "nx" => all.had_none = true,
-                "xx" => all.had_one = true,
-                "gt" => all.later = true,
-                "lt" => all.sooner = true,
+                "nx" => all.nx = true,
+                "xx" => all.xx = true,
+                "gt" => all.gt = true,
+                "lt" => all.lt = true,
                 _ => {
                     let shown = option[..option.len().min(LONGEST_SHOWN)].escape_ascii();
                     return Err(Error::Reply(format!("ERR Unsupported option {shown}").into()));
                 }
             }
         }
-        if all.had_none && (all.had_one || all.later || all.sooner) {
+        if all.nx && (all.xx || all.gt || all.lt) {
             Err(Error::reply("ERR NX and XX, GT or LT options at the same time are not compatible"))
-        } else if all.later && all.sooner {
+        } else if all.gt && all.lt {
             Err(Error::reply("ERR GT and LT options at the same time are not compatible"))
         } else {
             Ok(all)
         }
     }
 
-    /// No expiry at all counts as the latest.
+    /// A key without an expiry counts as expiring last.
     fn allow(&self, old: Option<u64>, new: u64) -> bool {
         match old {
-            None => !self.had_one && !self.later,
-            Some(old) => !self.had_none && (!self.later || new > old) && (!self.sooner || new < old),
+            None => !self.xx && !self.gt,
+            Some(old) => !self.nx && (!self.gt || new > old) && (!self.lt || new < old),
         }
     }
 }

@@ -1,11 +1,23 @@
 //! Commands for keys of any type.
 
 use super::arguments::{integer, keyword};
-use super::{Call, Error, Result};
+use super::{Call, Error, Result, Spec, read, write};
 use crate::effect::Change;
 use crate::record::Record;
 
-pub(super) fn del(call: Call) -> Result {
+pub(super) const COMMANDS: &[Spec] = &[
+    write("del", -2, del).keys_at(1, -1, 1),
+    write("copy", -3, copy).keys_at(1, 2, 1),
+    read("exists", -2, exists).keys_at(1, -1, 1),
+    read("memory", -3, memory_usage).keys_at(2, 2, 1),
+    write("rename", 3, rename).keys_at(1, 2, 1),
+    write("renamenx", 3, renamenx).keys_at(1, 2, 1),
+    read("touch", -2, exists).keys_at(1, -1, 1),
+    read("type", 2, type_name),
+    write("unlink", -2, del).keys_at(1, -1, 1),
+];
+
+fn del(call: Call) -> Result {
     let mut deleted = 0;
     for key in call.args {
         if call.transaction.get(key)?.is_some() {
@@ -17,7 +29,7 @@ pub(super) fn del(call: Call) -> Result {
     Ok(())
 }
 
-pub(super) fn exists(call: Call) -> Result {
+fn exists(call: Call) -> Result {
     let mut found = 0;
     for key in call.args {
         found += i64::from(call.transaction.get(key)?.is_some());
@@ -26,13 +38,13 @@ pub(super) fn exists(call: Call) -> Result {
     Ok(())
 }
 
-pub(super) fn type_name(call: Call) -> Result {
-    call.out.simple(call.transaction.get(call.args[0])?.map_or("none", Record::type_name));
+fn type_name(call: Call) -> Result {
+    call.out.simple(call.transaction.get(call.args[0])?.map_or("none", |record| record.value().type_name()));
     Ok(())
 }
 
-/// `MEMORY USAGE`, the one form of `MEMORY` that concerns a key. It is exact, so `SAMPLES` is ignored.
-pub(super) fn memory_usage(call: Call) -> Result {
+/// `MEMORY USAGE`, the only `MEMORY` subcommand with a key. The size is exact, so `SAMPLES` is ignored.
+fn memory_usage(call: Call) -> Result {
     let (subcommand, key) = match call.args {
         [subcommand, key] => (subcommand, key),
         [subcommand, key, option, _] if keyword(option).as_str() == "samples" => (subcommand, key),
@@ -48,19 +60,19 @@ pub(super) fn memory_usage(call: Call) -> Result {
     Ok(())
 }
 
-pub(super) fn rename(mut call: Call) -> Result {
+fn rename(mut call: Call) -> Result {
     move_key(&mut call, true)?;
     call.out.ok();
     Ok(())
 }
 
-pub(super) fn renamenx(mut call: Call) -> Result {
+fn renamenx(mut call: Call) -> Result {
     let moved = move_key(&mut call, false)?;
     call.out.int(moved.into());
     Ok(())
 }
 
-pub(super) fn copy(mut call: Call) -> Result {
+fn copy(mut call: Call) -> Result {
     let mut replace = false;
     let mut options = call.args[2..].iter();
     while let Some(option) = options.next() {
@@ -87,7 +99,7 @@ fn move_key(call: &mut Call, replace: bool) -> Result<bool> {
     Ok(copied)
 }
 
-/// Copies the first key to the second, and tells whether it did; or `None` if the first does not exist.
+/// Copies the first key to the second. Returns whether a copy was made, or `None` if the first key does not exist.
 fn copy_key(call: &mut Call, replace: bool) -> Result<Option<bool>> {
     let (source, target) = (call.args[0], call.args[1]);
     let Some(expires_at) = call.transaction.get(source)?.map(Record::expires_at) else { return Ok(None) };

@@ -1,40 +1,37 @@
-//! The data commands, with the replies and the error texts of Redis 7.0.
+//! What all data commands share, and the commands that work on any key. Replies and error texts are Redis's.
 //!
-//! A command is a function from its arguments to a reply, and reads and writes through a [`Transaction`]. One rule
-//! binds them all: find every error of your own *before* the first write or the first byte of the reply. Only an
-//! [`Abort`] takes those back.
+//! A command is a function from arguments to a reply, and reads and writes through a [`Transaction`]. A command must
+//! find all of its own errors *before* its first write and before the first byte of its reply, because only an
+//! [`Abort`] rolls those back.
 
-mod arguments;
-mod counters;
-mod expiry;
-mod hashes;
+pub(crate) mod arguments;
+pub(crate) mod arithmetic;
+pub(crate) mod expiry;
 mod keys;
-mod ranges;
-mod specs;
-mod strings;
+mod spec;
 
 use std::borrow::Cow;
 
 use edkv_wire::resp::Writer;
 
-pub(crate) use self::arguments::{integer, keyword};
-pub use self::specs::{COMMANDS, Spec, fits_arity, lookup};
+pub use self::spec::{COMMANDS, Spec, fits_arity, lookup};
+pub(crate) use self::spec::{read, write};
 use crate::transaction::{Abort, Transaction};
 use crate::work::TooMuchWork;
 
-/// One run of one command.
-struct Call<'a, 'store> {
-    /// In lower case, for error texts.
-    name: &'static str,
-    /// Those after the name. Their number agrees with the command's arity.
-    args: &'a [&'a [u8]],
-    transaction: &'a mut Transaction<'store>,
-    out: &'a mut Writer,
+/// One invocation of a command.
+pub(crate) struct Call<'a, 'store> {
+    /// The command's name in lower case, for error texts.
+    pub name: &'static str,
+    /// The arguments after the name. Their number fits the command's arity.
+    pub args: &'a [&'a [u8]],
+    pub transaction: &'a mut Transaction<'store>,
+    pub out: &'a mut Writer,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Error {
-    /// This command fails with this reply.
+    /// The command fails with this reply. The rest of a `MULTI` still runs.
     #[error("{0}")]
     Reply(Cow<'static, str>),
     /// The whole transaction fails.
@@ -48,14 +45,15 @@ impl From<TooMuchWork> for Error {
     }
 }
 
-type Result<T = ()> = std::result::Result<T, Error>;
+pub(crate) type Result<T = ()> = std::result::Result<T, Error>;
 
 impl Error {
     pub(crate) const SYNTAX: Self = Self::reply("ERR syntax error");
     pub(crate) const LONG_PATTERN: Self = Self::reply("ERR the pattern is too long");
-    const WRONG_TYPE: Self = Self::reply("WRONGTYPE Operation against a key holding the wrong kind of value");
+    pub(crate) const WRONG_TYPE: Self =
+        Self::reply("WRONGTYPE Operation against a key holding the wrong kind of value");
 
-    const fn reply(text: &'static str) -> Self {
+    pub(crate) const fn reply(text: &'static str) -> Self {
         Self::Reply(Cow::Borrowed(text))
     }
 
@@ -64,7 +62,7 @@ impl Error {
     }
 }
 
-fn bulk_or_nil(out: &mut Writer, value: Option<&[u8]>) {
+pub(crate) fn bulk_or_nil(out: &mut Writer, value: Option<&[u8]>) {
     match value {
         Some(value) => out.bulk(value),
         None => out.nil(),

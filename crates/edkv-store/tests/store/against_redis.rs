@@ -12,7 +12,7 @@ use fastrand::Rng;
 
 use crate::leader::{Leader, split};
 
-/// The replies of these hold a random choice, a size in memory, or the time that is left.
+/// Commands whose reply holds a random choice, a size in memory, or a remaining lifetime.
 const NOT_COMPARABLE: [&str; 4] = ["hrandfield", "memory", "ttl", "pttl"];
 const KEYS: &str = "a b c";
 const FIELDS: &str = "f g h";

@@ -1,4 +1,4 @@
-//! A store with the little that a node would add: a clock, indexes, and the entries that are not yet committed.
+//! A test fixture: a store, with the clock, log indexes and uncommitted entries that a leader would supply.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,10 +7,10 @@ use edkv_wire::resp::{Reply, Writer};
 
 pub(crate) struct Leader {
     pub store: Store,
-    /// That of the next command.
+    /// The context of the next command.
     pub context: Context,
     pub uncommitted: VecDeque<(u64, Effect)>,
-    /// That of the last command.
+    /// The `depends_on` of the last command.
     pub depends_on: u64,
     pub out: Writer,
 }

@@ -41,16 +41,16 @@ enum Step {
 
 /// The keys as a command sees them, and which of them it has read and changed.
 #[derive(Clone, Default)]
-struct Draft {
+struct ModelTransaction {
     keys: Contents,
     now_ms: u64,
     read: BTreeSet<String>,
     changed: BTreeSet<String>,
-    /// Those changed other than by expiry.
+    /// The keys changed other than by expiry.
     written: BTreeSet<String>,
 }
 
-impl Draft {
+impl ModelTransaction {
     fn get(&mut self, key: u16) -> Option<(Value, Option<u64>)> {
         let key = key.to_string();
         if self.keys.get(&key).is_some_and(|(_, at)| at.is_some_and(|at| at < self.now_ms)) {
@@ -128,7 +128,7 @@ impl Draft {
 struct Entry {
     index: u64,
     keys_after: Contents,
-    /// `None` for a clearing, which changes every key.
+    /// `None` for `FLUSHALL`, which changes every key.
     changed: Option<BTreeSet<String>>,
 }
 
@@ -198,28 +198,28 @@ impl World {
 
     fn exec(&mut self, commands: &[Command], may_write: bool) {
         let (index, now_ms) = (self.leader.context.index, self.leader.context.now_ms);
-        let mut draft = Draft { keys: self.newest().clone(), now_ms, ..Draft::default() };
-        let (lines, replies): (Vec<_>, Vec<_>) = commands.iter().map(|command| draft.run(command, index)).unzip();
+        let mut model = ModelTransaction { keys: self.newest().clone(), now_ms, ..ModelTransaction::default() };
+        let (lines, replies): (Vec<_>, Vec<_>) = commands.iter().map(|command| model.run(command, index)).unzip();
         self.leader.context.room = if may_write { usize::MAX } else { 0 };
         let reply = self.leader.exec(&lines);
         self.leader.context.room = usize::MAX;
-        if !may_write && !draft.changed.is_empty() {
+        if !may_write && !model.changed.is_empty() {
             return assert_eq!(reply, "needs window");
         }
         assert_eq!(reply, format!("[{}]", replies.join(" ")));
 
         let was_read = |entry: &&Entry| match &entry.changed {
-            Some(changed) => !changed.is_disjoint(&draft.read),
-            None => !draft.read.is_empty(),
+            Some(changed) => !changed.is_disjoint(&model.read),
+            None => !model.read.is_empty(),
         };
         assert_eq!(self.leader.depends_on, self.speculative.iter().rfind(was_read).map_or(0, |entry| entry.index));
-        self.watchers.iter_mut().for_each(|watcher| watcher.broken |= draft.written.contains(&watcher.key));
-        if !draft.changed.is_empty() {
-            self.speculative.push_back(Entry { index, keys_after: draft.keys, changed: Some(draft.changed) });
+        self.watchers.iter_mut().for_each(|watcher| watcher.broken |= model.written.contains(&watcher.key));
+        if !model.changed.is_empty() {
+            self.speculative.push_back(Entry { index, keys_after: model.keys, changed: Some(model.changed) });
         }
     }
 
-    /// How the store divides the work is its own affair, so the model learns that from what each entry removed.
+    /// The store decides which keys each entry expires, so the model reads that from the store.
     fn expire_all(&mut self) {
         let now_ms = self.leader.context.now_ms;
         let mut survivors = self.newest().clone();

@@ -1,4 +1,4 @@
-//! What routing learns from the list of commands.
+//! The key positions in the command table.
 
 use edkv_store::lookup;
 

@@ -1,36 +1,55 @@
-//! Hashes. A write logs only the fields that it changes.
+//! The hash commands.
 
 use std::collections::BTreeSet;
 
 use edkv_wire::resp::{Protocol, Writer};
 
-use super::arguments::{integer, keyword, pairs};
-use super::counters::{Float, NOT_A_FLOAT, add};
-use super::{Call, Error, Result, bulk_or_nil};
-use crate::effect::{Change, Field, encode};
-use crate::fields::{Fields, Pair, as_pair};
-use crate::record::{Record, Value};
+use super::effect::Field;
+use super::value::{Fields, Pair, as_pair};
+use crate::commands::arguments::{integer, keyword, pairs};
+use crate::commands::arithmetic::{Float, NOT_A_FLOAT, add};
+use crate::commands::{Call, Error, Result, Spec, bulk_or_nil, read, write};
+use crate::effect::{Change, encode};
+use crate::record::Record;
 use crate::scan::Scan;
 use crate::transaction::{Transaction, check_sizes};
+use crate::types::Value;
 use crate::work;
 
-/// The fields of a key. One that does not exist has none.
+pub(crate) const COMMANDS: &[Spec] = &[
+    write("hset", -4, hset),
+    read("hget", 3, hget),
+    read("hgetall", 2, hgetall),
+    write("hdel", -3, hdel),
+    read("hexists", 3, hexists),
+    write("hincrby", 4, hincrby),
+    write("hincrbyfloat", 4, hincrbyfloat),
+    read("hkeys", 2, hkeys),
+    read("hlen", 2, hlen),
+    read("hmget", -3, hmget),
+    write("hmset", -4, hmset),
+    read("hrandfield", -2, hrandfield),
+    read("hscan", -3, hscan),
+    write("hsetnx", 4, hsetnx),
+    read("hstrlen", 3, hstrlen),
+    read("hvals", 2, hvals),
+];
+
+/// The fields of a key. A missing key has no fields.
 fn fields_of(record: Option<&Record>) -> Result<Fields<'_>> {
-    match record.map(Record::value) {
-        None => Ok(Fields::NONE),
-        Some(Value::Hash(fields)) => Ok(fields),
-        Some(Value::String(_)) => Err(Error::WRONG_TYPE),
-    }
+    let Some(record) = record else { return Ok(Fields::NONE) };
+    let Value::Hash(fields) = record.value() else { return Err(Error::WRONG_TYPE) };
+    Ok(fields)
 }
 
-/// The first key's record, once a search of its fields has been paid for with each argument.
+/// The first key's record. Pays for one field lookup for each argument.
 fn hash(call: &mut Call) -> Result<Option<Record>> {
     let record = call.transaction.get(call.args[0])?.cloned();
-    call.transaction.pay(call.args.len() * work::search(fields_of(record.as_ref())?))?;
+    call.transaction.pay(call.args.len() * fields_of(record.as_ref())?.search_cost())?;
     Ok(record)
 }
 
-/// Gives `read` the value of the field that the second argument names.
+/// Calls `read` with the value of the field that the second argument names.
 fn with_field<T>(call: &mut Call, read: impl FnOnce(Option<&[u8]>, &mut Writer) -> T) -> Result<T> {
     call.transaction.pay(work::lookup(call.args[1]))?;
     let record = hash(call)?;
@@ -39,7 +58,7 @@ fn with_field<T>(call: &mut Call, read: impl FnOnce(Option<&[u8]>, &mut Writer) 
     Ok(read(value, call.out))
 }
 
-/// Sets or removes fields of the first key. Returns by how many they grew or shrank.
+/// Sets or removes fields of the first key. Returns how many fields were added or removed.
 fn edit<'a>(call: &mut Call, edits: impl IntoIterator<Item = Field<'a>>) -> Result<i64> {
     let key = call.args[0];
     let record = hash(call)?;
@@ -68,33 +87,33 @@ fn set_fields(call: &mut Call) -> Result<i64> {
     edit(call, pairs.iter().map(|&[name, value]| Field { name, value: Some(value) }))
 }
 
-pub(super) fn hset(mut call: Call) -> Result {
+fn hset(mut call: Call) -> Result {
     let added = set_fields(&mut call)?;
     call.out.int(added);
     Ok(())
 }
 
-pub(super) fn hmset(mut call: Call) -> Result {
+fn hmset(mut call: Call) -> Result {
     set_fields(&mut call)?;
     call.out.ok();
     Ok(())
 }
 
-pub(super) fn hsetnx(mut call: Call) -> Result {
+fn hsetnx(mut call: Call) -> Result {
     let value = call.args[2];
     let added = if with_field(&mut call, |old, _| old.is_none())? { set_field(&mut call, value)? } else { 0 };
     call.out.int(added);
     Ok(())
 }
 
-pub(super) fn hdel(mut call: Call) -> Result {
+fn hdel(mut call: Call) -> Result {
     let removals = call.args[1..].iter().map(|name| Field { name, value: None });
     let removed = edit(&mut call, removals)?;
     call.out.int(removed);
     Ok(())
 }
 
-pub(super) fn hincrby(mut call: Call) -> Result {
+fn hincrby(mut call: Call) -> Result {
     let by = integer(call.args[2])?;
     let old = with_field(&mut call, |old, _| integer(old.unwrap_or(b"0")))?;
     let sum = add(old.map_err(|_| Error::reply("ERR hash value is not an integer"))?, by)?;
@@ -103,8 +122,8 @@ pub(super) fn hincrby(mut call: Call) -> Result {
     Ok(())
 }
 
-pub(super) fn hincrbyfloat(mut call: Call) -> Result {
-    call.transaction.pay(Float::PRICE)?;
+fn hincrbyfloat(mut call: Call) -> Result {
+    call.transaction.pay(Float::COST)?;
     let by @ Float::Finite(_) = Float::parse(call.args[2]).ok_or(NOT_A_FLOAT)? else {
         return Err(Error::reply("ERR value is NaN or Infinity"));
     };
@@ -115,25 +134,25 @@ pub(super) fn hincrbyfloat(mut call: Call) -> Result {
     Ok(())
 }
 
-pub(super) fn hget(mut call: Call) -> Result {
+fn hget(mut call: Call) -> Result {
     with_field(&mut call, |value, out| bulk_or_nil(out, value))
 }
 
-pub(super) fn hexists(mut call: Call) -> Result {
+fn hexists(mut call: Call) -> Result {
     with_field(&mut call, |value, out| out.int(value.is_some().into()))
 }
 
-pub(super) fn hstrlen(mut call: Call) -> Result {
+fn hstrlen(mut call: Call) -> Result {
     with_field(&mut call, |value, out| out.int(value.unwrap_or_default().len() as i64))
 }
 
-pub(super) fn hlen(mut call: Call) -> Result {
+fn hlen(mut call: Call) -> Result {
     let len = fields_of(hash(&mut call)?.as_ref())?.len();
     call.out.int(len as i64);
     Ok(())
 }
 
-pub(super) fn hmget(mut call: Call) -> Result {
+fn hmget(mut call: Call) -> Result {
     let record = hash(&mut call)?;
     let (fields, names) = (fields_of(record.as_ref())?, &call.args[1..]);
     call.out.array(names.len());
@@ -147,15 +166,15 @@ pub(super) fn hmget(mut call: Call) -> Result {
     Ok(())
 }
 
-pub(super) fn hgetall(call: Call) -> Result {
+fn hgetall(call: Call) -> Result {
     list(call, Writer::map, write_pair)
 }
 
-pub(super) fn hkeys(call: Call) -> Result {
+fn hkeys(call: Call) -> Result {
     list(call, Writer::array, |out, (name, _)| out.bulk(name))
 }
 
-pub(super) fn hvals(call: Call) -> Result {
+fn hvals(call: Call) -> Result {
     list(call, Writer::array, |out, (_, value)| out.bulk(value))
 }
 
@@ -176,7 +195,7 @@ fn write_pair(out: &mut Writer, (name, value): Pair) {
     out.bulk(value);
 }
 
-pub(super) fn hscan(mut call: Call) -> Result {
+fn hscan(mut call: Call) -> Result {
     let cursor = str::from_utf8(call.args[1]).ok().and_then(|cursor| cursor.parse().ok());
     let cursor = cursor.ok_or(Error::reply("ERR invalid cursor"))?;
     let record = hash(&mut call)?;
@@ -186,7 +205,7 @@ pub(super) fn hscan(mut call: Call) -> Result {
     let scan @ Scan { type_name: None, .. } = Scan::from_options(options)? else { return Err(Error::SYNTAX) };
     let mut found = Vec::new();
     let next = match fields {
-        Fields::Large(table) => scan.step(table, cursor, work, Record::memory, |field| found.push(as_pair(field)))?,
+        Fields::Indexed(table) => scan.step(table, cursor, work, Record::memory, |field| found.push(as_pair(field)))?,
         Fields::Packed(_) => {
             for pair in fields.pairs(work)? {
                 found.extend(scan.matches(pair.0, work)?.then_some(pair));
@@ -201,8 +220,8 @@ pub(super) fn hscan(mut call: Call) -> Result {
     Ok(())
 }
 
-pub(super) fn hrandfield(mut call: Call) -> Result {
-    /// Redis has this error for an absurd count. The limit on work is met sooner.
+fn hrandfield(mut call: Call) -> Result {
+    /// Redis refuses a very large count with this error. In edkv the work limit is reached first.
     const MAX_REPEATS: i64 = 1 << 20;
     let count = call.args.get(1).map(|count| integer(count)).transpose()?;
     let with_values = match call.args {
@@ -235,12 +254,12 @@ pub(super) fn hrandfield(mut call: Call) -> Result {
     Ok(())
 }
 
-/// A negative `count` allows repeats.
+/// Picks random fields. A negative `count` allows repeats.
 fn pick<'a>(fields: Fields<'a>, count: i64, transaction: &mut Transaction) -> Result<Vec<Pair<'a>>> {
-    /// A hash with fewer fields is listed, which makes every field equally likely.
+    /// Smaller hashes are listed in full, so that every field is equally likely.
     const MIN_SAMPLED: usize = 4096;
     let wanted = count.unsigned_abs() as usize;
-    if let Fields::Large(table) = fields
+    if let Fields::Indexed(table) = fields
         && table.len() >= MIN_SAMPLED.max(wanted.saturating_mul(8))
     {
         let (mut picks, mut hashes) = (Vec::new(), BTreeSet::new());

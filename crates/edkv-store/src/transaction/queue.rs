@@ -1,14 +1,14 @@
-//! A queue that is cheap to clone however long it gets: all but its newest items are in runs that clones share.
+//! A queue that is cheap to clone at any length. All but the newest items are in fixed-size runs that clones share.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// Bounds what a clone must copy, and what the first pop after one must.
+/// Bounds the items copied by a clone, and by the first pop after a clone.
 const RUN_LEN: usize = 128;
 
 #[derive(Clone)]
 pub(crate) struct SharedQueue<T> {
-    /// None of these is empty. There are usually none at all.
+    /// No run is empty. Usually there are no runs.
     older: VecDeque<Arc<VecDeque<T>>>,
     newest: VecDeque<T>,
 }
@@ -23,7 +23,7 @@ impl<T: Clone> SharedQueue<T> {
     }
 
     pub(crate) fn back(&self) -> Option<&T> {
-        // `newest` is popped only once `older` is gone, so it is the last to be empty.
+        // `newest` is empty only if the whole queue is.
         self.newest.back()
     }
 

@@ -1,103 +1,49 @@
-//! The making of one log entry. Commands read and write through a transaction, which applies their changes as they
-//! come and gathers them into one effect. If any limit is met, it takes all of them back.
+//! Building one log entry. Commands read and write through a [`Transaction`], which applies each change at once and
+//! appends it to one effect. If a limit is reached, the transaction rolls back all of its changes.
+
+mod limits;
+mod queue;
+mod undo;
 
 use std::sync::Arc;
 
-use edkv_wire::resp::{Overflow, Writer};
-use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use edkv_wire::MAX_KEY_BYTES;
+use edkv_wire::resp::Writer;
 
+pub(crate) use self::limits::{Abort, check_sizes};
+pub use self::limits::{Context, Growth, NeedsWindow, OUT_OF_MEMORY};
+pub(crate) use self::queue::SharedQueue;
+pub(crate) use self::undo::Undo;
 use crate::commands::{Error, Spec};
-use crate::effect::{Change, Effect, Field, Kind, MAX_EFFECT_BYTES, decode, encode};
-use crate::keyspace::{Keyspace, Undo, apply};
+use crate::effect::{Change, Effect, Kind, MAX_EFFECT_BYTES, encode};
+use crate::keyspace::Keyspace;
 use crate::record::Record;
 use crate::table::Key;
-use crate::work::{self, TooMuchWork, Work};
+use crate::work::{self, Work};
 
-/// How much of each buffer is kept from one transaction to the next. A node may have a thousand stores.
+/// The capacity that the buffers keep between transactions. Small, because a node may have a thousand stores.
 const KEPT_EFFECT_BYTES: usize = 4 << 10;
 const KEPT_UNDOS: usize = 64;
-/// By how much a write may pass [`Growth::UpTo`]. Even one that adds nothing may have to split a leaf of the table.
+/// The bytes by which a write may exceed [`Growth::UpTo`]. Even an overwrite may split a leaf of the table.
 const GROWTH_SLACK: usize = 16 << 10;
 
-/// What the store must be told for each command, because it knows neither the clock nor the log.
-#[derive(Clone, Copy, Debug)]
-pub struct Context {
-    /// A Unix time in milliseconds that has surely been reached. Keys expire by it.
-    pub now_ms: u64,
-    /// How much later than that it may really be. Lifetimes are counted from the later time, so none ends early.
-    pub uncertainty_ms: u64,
-    /// The log index that the effect will get, if there is one.
-    pub index: u64,
-    /// The largest effect that the window has room for.
-    pub room: usize,
-    /// The most that a write may allocate now: its effect, and what it must copy. One that needs more is treated as if
-    /// the window were full. Deleting a key needs none.
-    pub memory_room: usize,
-    /// By how much the data may grow.
-    pub growth: Growth,
-}
-
-/// By how much a transaction may make the data grow. One that would pass this changes nothing, and gets an error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Growth {
-    /// By so many bytes of memory. The error is [`OUT_OF_MEMORY`].
-    UpTo(usize),
-    /// Not at all, and this is the error. Deletes, new expiries, and overwrites that are no larger still work.
-    Refused(&'static str),
-    /// A transaction that stores a value must leave the data smaller, or this is the error. So the writes that are
-    /// taken cannot go on for ever. Deletes and new expiries still work.
-    MustShrink(&'static str),
-}
-
-impl Growth {
-    /// No limit.
-    pub const ANY: Self = Self::UpTo(usize::MAX);
-}
-
-/// The error for a write whose keys there is no memory for, in Redis's words.
-pub const OUT_OF_MEMORY: &str = "OOM command not allowed when used memory > 'maxmemory'.";
-
-/// A command has run, and its reply is written.
+/// The result of a transaction whose reply has been written.
 #[derive(Clone, Debug)]
 pub struct Outcome {
-    /// What it changed. This is already applied, and must be appended to the log at [`Context::index`].
+    /// The changes. They are already applied, and must be appended to the log at [`Context::index`].
     pub effect: Option<Effect>,
     /// The last speculative entry that changed a key which the command read, or 0.
     pub depends_on: u64,
 }
 
-/// The command needs a log entry, and the window has no room for it. Nothing was changed and no reply was written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the window is full")]
-pub struct NeedsWindow;
-
-/// Why a whole transaction is taken back.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(crate) enum Abort {
-    #[error(transparent)]
-    Window(NeedsWindow),
-    #[error(transparent)]
-    Work(#[from] TooMuchWork),
-    #[error("{0}")]
-    Growth(&'static str),
-    #[error("ERR key or field name exceeds maximum allowed size ({MAX_KEY_BYTES} bytes)")]
-    Key,
-    #[error("ERR string exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
-    Value,
-    #[error("ERR the changes exceed what one log entry holds ({MAX_EFFECT_BYTES} bytes); nothing was changed")]
-    Effect,
-    #[error("{0}; nothing was changed")]
-    Reply(Overflow),
-}
-
-/// What one transaction leaves to the next, so that a put allocates nothing but its record.
-pub(crate) struct Workspace {
+/// Buffers that transactions reuse, so that a put allocates only its record.
+pub(crate) struct Scratch {
     effect: Vec<u8>,
     undos: Vec<Undo>,
     random: fastrand::Rng,
 }
 
-impl Workspace {
+impl Scratch {
     pub(crate) fn new(seed: u64) -> Self {
         Self { effect: Vec::new(), undos: Vec::new(), random: fastrand::Rng::with_seed(seed) }
     }
@@ -106,45 +52,40 @@ impl Workspace {
 /// Commands that share one log entry: see [`Store::execute_all`](crate::Store::execute_all).
 pub struct Transaction<'a> {
     keyspace: &'a mut Keyspace,
-    workspace: &'a mut Workspace,
+    scratch: &'a mut Scratch,
     context: Context,
     reply_start: usize,
-    /// How much of the output has been paid for.
+    /// The length of the output whose work has been paid for.
     reply_paid: usize,
     work: Work,
     depends_on: u64,
-    /// The bytes of values that were copied without being logged. They count towards the size of the effect, or a
-    /// small `MULTI` could fill the memory of every replica.
+    /// The bytes of values that were copied without being logged. They count towards the effect's size limit. Otherwise
+    /// a small `MULTI` could fill the memory of every replica.
     copied: usize,
-    /// The bytes of old versions that the undos of edits to hashes keep alive.
-    rewritten: usize,
+    /// The bytes of old versions of hashes that this transaction's undos keep alive.
+    old_versions: usize,
     memory_at_start: usize,
-    /// These two are not kept under [`Growth::UpTo`].
+    /// `growth` and `has_stored_value` are not tracked under [`Growth::UpTo`].
     growth: isize,
     has_stored_value: bool,
-    /// The record of the last string written. If that is all there is, it serves as the effect too.
+    /// The record of the last string written. If that is the only change, the record is also the effect.
     last_string: Option<Effect>,
     abort: Option<Abort>,
 }
 
 impl<'a> Transaction<'a> {
-    pub(crate) fn new(
-        keyspace: &'a mut Keyspace,
-        workspace: &'a mut Workspace,
-        context: Context,
-        out: &Writer,
-    ) -> Self {
+    pub(crate) fn new(keyspace: &'a mut Keyspace, scratch: &'a mut Scratch, context: Context, out: &Writer) -> Self {
         let (reply_start, memory_at_start) = (out.len(), keyspace.table.memory());
         Self {
             keyspace,
-            workspace,
+            scratch,
             context,
             reply_start,
             reply_paid: reply_start,
             work: Work::LIMIT,
             depends_on: 0,
             copied: 0,
-            rewritten: 0,
+            old_versions: 0,
             memory_at_start,
             growth: 0,
             has_stored_value: false,
@@ -153,7 +94,7 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Runs one command and writes its reply. As in Redis, one that fails does not stop those that follow.
+    /// Runs one command and writes its reply. As in Redis, a failed command does not stop later commands.
     pub fn run(&mut self, spec: &Spec, args: &[&[u8]], out: &mut Writer) {
         if self.is_aborted() {
             return;
@@ -166,12 +107,12 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Replaces [`Work::LIMIT`]. Call it before any command.
+    /// Replaces the default limit, [`Work::LIMIT`]. Call this before the first command.
     pub fn limit_work(&mut self, work: Work) {
         self.work = work;
     }
 
-    /// Whether that limit has been met.
+    /// Whether the work limit has been reached.
     pub fn is_out_of_work(&self) -> bool {
         matches!(self.abort, Some(Abort::Work(_)))
     }
@@ -181,7 +122,7 @@ impl<'a> Transaction<'a> {
         self.abort = self.abort.or(self.work.pay(work::CHANGE).err().map(Abort::Work));
     }
 
-    /// Whether a limit has been met, so that no more commands will run.
+    /// Whether any limit has been reached. If so, no more commands run.
     pub fn is_aborted(&self) -> bool {
         self.abort.is_some()
     }
@@ -197,17 +138,17 @@ impl<'a> Transaction<'a> {
 
     /// Deletes expired keys, until `budget` of them are gone or a tenth as many leaves have been searched.
     pub(crate) fn expire(&mut self, budget: usize) {
-        // Whatever `overdue` returns must be deleted, so ask for no more than is sure to fit in the effect.
+        // Every record from `take_expired` must be deleted, so ask only for as many as surely fit in the effect.
         let mut left = budget.min(MAX_EFFECT_BYTES / (2 * MAX_KEY_BYTES));
         for _ in 0..left.div_ceil(10) {
             if left == 0 || !self.may_have_expired_keys() {
                 return;
             }
-            for record in self.keyspace.table.overdue(self.context.now_ms, left) {
+            for record in self.keyspace.table.take_expired(self.context.now_ms, left) {
                 self.append(Change::delete(record.key()));
                 left -= 1;
             }
-            if self.workspace.effect.len() > self.context.room {
+            if self.scratch.effect.len() > self.context.room {
                 self.abort = Some(Abort::Window(NeedsWindow));
                 return;
             }
@@ -222,12 +163,12 @@ impl<'a> Transaction<'a> {
         self.context.now_ms.saturating_add(self.context.uncertainty_ms)
     }
 
-    /// Call this before any work that is not a lookup, a change or a reply.
-    pub(crate) fn pay(&mut self, price: usize) -> Result<(), Abort> {
-        Ok(self.work.pay(price)?)
+    /// Pays for work other than a lookup, a change or a reply. Call this before doing the work.
+    pub(crate) fn pay(&mut self, cost: usize) -> Result<(), Abort> {
+        Ok(self.work.pay(cost)?)
     }
 
-    /// A reply is paid for once it is written. Call this first, if one value of it may be long.
+    /// Checks that enough work is left to copy `value` into the reply. The reply is paid for after it is written.
     pub(crate) fn check_work_for_reply(&self, value: &[u8]) -> Result<(), Abort> {
         Ok({ self.work }.pay(2 * value.len())?)
     }
@@ -237,10 +178,10 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn random(&mut self) -> &mut fastrand::Rng {
-        &mut self.workspace.random
+        &mut self.scratch.random
     }
 
-    /// Reads a key. One that has expired is deleted first, since no client may see what the log does not say.
+    /// Reads a key. An expired key is deleted first, because a client may see only what the log holds.
     pub(crate) fn get(&mut self, key: &[u8]) -> Result<Option<&Record>, Abort> {
         self.pay(work::lookup(key))?;
         let key = self.keyspace.table.key(key);
@@ -251,7 +192,7 @@ impl<'a> Transaction<'a> {
         Ok(self.keyspace.table.get(key))
     }
 
-    /// The same, for a command that may copy the key's string.
+    /// Like [`Self::get`], and checks that enough work is left to copy the key's string.
     pub(crate) fn get_to_copy(&mut self, key: &[u8]) -> Result<Option<&Record>, Abort> {
         let mut work = self.work;
         let record = self.get(key)?;
@@ -270,12 +211,13 @@ impl<'a> Transaction<'a> {
             && self.keyspace.table.get(key).is_some_and(|record| record.is_expired(self.context.now_ms))
     }
 
+    /// Applies one change and adds it to the effect, if the limits allow.
     pub(crate) fn write(&mut self, change: Change) -> Result<(), Abort> {
         check_sizes(change.key, if change.kind == Kind::String { change.body.len() } else { 0 })?;
-        // Waiting for the window would only put off the error, and might hide it for as long as the disk is full.
+        // Fail at once. Waiting for the window could hide the error for as long as the disk is full.
         if let Growth::MustShrink(error) = self.context.growth
             && self.context.room == 0
-            && stores_value(&change)
+            && change.stores_value()
         {
             return Err(Abort::Growth(error));
         }
@@ -284,48 +226,49 @@ impl<'a> Transaction<'a> {
         if self.context.room == 0 || change.body.len() > memory_room {
             return Err(Abort::Window(NeedsWindow));
         }
-        // One edit keeps no more than its hash alive, but there can be many edits.
-        if self.rewritten > MAX_EFFECT_BYTES {
+        // One edit keeps at most one version of its hash alive, but a `MULTI` can hold many edits.
+        if self.old_versions > MAX_EFFECT_BYTES {
             return Err(Abort::Effect);
         }
-        self.pay(work::change(&self.keyspace.table, &change))?;
+        self.pay(change.cost(&self.keyspace.table))?;
         self.append(change);
         if matches!(change.kind, Kind::Expiry | Kind::Copy)
             && let Some(Record::Packed(copy)) = self.keyspace.table.get(self.keyspace.table.key(change.key))
         {
             self.copied += copy.len();
         }
-        match self.workspace.effect.len() {
+        match self.scratch.effect.len() {
             size if size + self.copied > MAX_EFFECT_BYTES => Err(Abort::Effect),
             size if size > self.context.room => Err(Abort::Window(NeedsWindow)),
-            size if size + self.copied + self.rewritten > memory_room => Err(Abort::Window(NeedsWindow)),
+            size if size + self.copied + self.old_versions > memory_room => Err(Abort::Window(NeedsWindow)),
             _ => Ok(()),
         }
     }
 
     fn append(&mut self, change: Change) {
-        let Workspace { effect, undos, .. } = self.workspace;
+        let Scratch { effect, undos, .. } = self.scratch;
         let start = effect.len();
         encode(&change, effect);
         let encoded = || self.last_string.insert(Arc::from(&effect[start..])).clone();
         let key = self.keyspace.table.key(change.key);
-        let undo = apply(&mut self.keyspace.table, &change, key, encoded);
+        let undo = change.apply(&mut self.keyspace.table, key, encoded);
         if !matches!(self.context.growth, Growth::UpTo(_)) {
-            self.has_stored_value |= stores_value(&change);
+            self.has_stored_value |= change.stores_value();
             self.growth += undo.growth(&self.keyspace.table);
         }
         let kept_before = undos.last().map_or(0, Undo::memory);
         let undo = match undos.last_mut() {
-            Some(last) => last.absorb(undo),
+            Some(last) => last.merge(undo),
             None => Some(undo),
         };
         if change.kind == Kind::Fields {
-            self.rewritten += undo.as_ref().map_or_else(|| undos[undos.len() - 1].memory() - kept_before, Undo::memory);
+            self.old_versions +=
+                undo.as_ref().map_or_else(|| undos[undos.len() - 1].memory() - kept_before, Undo::memory);
         }
         undos.extend(undo);
     }
 
-    /// Commands whose reply can be much larger than the data call this as they go.
+    /// Pays for the reply so far, and checks its size. A command with a long reply calls this after each element.
     pub(crate) fn check_reply(&mut self, out: &Writer) -> Result<(), Abort> {
         let paid = std::mem::replace(&mut self.reply_paid, out.len());
         self.pay(2 * out.len().saturating_sub(paid))?;
@@ -344,16 +287,16 @@ impl<'a> Transaction<'a> {
     pub(crate) fn finish(mut self, out: &mut Writer) -> Result<Outcome, NeedsWindow> {
         let effect = match self.abort.or_else(|| self.excess_growth()) {
             None => Ok(self.keep()),
-            Some(abort) => self.take_back(abort, out).map(|()| None),
+            Some(abort) => self.roll_back(abort, out).map(|()| None),
         };
-        self.workspace.effect.clear();
-        self.workspace.effect.shrink_to(KEPT_EFFECT_BYTES);
-        self.workspace.undos.shrink_to(KEPT_UNDOS);
+        self.scratch.effect.clear();
+        self.scratch.effect.shrink_to(KEPT_EFFECT_BYTES);
+        self.scratch.undos.shrink_to(KEPT_UNDOS);
         Ok(Outcome { effect: effect?, depends_on: self.depends_on })
     }
 
     fn keep(&mut self) -> Option<Effect> {
-        let Workspace { effect, undos, .. } = self.workspace;
+        let Scratch { effect, undos, .. } = self.scratch;
         if effect.is_empty() {
             return None;
         }
@@ -362,32 +305,13 @@ impl<'a> Transaction<'a> {
         Some(whole.unwrap_or_else(|| effect.as_slice().into()))
     }
 
-    fn take_back(&mut self, abort: Abort, out: &mut Writer) -> Result<(), NeedsWindow> {
-        self.workspace.undos.drain(..).rev().for_each(|undo| undo.play(&mut self.keyspace.table));
+    fn roll_back(&mut self, abort: Abort, out: &mut Writer) -> Result<(), NeedsWindow> {
+        self.scratch.undos.drain(..).rev().for_each(|undo| undo.play(&mut self.keyspace.table));
         out.truncate(self.reply_start);
-        match abort {
-            Abort::Window(needs_window) => return Err(needs_window),
-            _ => out.error(abort),
+        if let Abort::Window(needs_window) = abort {
+            return Err(needs_window);
         }
+        out.error(abort);
         Ok(())
-    }
-}
-
-/// Checks a key and the length of its string, or a field's name and the length of its value.
-pub(crate) fn check_sizes(name: &[u8], value_len: usize) -> Result<(), Abort> {
-    if name.len() > MAX_KEY_BYTES {
-        Err(Abort::Key)
-    } else if value_len > MAX_VALUE_BYTES {
-        Err(Abort::Value)
-    } else {
-        Ok(())
-    }
-}
-
-fn stores_value(change: &Change) -> bool {
-    match change.kind {
-        Kind::String | Kind::Copy => true,
-        Kind::Fields => decode::<Field>(change.body).any(|(field, _)| field.value.is_some()),
-        Kind::Expiry | Kind::Delete | Kind::Clear => false,
     }
 }

@@ -1,8 +1,8 @@
 //! Reading and writing parts of a string. A write logs the whole new string.
 
-use super::arguments::integer;
-use super::strings::string;
-use super::{Call, Error, Result};
+use super::string;
+use crate::commands::arguments::integer;
+use crate::commands::{Call, Error, Result};
 use crate::effect::Change;
 use crate::transaction::check_sizes;
 
@@ -64,7 +64,7 @@ pub(super) fn setbit(mut call: Call) -> Result {
     Ok(())
 }
 
-/// The byte that holds a bit, and the bit's mask in it.
+/// The offset of the byte that holds a bit, and the bit's mask.
 fn bit_position(offset: &[u8]) -> Result<(usize, u8)> {
     let offset = integer(offset).ok().and_then(|offset| u32::try_from(offset).ok());
     let offset = offset.ok_or(Error::reply("ERR bit offset is not an integer or out of range"))?;

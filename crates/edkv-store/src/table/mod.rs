@@ -1,25 +1,28 @@
-//! A hash table that never stalls and that can be copied for free.
+//! A copy-on-write hash table that grows without long pauses: a hash trie with small tables as leaves.
 //!
-//! It is a tree over the hashes of the keys: each branch picks a child by the next four bits, from the top, and
-//! each leaf is a small table. Growing splits one leaf. A clone shares every node with its original, and a write
-//! copies only the shared nodes on its own path. The tree gives two more things for nothing: it is ordered by
-//! hash, so a hash is a cursor that survives any growth; and each node knows how soon a key below it may expire,
-//! so expiry needs no index of its own.
+//! Each branch picks a child by the next four bits of the key's hash, from the top. Growing splits one leaf. A clone
+//! shares every node with the original, and a write copies only the shared nodes on its path. The trie is ordered by
+//! hash, so a hash serves as a scan cursor. Each node holds a lower bound on the expiries below it, so expiry needs no
+//! separate index.
+
+mod leaf;
+pub(crate) mod prefetch;
 
 use std::num::NonZeroU64;
 
 use siphasher::sip::SipHasher13;
 use triomphe::Arc;
 
-use crate::leaf::{Leaf, Slot};
-use crate::prefetch::{Prefetch, WHOLE, fetch};
+use self::leaf::Leaf;
+pub(crate) use self::leaf::Slot;
+use self::prefetch::{Prefetch, WHOLE, fetch};
 use crate::record::{Record, allocation};
 
 const BITS_PER_LEVEL: u32 = 4;
 const FANOUT: usize = 1 << BITS_PER_LEVEL;
 /// Bounds the work of splitting a leaf, of copying a shared one, and of searching one for expired keys.
 const MAX_LEAF_RECORDS: usize = 224;
-/// Enough for a trillion keys. Leaves this deep no longer split, so no choice of keys can use up the hash.
+/// Enough for a trillion keys. Leaves at this depth do not split, so the trie never runs out of hash bits.
 const MAX_DEPTH: u32 = 8;
 const BRANCH_MEMORY: usize = allocation(size_of::<[Node; FANOUT]>());
 const NEVER: u64 = u64::MAX;
@@ -36,10 +39,10 @@ impl Hasher {
     }
 }
 
-/// A key with its hash, which is worked out once.
+/// A key with its precomputed hash.
 #[derive(Clone, Copy)]
 pub(crate) struct Key<'a> {
-    /// Never zero, so that an empty place in a leaf needs no flag.
+    /// Never zero, so that an empty bucket in a leaf needs no flag.
     pub hash: NonZeroU64,
     pub bytes: &'a [u8],
 }
@@ -54,13 +57,13 @@ pub(crate) struct Table {
 
 #[derive(Clone)]
 struct Node {
-    /// No record below has an earlier `expires_at`. Writes only lower it; [`Table::overdue`] raises it again.
+    /// A lower bound on the expiries in this subtree. Writes only lower the bound. [`Table::take_expired`] raises it.
     earliest: u64,
-    below: Below,
+    contents: Contents,
 }
 
 #[derive(Clone)]
-enum Below {
+enum Contents {
     Leaf(Leaf),
     Branch(Arc<[Node; FANOUT]>),
 }
@@ -91,19 +94,19 @@ impl Table {
         self.leaf(key.hash.get()).0.get(key)
     }
 
-    /// The bytes of the nodes on the way to `key`. A write copies those nodes, if a clone shares them.
+    /// The bytes of the nodes on the path to `key`. A write copies these nodes if a clone shares them.
     pub(crate) fn path_memory(&self, key: Key) -> usize {
         let (mut node, mut depth) = (&self.root, 0);
         loop {
-            match &node.below {
-                Below::Leaf(leaf) => return depth as usize * BRANCH_MEMORY + leaf.memory(),
-                Below::Branch(children) => node = &children[child(key.hash.get(), depth)],
+            match &node.contents {
+                Contents::Leaf(leaf) => return depth as usize * BRANCH_MEMORY + leaf.memory(),
+                Contents::Branch(children) => node = &children[child(key.hash.get(), depth)],
             }
             depth += 1;
         }
     }
 
-    /// Makes `key` hold `record`, or nothing. Returns what it held.
+    /// Sets `key` to `record`, or deletes it. Returns the old record.
     pub(crate) fn set(&mut self, key: Key, record: Option<Record>) -> Option<Record> {
         let old = match record {
             Some(record) => self.insert(key, record),
@@ -122,16 +125,16 @@ impl Table {
         let expires_at = record.expires_at().unwrap_or(NEVER);
         let (mut node, mut depth) = (&mut self.root, 0);
         loop {
-            // A write that changed nothing would still take the line from every other core.
+            // Store only on a change: any store invalidates the cache line on the other cores.
             if expires_at < node.earliest {
                 node.earliest = expires_at;
             }
-            if matches!(&node.below, Below::Leaf(leaf) if leaf.len() >= MAX_LEAF_RECORDS && depth < MAX_DEPTH) {
+            if matches!(&node.contents, Contents::Leaf(leaf) if leaf.len() >= MAX_LEAF_RECORDS && depth < MAX_DEPTH) {
                 node.split(depth, &mut self.memory);
             }
-            match &mut node.below {
-                Below::Leaf(leaf) => return resize(leaf, &mut self.memory, |leaf| leaf.insert(key, record)),
-                Below::Branch(children) => node = &mut Arc::make_mut(children)[child(key.hash.get(), depth)],
+            match &mut node.contents {
+                Contents::Leaf(leaf) => return resize(leaf, &mut self.memory, |leaf| leaf.insert(key, record)),
+                Contents::Branch(children) => node = &mut Arc::make_mut(children)[child(key.hash.get(), depth)],
             }
             depth += 1;
         }
@@ -141,30 +144,30 @@ impl Table {
     pub(crate) fn leaf(&self, hash: u64) -> (&Leaf, Option<u64>) {
         let (mut node, mut depth) = (&self.root, 0);
         loop {
-            match &node.below {
-                Below::Leaf(leaf) => return (leaf, (hash | u64::MAX >> (depth * BITS_PER_LEVEL)).checked_add(1)),
-                Below::Branch(children) => node = &children[child(hash, depth)],
+            match &node.contents {
+                Contents::Leaf(leaf) => return (leaf, (hash | u64::MAX >> (depth * BITS_PER_LEVEL)).checked_add(1)),
+                Contents::Branch(children) => node = &children[child(hash, depth)],
             }
             depth += 1;
         }
     }
 
-    /// Follows the steps that `prefetch` has asked for, and asks for the next. Returns whether there are more.
+    /// Walks the nodes that `prefetch` has already fetched, and prefetches the next. Returns whether more steps remain.
     pub(crate) fn prefetch(&self, prefetch: &mut Prefetch) -> bool {
         let Prefetch { hash, steps, bytes } = *prefetch;
         prefetch.steps += 1;
         let (mut node, mut depth) = (&self.root, 0);
         loop {
-            match &node.below {
-                Below::Branch(children) if depth < steps => node = &children[child(hash.get(), depth)],
-                Below::Branch(children) => {
+            match &node.contents {
+                Contents::Branch(children) if depth < steps => node = &children[child(hash.get(), depth)],
+                Contents::Branch(children) => {
                     fetch(children.heap_ptr(), 1);
                     fetch(&children[child(hash.get(), depth)], size_of::<Node>());
                     return true;
                 }
-                Below::Leaf(leaf) => {
+                Contents::Leaf(leaf) => {
                     if depth == steps {
-                        leaf.prefetch_place(hash)
+                        leaf.prefetch_bucket(hash)
                     } else {
                         leaf.prefetch_record(hash, bytes)
                     }
@@ -185,7 +188,7 @@ impl Table {
     }
 
     pub(crate) fn into_reader(self) -> Reader {
-        Reader { ahead: vec![self.root], leaf: Leaf::default(), at: 0 }
+        Reader { pending: vec![self.root], leaf: Leaf::default(), at: 0 }
     }
 
     /// The first millisecond at which some record may have expired.
@@ -193,36 +196,36 @@ impl Table {
         self.root.earliest.checked_add(1)
     }
 
-    /// Finds expired records in one leaf that may have some, and corrects the bounds on the way to it.
+    /// Finds up to `limit` expired records in the leaf with the earliest bound, and corrects the bounds on its path.
     ///
-    /// The bounds count only the records that are *not* returned: the caller must remove those that are.
-    pub(crate) fn overdue(&mut self, now_ms: u64, limit: usize) -> Vec<Record> {
+    /// The new bounds ignore the returned records, so the caller must delete or rewrite each of them.
+    pub(crate) fn take_expired(&mut self, now_ms: u64, limit: usize) -> Vec<Record> {
         let mut found = Vec::new();
-        self.root.overdue(now_ms, limit, &mut found);
+        self.root.take_expired(now_ms, limit, &mut found);
         found
     }
 }
 
-/// Goes through a table's records, and lets go of each node once it is past.
+/// Iterates over a table's records, and releases each node after passing it.
 pub(crate) struct Reader {
-    /// The nodes after `leaf`, the next one last.
-    ahead: Vec<Node>,
+    /// A stack of the nodes after `leaf`.
+    pending: Vec<Node>,
     leaf: Leaf,
-    /// The next of its places.
+    /// The next bucket of `leaf`.
     at: usize,
 }
 
 impl Reader {
     pub(crate) fn next(&mut self) -> Option<&Record> {
         loop {
-            let places = self.leaf.places();
-            if let Some(empty) = places[self.at..].iter().position(Option::is_some) {
+            let buckets = self.leaf.buckets();
+            if let Some(empty) = buckets[self.at..].iter().position(Option::is_some) {
                 self.at += empty + 1;
-                return self.leaf.places()[self.at - 1].as_ref().map(|slot| &slot.record);
+                return self.leaf.buckets()[self.at - 1].as_ref().map(|slot| &slot.record);
             }
-            match self.ahead.pop()?.below {
-                Below::Branch(children) => self.ahead.extend(Arc::unwrap_or_clone(children).into_iter().rev()),
-                Below::Leaf(leaf) => {
+            match self.pending.pop()?.contents {
+                Contents::Branch(children) => self.pending.extend(Arc::unwrap_or_clone(children).into_iter().rev()),
+                Contents::Leaf(leaf) => {
                     leaf.slots().for_each(|slot| slot.record.prefetch(WHOLE));
                     (self.leaf, self.at) = (leaf, 0);
                 }
@@ -233,30 +236,30 @@ impl Reader {
 
 impl Node {
     fn empty() -> Self {
-        Self { earliest: NEVER, below: Below::Leaf(Leaf::default()) }
+        Self { earliest: NEVER, contents: Contents::Leaf(Leaf::default()) }
     }
 
     fn is_empty(&self) -> bool {
-        matches!(&self.below, Below::Leaf(leaf) if leaf.len() == 0)
+        matches!(&self.contents, Contents::Leaf(leaf) if leaf.len() == 0)
     }
 
     fn split(&mut self, depth: u32, memory: &mut usize) {
-        let Below::Leaf(leaf) = &mut self.below else { return };
-        let mut shares: [Vec<Slot>; FANOUT] = Default::default();
+        let Contents::Leaf(leaf) = &mut self.contents else { return };
+        let mut groups: [Vec<Slot>; FANOUT] = Default::default();
         *memory -= leaf.memory();
         for slot in leaf.drain() {
-            shares[child(slot.hash.get(), depth)].push(slot);
+            groups[child(slot.hash.get(), depth)].push(slot);
         }
-        let leaves = shares.map(|slots| Leaf::build(slots.len(), slots.into_iter()));
+        let leaves = groups.map(|slots| Leaf::build(slots.len(), slots.into_iter()));
         *memory += BRANCH_MEMORY + leaves.iter().map(Leaf::memory).sum::<usize>();
-        let children = leaves.map(|leaf| Self { earliest: self.earliest, below: Below::Leaf(leaf) });
-        self.below = Below::Branch(Arc::new(children));
+        let children = leaves.map(|leaf| Self { earliest: self.earliest, contents: Contents::Leaf(leaf) });
+        self.contents = Contents::Branch(Arc::new(children));
     }
 
     fn remove(&mut self, key: Key, depth: u32, memory: &mut usize) -> Option<Record> {
-        let (old, emptied) = match &mut self.below {
-            Below::Leaf(leaf) => (resize(leaf, memory, |leaf| leaf.remove(key)), leaf.len() == 0),
-            Below::Branch(children) => {
+        let (old, emptied) = match &mut self.contents {
+            Contents::Leaf(leaf) => (resize(leaf, memory, |leaf| leaf.remove(key)), leaf.len() == 0),
+            Contents::Branch(children) => {
                 let old = Arc::make_mut(children)[child(key.hash.get(), depth)].remove(key, depth + 1, memory);
                 let emptied = children.iter().all(Self::is_empty);
                 *memory -= if emptied { BRANCH_MEMORY } else { 0 };
@@ -269,9 +272,9 @@ impl Node {
         old
     }
 
-    fn overdue(&mut self, now_ms: u64, limit: usize, found: &mut Vec<Record>) {
-        self.earliest = match &mut self.below {
-            Below::Leaf(leaf) => leaf.slots().fold(NEVER, |earliest, Slot { record, .. }| {
+    fn take_expired(&mut self, now_ms: u64, limit: usize, found: &mut Vec<Record>) {
+        self.earliest = match &mut self.contents {
+            Contents::Leaf(leaf) => leaf.slots().fold(NEVER, |earliest, Slot { record, .. }| {
                 let expires_at = record.expires_at().unwrap_or(NEVER);
                 if expires_at >= now_ms || found.len() == limit {
                     return earliest.min(expires_at);
@@ -279,10 +282,10 @@ impl Node {
                 found.push(record.clone());
                 earliest
             }),
-            Below::Branch(children) => {
+            Contents::Branch(children) => {
                 let children = Arc::make_mut(children);
                 if let Some(soonest) = children.iter_mut().min_by_key(|child| child.earliest) {
-                    soonest.overdue(now_ms, limit, found);
+                    soonest.take_expired(now_ms, limit, found);
                 }
                 children.iter().map(|child| child.earliest).fold(NEVER, u64::min)
             }
@@ -295,7 +298,7 @@ fn child(hash: u64, depth: u32) -> usize {
     (hash << (depth * BITS_PER_LEVEL) >> (u64::BITS - BITS_PER_LEVEL)) as usize
 }
 
-/// Changes a leaf, keeping `memory` right.
+/// Changes a leaf, and updates `memory` by the change in its size.
 fn resize<T>(leaf: &mut Leaf, memory: &mut usize, change: impl FnOnce(&mut Leaf) -> T) -> T {
     *memory -= leaf.memory();
     let result = change(leaf);

@@ -1,34 +1,32 @@
-//! Asking for memory before it is needed.
+//! Software prefetching. It affects only speed.
 //!
-//! Once the keys outgrow the processor's caches, finding one is mostly waiting: for each branch, for its place in a
-//! leaf, and then for its record. Those waits cannot overlap, but the waits of different keys can. So whoever knows
-//! several of the next keys takes one step towards each in turn, until all of them have arrived.
-//!
-//! None of this changes anything, or need be right.
+//! When the keys outgrow the processor's caches, a lookup is a chain of cache misses: each branch, the leaf's bucket,
+//! and the record. The misses of one key cannot overlap, but the misses of different keys can. So a caller that knows
+//! the next few keys prefetches one step for each key in turn.
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use super::{Key, Table};
 use crate::record::COUNTS_BYTES;
-use crate::table::{Key, Table};
 
-/// How many keys are worth asking for together. A core can wait for only some tens of lines at once.
+/// How many keys to prefetch together. A core can have only tens of cache misses outstanding.
 pub const PREFETCH_KEYS: usize = 32;
 const LINE_BYTES: usize = 64;
-/// How much of a record to ask for, in order to replace it: enough for a usual key.
+/// The bytes of a record to prefetch for an overwrite: enough for a typical key.
 pub(crate) const HEAD: usize = 32;
-/// The same, to read it. The processor follows a longer one by itself.
+/// The bytes of a record to prefetch for a read. The hardware prefetcher follows a longer record.
 pub(crate) const WHOLE: usize = 256;
 
-/// A key on its way into the cache.
+/// The progress of prefetching one key.
 #[derive(Clone, Copy, Debug)]
 pub struct Prefetch {
     pub(crate) hash: NonZeroU64,
-    /// How many steps from the root have been asked for.
+    /// How many steps from the root have been prefetched.
     pub(crate) steps: u32,
-    /// How much of its record is wanted.
+    /// How many bytes of the record to prefetch.
     pub(crate) bytes: usize,
 }
 
@@ -38,7 +36,7 @@ impl Prefetch {
     }
 }
 
-/// Takes every step for up to [`PREFETCH_KEYS`] that are about to be changed.
+/// Prefetches up to [`PREFETCH_KEYS`] keys that are about to be written.
 pub(crate) fn prefetch_keys<'a>(table: &Table, keys: impl Iterator<Item = Key<'a>>) {
     let mut underway: SmallVec<[_; PREFETCH_KEYS]> = keys.map(|key| Prefetch::new(key, HEAD)).collect();
     while !underway.is_empty() {
@@ -46,17 +44,17 @@ pub(crate) fn prefetch_keys<'a>(table: &Table, keys: impl Iterator<Item = Key<'a
     }
 }
 
-/// Asks for up to `len` of `bytes`, and for their counts.
+/// Prefetches the reference counts of `bytes`, and up to `len` of its contents.
 pub(crate) fn fetch_shared(bytes: &Arc<[u8]>, len: usize) {
     fetch(bytes.as_ptr().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + len.min(bytes.len()));
 }
 
-/// Asks only for what a clone or a drop of `bytes` changes.
+/// Prefetches only the reference counts of `bytes`, for a clone or a drop.
 pub(crate) fn fetch_counts(bytes: &Arc<[u8]>) {
     branches::prefetch_write_data::<u8, 0>(bytes.as_ptr().wrapping_sub(COUNTS_BYTES));
 }
 
-/// Asks for the `len` bytes from `start`.
+/// Prefetches `len` bytes from `start`.
 pub(crate) fn fetch<T>(start: *const T, len: usize) {
     let start = start.cast::<u8>();
     let lines = (start.addr() % LINE_BYTES + len).div_ceil(LINE_BYTES);

@@ -1,22 +1,15 @@
 //! Getting and setting whole strings.
 
-use super::arguments::{keyword, pairs};
-use super::expiry::{TimeFormat, set_expiry};
-use super::{Call, Error, Result, bulk_or_nil};
+use super::string;
+use crate::commands::arguments::{keyword, pairs};
+use crate::commands::expiry::{TimeFormat, set_expiry};
+use crate::commands::{Call, Error, Result, bulk_or_nil};
 use crate::effect::Change;
-use crate::record::{Record, Value};
+use crate::record::Record;
 use crate::transaction::Transaction;
+use crate::types::Value;
 
-/// The string at `key`, and its expiry.
-pub(super) fn string<'t>(transaction: &'t mut Transaction, key: &[u8]) -> Result<(Option<&'t [u8]>, Option<u64>)> {
-    let Some(record) = transaction.get_to_copy(key)? else { return Ok((None, None)) };
-    match record.value() {
-        Value::String(value) => Ok((Some(value), record.expires_at())),
-        Value::Hash(_) => Err(Error::WRONG_TYPE),
-    }
-}
-
-/// Replies with the string at the first key, and tells whether there is one.
+/// Replies with the string at the first key. Returns whether the key exists.
 fn reply_with_string(call: &mut Call) -> Result<bool> {
     let (value, _) = string(call.transaction, call.args[0])?;
     bulk_or_nil(call.out, value);
@@ -113,7 +106,7 @@ pub(super) fn mset(call: Call) -> Result {
     Ok(())
 }
 
-/// `SETNX` is this with one pair.
+/// Also serves `SETNX`, which is `MSETNX` with one pair.
 pub(super) fn msetnx(call: Call) -> Result {
     let pairs = pairs(call.args, call.name)?;
     let mut all_new = true;
@@ -142,13 +135,13 @@ struct Options<'a> {
 
 #[derive(Clone, Copy)]
 enum Lifetime<'a> {
-    /// The command's own option that takes no time: `KEEPTTL` or `PERSIST`.
+    /// `KEEPTTL` for `SET`, or `PERSIST` for `GETEX`.
     Untimed,
     Until(TimeFormat, &'a [u8]),
 }
 
 impl<'a> Options<'a> {
-    /// An option may be repeated, but not contradicted. `untimed` is the name that [`Lifetime::Untimed`] has here.
+    /// An option may be repeated, but not contradicted. `untimed` is the keyword for [`Lifetime::Untimed`].
     fn parse(args: &[&'a [u8]], untimed: &str) -> Result<Self> {
         let mut options = Self::default();
         let mut args = args.iter();

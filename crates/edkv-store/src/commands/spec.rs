@@ -1,0 +1,93 @@
+//! The table of data commands, used for routing, for `COMMAND`, and for running them.
+//!
+//! To add a command, write its function, and add a row to the `COMMANDS` of its type's folder.
+
+use edkv_wire::resp::Writer;
+
+use super::{Call, Error, Result, expiry, keys};
+use crate::transaction::Transaction;
+use crate::types::{hash, string};
+
+/// One data command. Positions and counts include the command's name, as they do in the reply to `COMMAND`.
+#[derive(Clone, Copy, Debug)]
+pub struct Spec {
+    /// The name, in lower case.
+    pub name: &'static str,
+    /// The number of arguments. A negative arity -n means at least n.
+    pub arity: i32,
+    /// Whether this is a write command. A read command may also log the deletion of an expired key.
+    pub writes: bool,
+    /// The position of the first key.
+    pub first_key: i32,
+    /// The position of the last key, or -1 if the keys run to the last argument.
+    pub last_key: i32,
+    /// The distance from one key to the next.
+    pub key_step: i32,
+    function: fn(Call) -> Result,
+}
+
+/// The rows of each type, with the most used first, because [`lookup`] searches in order.
+const GROUPS: &[&[Spec]] = &[string::COMMANDS, keys::COMMANDS, hash::COMMANDS, expiry::COMMANDS];
+
+/// Every data command.
+pub static COMMANDS: &[Spec] = &flatten::<{ count(GROUPS) }>(GROUPS);
+
+const fn count(groups: &[&[Spec]]) -> usize {
+    match groups {
+        [] => 0,
+        [first, rest @ ..] => first.len() + count(rest),
+    }
+}
+
+/// `concat`, at compile time.
+const fn flatten<const LEN: usize>(groups: &[&[Spec]]) -> [Spec; LEN] {
+    let (mut all, mut len, mut group) = ([groups[0][0]; LEN], 0, 0);
+    while group < groups.len() {
+        all.split_at_mut(len).1.split_at_mut(groups[group].len()).0.copy_from_slice(groups[group]);
+        len += groups[group].len();
+        group += 1;
+    }
+    all
+}
+
+/// Finds a data command by its name, in any case.
+pub fn lookup(name: &[u8]) -> Option<&'static Spec> {
+    COMMANDS.iter().find(|spec| spec.name.as_bytes().eq_ignore_ascii_case(name))
+}
+
+/// Whether `count` arguments, the name included, suit a command of this [arity](Spec::arity).
+#[inline]
+pub fn fits_arity(arity: i32, count: usize) -> bool {
+    let least = arity.unsigned_abs() as usize;
+    count == least || (arity < 0 && count > least)
+}
+
+/// A row for a read command whose only key is its first argument.
+pub(crate) const fn read(name: &'static str, arity: i32, function: fn(Call) -> Result) -> Spec {
+    Spec { name, arity, writes: false, first_key: 1, last_key: 1, key_step: 1, function }
+}
+
+/// A row for a write command whose only key is its first argument.
+pub(crate) const fn write(name: &'static str, arity: i32, function: fn(Call) -> Result) -> Spec {
+    Spec { writes: true, ..read(name, arity, function) }
+}
+
+impl Spec {
+    /// Sets the key positions, in the order that `COMMAND` gives them.
+    pub(crate) const fn keys_at(self, first_key: i32, last_key: i32, key_step: i32) -> Self {
+        Self { first_key, last_key, key_step, ..self }
+    }
+
+    /// The keys among `args`, which begin with the command's name.
+    pub fn keys<'a, 'k>(&self, args: &'a [&'k [u8]]) -> impl Iterator<Item = &'k [u8]> + use<'a, 'k> {
+        let end = usize::try_from(self.last_key).map_or(args.len(), |last| last + 1);
+        args.iter().copied().take(end).skip(self.first_key as usize).step_by(self.key_step as usize)
+    }
+
+    pub(crate) fn run(&self, transaction: &mut Transaction, args: &[&[u8]], out: &mut Writer) -> Result {
+        if !fits_arity(self.arity, args.len()) {
+            return Err(Error::arity(self.name));
+        }
+        (self.function)(Call { name: self.name, args: &args[1..], transaction, out })
+    }
+}

@@ -1,0 +1,80 @@
+//! The limits on one transaction, and the errors for exceeding them.
+
+use edkv_wire::resp::Overflow;
+use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use crate::effect::MAX_EFFECT_BYTES;
+use crate::work::TooMuchWork;
+
+/// The time, log index and limits for one transaction. The store reads neither a clock nor the log.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    /// The earliest that the time can be, in Unix milliseconds. Keys expire by this time.
+    pub now_ms: u64,
+    /// How much later the true time may be. Lifetimes count from the later time, so that no key expires early.
+    pub uncertainty_ms: u64,
+    /// The log index that the transaction's effect will get.
+    pub index: u64,
+    /// The largest effect that the window has room for.
+    pub room: usize,
+    /// The bytes that a write may allocate for its effect and its copies. A write that needs more is treated as if the
+    /// window were full. Deleting a key is exempt.
+    pub memory_room: usize,
+    /// The limit on the growth of the data.
+    pub growth: Growth,
+}
+
+/// The limit on how much a transaction may grow the data. A transaction that exceeds it fails and changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Growth {
+    /// The data may grow by this many bytes. The error is [`OUT_OF_MEMORY`].
+    UpTo(usize),
+    /// Any growth fails with this error. Deletes, new expiries, and overwrites that are no larger still work.
+    Refused(&'static str),
+    /// Storing a value fails with this error unless the data shrinks, so that only finitely many writes succeed.
+    /// Deletes and new expiries still work.
+    MustShrink(&'static str),
+}
+
+impl Growth {
+    /// No limit.
+    pub const ANY: Self = Self::UpTo(usize::MAX);
+}
+
+/// Redis's error for a write that exceeds the memory limit.
+pub const OUT_OF_MEMORY: &str = "OOM command not allowed when used memory > 'maxmemory'.";
+
+/// The command needs a log entry, and the window is full. Nothing was changed and no reply was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the window is full")]
+pub struct NeedsWindow;
+
+/// Why a whole transaction is rolled back.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum Abort {
+    #[error(transparent)]
+    Window(NeedsWindow),
+    #[error(transparent)]
+    Work(#[from] TooMuchWork),
+    #[error("{0}")]
+    Growth(&'static str),
+    #[error("ERR key or field name exceeds maximum allowed size ({MAX_KEY_BYTES} bytes)")]
+    Key,
+    #[error("ERR string exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
+    Value,
+    #[error("ERR the changes exceed what one log entry holds ({MAX_EFFECT_BYTES} bytes); nothing was changed")]
+    Effect,
+    #[error("{0}; nothing was changed")]
+    Reply(Overflow),
+}
+
+/// Checks a key and the length of its string, or a field's name and the length of its value.
+pub(crate) fn check_sizes(name: &[u8], value_len: usize) -> Result<(), Abort> {
+    if name.len() > MAX_KEY_BYTES {
+        Err(Abort::Key)
+    } else if value_len > MAX_VALUE_BYTES {
+        Err(Abort::Value)
+    } else {
+        Ok(())
+    }
+}

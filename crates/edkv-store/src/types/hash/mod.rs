@@ -1,0 +1,8 @@
+//! Hashes. A write logs only the fields that it changes.
+
+mod commands;
+pub(super) mod effect;
+mod value;
+
+pub(crate) use self::commands::COMMANDS;
+pub(crate) use self::value::Fields;

@@ -1,0 +1,49 @@
+//! Strings. The value is a byte string in a packed record. The only effect, [`Change::string`], replaces it whole.
+
+mod commands;
+mod counters;
+mod ranges;
+
+use crate::commands::{Error, Result, Spec, read, write};
+use crate::effect::{Change, Kind};
+use crate::transaction::Transaction;
+use crate::types::Value;
+
+pub(crate) const COMMANDS: &[Spec] = &[
+    write("set", -3, commands::set),
+    read("get", 2, commands::get),
+    write("append", 3, ranges::append),
+    write("decr", 2, counters::decr),
+    write("decrby", 3, counters::decrby),
+    read("getbit", 3, ranges::getbit),
+    write("getdel", 2, commands::getdel),
+    write("getex", -2, commands::getex),
+    read("getrange", 4, ranges::getrange),
+    write("getset", 3, commands::getset),
+    write("incr", 2, counters::incr),
+    write("incrby", 3, counters::incrby),
+    write("incrbyfloat", 3, counters::incrbyfloat),
+    read("mget", -2, commands::mget).keys_at(1, -1, 1),
+    write("mset", -3, commands::mset).keys_at(1, -1, 2),
+    write("msetnx", -3, commands::msetnx).keys_at(1, -1, 2),
+    write("psetex", 4, commands::psetex),
+    write("setbit", 4, ranges::setbit),
+    write("setex", 4, commands::setex),
+    write("setnx", 3, commands::msetnx),
+    write("setrange", 4, ranges::setrange),
+    read("strlen", 2, ranges::strlen),
+    read("substr", 4, ranges::getrange),
+];
+
+impl<'a> Change<'a> {
+    pub(crate) fn string(key: &'a [u8], value: &'a [u8], expires_at: Option<u64>) -> Self {
+        Self { kind: Kind::String, key, expires_at, body: value }
+    }
+}
+
+/// The string at `key`, and the key's expiry.
+fn string<'t>(transaction: &'t mut Transaction, key: &[u8]) -> Result<(Option<&'t [u8]>, Option<u64>)> {
+    let Some(record) = transaction.get_to_copy(key)? else { return Ok((None, None)) };
+    let Value::String(value) = record.value() else { return Err(Error::WRONG_TYPE) };
+    Ok((Some(value), record.expires_at()))
+}
