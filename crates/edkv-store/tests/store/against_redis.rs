@@ -98,6 +98,12 @@ fn random_command(spec: &Spec, random: &mut Rng) -> Vec<&'static [u8]> {
     args
 }
 
+/// A reply that is a number with more digits than a `long double` holds, rounded to 15 digits.
+fn rounded(reply: &[u8]) -> Option<String> {
+    let text = str::from_utf8(reply).ok()?.lines().nth(1).filter(|text| text.len() > 18)?;
+    Some(format!("{:.14e}", text.parse::<f64>().ok()?))
+}
+
 struct Pair {
     redis: Redis,
     leader: Leader,
@@ -109,6 +115,16 @@ impl Pair {
         self.leader.run_args(args);
         self.leader.commit_all();
         let (ours, theirs) = (self.leader.out.as_bytes(), self.redis.run(args));
+        if args[0].ends_with(b"incrbyfloat") && ours != theirs && rounded(ours).is_some() {
+            // The documented difference: Redis rounds a long sum to 64 bits. Redis goes on from the exact sum.
+            assert_eq!(rounded(ours), rounded(&theirs));
+            let sum = ours.split(|&byte| byte == b'\n').nth(1).unwrap().trim_ascii();
+            match args {
+                [_, key, _] => self.redis.run(&[b"SET", key, sum, b"KEEPTTL"]),
+                _ => self.redis.run(&[b"HSET", args[1], args[2], sum]),
+            };
+            return;
+        }
         let command = args.join(&b' ');
         assert_eq!(ours.escape_ascii().to_string(), theirs.escape_ascii().to_string(), "{}", command.escape_ascii());
     }
