@@ -76,7 +76,10 @@ pub(super) fn cross_slot() -> Stop {
 /// Splits a last `DURABLE` off the arguments of an `ED.` command, leaving those of the plain command `spec`.
 pub(super) fn without_durable<'a>(spec: &Spec, args: Args<'a>) -> Result<(Args<'a>, bool), Stop> {
     let required = spec.arity.unsigned_abs() as usize;
-    let durable = args.len() > required && args[args.len() - 1].eq_ignore_ascii_case(b"durable");
+    let options = args.get(required..).unwrap_or_default();
+    // The argument after `IFEQ` is a value, whatever it spells.
+    let after_value = options.iter().position(|option| option.eq_ignore_ascii_case(b"ifeq")).map_or(0, |at| at + 2);
+    let durable = options.len() > after_value && options[options.len() - 1].eq_ignore_ascii_case(b"durable");
     let args = &args[..args.len() - usize::from(durable)];
     // Only `SET` has options. To `DEL`, another argument would be another key.
     if args.len() > required && spec.name != "set" {

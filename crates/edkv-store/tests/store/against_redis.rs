@@ -139,7 +139,8 @@ fn replies_are_those_of_redis() {
     let directory = tempfile::tempdir().unwrap();
     let mut pair = Pair { redis: Redis::start(directory.path()), leader: Leader::new() };
     let mut random = Rng::with_seed(1);
-    let specs: Vec<_> = COMMANDS.iter().filter(|spec| !NOT_COMPARABLE.contains(&spec.name)).collect();
+    let specs: Vec<_> =
+        COMMANDS.iter().filter(|spec| !NOT_COMPARABLE.contains(&spec.name) && spec.name != "delifeq").collect();
     for (protocol, version) in [(Protocol::Resp2, b"2"), (Protocol::Resp3, b"3")] {
         pair.redis.run(&[b"HELLO", version]);
         pair.leader.out.set_protocol(protocol);

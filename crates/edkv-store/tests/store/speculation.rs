@@ -20,6 +20,17 @@ fn a_read_depends_on_its_own_keys_last_speculative_change() {
 }
 
 #[test]
+fn only_one_claim_succeeds_and_a_failed_claim_depends_on_the_winner() {
+    let mut leader = Leader::new();
+    leader.run("SET driver free");
+    assert_eq!(leader.run("SET driver rider:1 IFEQ free"), "OK");
+    for (line, reply) in [("SET driver rider:2 IFEQ free", "nil"), ("DELIFEQ driver rider:2", "0")] {
+        assert_eq!((leader.run(line).as_str(), leader.depends_on, leader.uncommitted.len()), (reply, 2, 2));
+    }
+    assert_eq!(leader.exec(&["DELIFEQ driver rider:1", "SET driver x IFEQ rider:1", "EXISTS driver"]), "[1 nil 0]");
+}
+
+#[test]
 fn a_snapshot_holds_what_was_committed_however_long_the_speculation() {
     let mut leader = Leader::new();
     (1..=1000).for_each(|count| assert_eq!(leader.run("INCR a"), count.to_string()));

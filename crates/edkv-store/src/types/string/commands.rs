@@ -27,6 +27,16 @@ pub(super) fn getdel(mut call: Call) -> Result {
     Ok(())
 }
 
+pub(super) fn delifeq(call: Call) -> Result {
+    let (key, expected) = (call.args[0], call.args[1]);
+    let is_equal = string(call.transaction, key)?.0 == Some(expected);
+    if is_equal {
+        call.transaction.write(Change::delete(key))?;
+    }
+    call.out.int(is_equal.into());
+    Ok(())
+}
+
 pub(super) fn getset(mut call: Call) -> Result {
     reply_with_string(&mut call)?;
     Ok(call.transaction.write(Change::string(call.args[0], call.args[1], None))?)
@@ -34,7 +44,7 @@ pub(super) fn getset(mut call: Call) -> Result {
 
 pub(super) fn getex(mut call: Call) -> Result {
     let key = call.args[0];
-    let Options { only_if_exists: None, get: false, lifetime } = Options::parse(&call.args[1..], "persist")? else {
+    let Options { condition: None, get: false, lifetime } = Options::parse(&call.args[1..], "persist")? else {
         return Err(Error::SYNTAX);
     };
     let (Some(_), old) = string(call.transaction, key)? else { return get(call) };
@@ -64,15 +74,17 @@ pub(super) fn mget(call: Call) -> Result {
 
 pub(super) fn set(mut call: Call) -> Result {
     let (key, value) = (call.args[0], call.args[1]);
-    let Options { only_if_exists, get, lifetime } = Options::parse(&call.args[2..], "keepttl")?;
+    let Options { condition, get, lifetime } = Options::parse(&call.args[2..], "keepttl")?;
     let expires_at = match lifetime {
         None => None,
         Some(Lifetime::Untimed) => call.transaction.get(key)?.and_then(Record::expires_at),
         Some(Lifetime::Until(format, time)) => Some(format.positive_deadline(time, &call)?),
     };
-    let allowed = match only_if_exists {
-        Some(wanted) => call.transaction.get(key)?.is_some() == wanted,
+    let allowed = match condition {
         None => true,
+        Some(Condition::Missing) => call.transaction.get(key)?.is_none(),
+        Some(Condition::Exists) => call.transaction.get(key)?.is_some(),
+        Some(Condition::Equals(expected)) => string(call.transaction, key)?.0 == Some(expected),
     };
     match (get, allowed) {
         (true, _) => _ = reply_with_string(&mut call)?,
@@ -127,10 +139,17 @@ fn set_all(transaction: &mut Transaction, pairs: &[[&[u8]; 2]]) -> Result {
 /// The options of `SET` and `GETEX`.
 #[derive(Default)]
 struct Options<'a> {
-    /// `XX` or `NX`.
-    only_if_exists: Option<bool>,
+    condition: Option<Condition<'a>>,
     get: bool,
     lifetime: Option<Lifetime<'a>>,
+}
+
+/// `NX`, `XX` or `IFEQ`.
+#[derive(Clone, Copy, PartialEq)]
+enum Condition<'a> {
+    Missing,
+    Exists,
+    Equals(&'a [u8]),
 }
 
 #[derive(Clone, Copy)]
@@ -147,8 +166,11 @@ impl<'a> Options<'a> {
         let mut args = args.iter();
         while let Some(option) = args.next() {
             match (keyword(option).as_str(), options.lifetime) {
-                ("nx", _) if options.only_if_exists != Some(true) => options.only_if_exists = Some(false),
-                ("xx", _) if options.only_if_exists != Some(false) => options.only_if_exists = Some(true),
+                ("nx", _) if options.allows(Condition::Missing) => options.condition = Some(Condition::Missing),
+                ("xx", _) if options.allows(Condition::Exists) => options.condition = Some(Condition::Exists),
+                ("ifeq", _) if options.condition.is_none() => {
+                    options.condition = Some(Condition::Equals(args.next().ok_or(Error::SYNTAX)?));
+                }
                 ("get", _) => options.get = true,
                 (name, None | Some(Lifetime::Untimed)) if name == untimed => options.lifetime = Some(Lifetime::Untimed),
                 (name, earlier) => {
@@ -161,5 +183,9 @@ impl<'a> Options<'a> {
             }
         }
         Ok(options)
+    }
+
+    fn allows(&self, condition: Condition) -> bool {
+        self.condition.is_none_or(|earlier| earlier == condition)
     }
 }

@@ -15,6 +15,7 @@ pub(crate) const COMMANDS: &[Spec] = &[
     write("append", 3, ranges::append),
     write("decr", 2, counters::decr),
     write("decrby", 3, counters::decrby),
+    write("delifeq", 3, commands::delifeq),
     read("getbit", 3, ranges::getbit),
     write("getdel", 2, commands::getdel),
     write("getex", -2, commands::getex),
