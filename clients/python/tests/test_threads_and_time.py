@@ -5,7 +5,7 @@ import unittest
 from unittest import mock
 
 import edkv
-from edkv._threads import side_by_side
+from edkv._threads import in_parallel
 
 
 class OneShard:
@@ -33,5 +33,5 @@ class Tests(unittest.TestCase):
     def test_work_is_done_though_no_thread_can_be_started(self):
         done = []
         with mock.patch("threading.Thread.start", side_effect=RuntimeError):
-            side_by_side(done.append, range(3))
+            in_parallel(done.append, range(3))
         self.assertEqual(done, [0, 1, 2])
