@@ -1,10 +1,12 @@
 //! The `edkv` command line. Each subcommand has a module, which parses its flags and calls into a library crate.
 
 mod allocator;
+#[cfg(feature = "testing")]
 mod bench;
 mod cluster_status;
 mod config;
 mod descriptors;
+#[cfg(feature = "testing")]
 mod dev;
 mod init;
 mod inspect;
@@ -19,6 +21,7 @@ mod serve;
 mod status;
 mod text;
 mod top;
+#[cfg(feature = "testing")]
 mod torture;
 
 use std::process::ExitCode;
@@ -27,7 +30,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 /// A sharded, replicated key-value store whose puts return before replication.
 #[derive(Parser)]
-#[command(name = "edkv", version, after_help = "To try it, run `edkv dev`, and `edkv put` in another terminal.")]
+#[command(name = "edkv", version)]
+#[cfg_attr(feature = "testing", command(after_help = "To try it, run `edkv dev`, and `edkv put` in another terminal."))]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -40,10 +44,13 @@ enum Command {
     /// Make a new cluster of the nodes in a cluster file, empty or from a backup
     Init(init::Args),
     /// Run a whole cluster on this machine, or break the one that is running
+    #[cfg(feature = "testing")]
     Dev(dev::Args),
     /// Measure a cluster under a steady load, checking every answer
+    #[cfg(feature = "testing")]
     Bench(Box<bench::Args>),
     /// Inject faults under load, and check what the clients saw against each promise
+    #[cfg(feature = "testing")]
     Torture(torture::Args),
     /// Store a value, and print its receipt
     #[command(alias = "set")]
@@ -80,6 +87,7 @@ enum Command {
     },
     /// Carry part of the network of a large `edkv dev`, which starts this itself
     #[command(hide = true)]
+    #[cfg(feature = "testing")]
     Relay,
     /// Tell the other nodes if the `edkv serve` that started this dies
     #[command(hide = true)]
@@ -95,8 +103,11 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Serve(args) => serve::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Init(args) => init::run(args),
+        #[cfg(feature = "testing")]
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),
+        #[cfg(feature = "testing")]
         Command::Bench(args) => bench::run(*args).map(|()| ExitCode::SUCCESS),
+        #[cfg(feature = "testing")]
         Command::Torture(args) => torture::run(args),
         Command::Put(args) => keys::put(args),
         Command::Get(args) => keys::get(args),
@@ -113,6 +124,7 @@ fn main() -> ExitCode {
         Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => completions(shell),
         Command::Watchdog(args) => serve::run_watchdog(&args).map(|()| ExitCode::SUCCESS),
+        #[cfg(feature = "testing")]
         Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {
