@@ -31,11 +31,13 @@ macro_rules! scenarios {
     ($($name:ident),*) => {
         $(mod $name {
             #[test]
+            #[ignore = "cargo xtask torture"]
             fn with_3_replicas() {
                 super::play(stringify!($name), 3);
             }
 
             #[test]
+            #[ignore = "cargo xtask torture"]
             fn with_5_replicas() {
                 super::play(stringify!($name), 5);
             }
@@ -80,6 +82,7 @@ scenarios![
 ];
 
 #[test]
+#[ignore = "cargo xtask torture"]
 fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_the_end() -> anyhow::Result<()> {
     let cluster = Cluster::prepare(Setup::short(EDKV, 3).cluster)?;
     let (record, faults) = (cluster.dir().join("run.record"), cluster.dir().join("faults.txt"));
@@ -127,6 +130,7 @@ fn record_a_load(cluster: &Cluster, flags: impl FnOnce(&mut Command) -> &mut Com
 }
 
 #[test]
+#[ignore = "cargo xtask torture"]
 fn every_kind_of_client_gets_into_a_cluster_that_is_closed_to_strangers() -> anyhow::Result<()> {
     let cluster = Cluster::start(edkv_lab::Options { secure: true, ..Setup::short(EDKV, 3).cluster })?;
     cluster.wait_ready()?;
@@ -144,6 +148,7 @@ fn every_kind_of_client_gets_into_a_cluster_that_is_closed_to_strangers() -> any
 }
 
 #[test]
+#[ignore = "cargo xtask torture"]
 fn a_load_keeps_to_its_range_of_shards() -> anyhow::Result<()> {
     let cluster = Cluster::start(edkv_lab::Options { nodes_per_zone: 2, ..Setup::short(EDKV, 3).cluster })?;
     cluster.wait_ready()?;

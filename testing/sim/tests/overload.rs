@@ -19,6 +19,7 @@ fn ms(milliseconds: u64) -> Duration {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn every_shard_gets_its_share_of_narrow_links() {
     let outcome = run(Scenario::NarrowLinks);
     // The links have room for 22% of the puts. A window's worth is taken before the first answer is late, and needs 1 s.
@@ -29,6 +30,7 @@ fn every_shard_gets_its_share_of_narrow_links() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_quiet_client_does_not_wait_behind_a_flood_over_narrow_links() {
     let outcome = run(Scenario::Flood);
     assert!(outcome.put_latency(99) < ms(1));
@@ -36,6 +38,7 @@ fn a_quiet_client_does_not_wait_behind_a_flood_over_narrow_links() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_slow_or_rebuilding_minority_and_hiccups_in_the_rest_hold_no_put() {
     for scenario in [Scenario::SlowFollower, Scenario::RebuildingFollower, Scenario::SlowDisks] {
         let outcome = run(scenario);
@@ -44,6 +47,7 @@ fn a_slow_or_rebuilding_minority_and_hiccups_in_the_rest_hold_no_put() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_follower_catches_up_under_full_load_and_holds_no_put() {
     for scenario in [Scenario::CatchUpByLog, Scenario::CatchUpBySnapshot] {
         let outcome = run(scenario);
@@ -53,6 +57,7 @@ fn a_follower_catches_up_under_full_load_and_holds_no_put() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_zone_returns_with_no_needless_election_and_no_long_queue() {
     for scenario in [Scenario::ZoneReturn, Scenario::ZoneRebuilt] {
         let outcome = run(scenario);
@@ -63,6 +68,7 @@ fn a_zone_returns_with_no_needless_election_and_no_long_queue() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_zone_is_lost_and_returns_beside_a_machine_that_is_short_of_packets() {
     let outcome = run(Scenario::ZoneLoss);
     assert!(outcome.elections <= 2 * SHARDS_OF_A_ZONE);
@@ -70,6 +76,7 @@ fn a_zone_is_lost_and_returns_beside_a_machine_that_is_short_of_packets() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn shards_serve_while_the_way_to_their_only_majority_is_full_of_packets() {
     let outcome = run(Scenario::Stall);
     assert_eq!(outcome.elections, SHARDS_OF_A_ZONE);
@@ -77,6 +84,7 @@ fn shards_serve_while_the_way_to_their_only_majority_is_full_of_packets() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_trickle_of_puts_takes_under_half_the_packets_of_a_round_for_each() {
     // With a round every 10 ms, this scenario takes 1.82 packets for each put.
     let outcome = run(Scenario::Trickle);
@@ -85,6 +93,7 @@ fn a_trickle_of_puts_takes_under_half_the_packets_of_a_round_for_each() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn full_load_is_sent_in_every_round() {
     let outcome = run(Scenario::Calm);
     assert_eq!((outcome.refused, outcome.throttled), (0, 0));
@@ -93,6 +102,7 @@ fn full_load_is_sent_in_every_round() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_follower_catches_up_although_writers_could_fill_its_link() {
     let outcome = run(Scenario::CatchUpOverloaded);
     assert!(outcome.catch_up.is_some_and(|time| time < ms(6000)));
@@ -102,12 +112,14 @@ fn a_follower_catches_up_although_writers_could_fill_its_link() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_follower_that_never_catches_up_holds_no_put_once_an_overload_has_ended() {
     let outcome = run(Scenario::OverloadEnds);
     assert_eq!((outcome.catch_up, outcome.refused, outcome.throttled), (None, 0, 0));
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn the_backlog_that_pacing_causes_does_not_keep_pacing_going() {
     let outcome = run(Scenario::OverloadBarelyEnds);
     assert_eq!((outcome.catch_up, outcome.refused, outcome.throttled), (None, 0, 0));

@@ -1,4 +1,4 @@
-//! The simulator's share of `cargo test`. Long runs and the mutants have commands of their own: see
+//! The simulator's share of CI. Long runs and the mutants have commands of their own: see
 //! `docs/internals/simulator.md`.
 
 use std::fs;
@@ -55,6 +55,7 @@ fn must_reach(target: Target, count: Count) -> bool {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
     for (target, seeds) in TARGETS {
         let stats = pass(target, 0, seeds);
@@ -66,6 +67,7 @@ fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
 
 /// Every commit tries new seeds, and always the same ones. A tree without a history draws them from its lock file.
 #[test]
+#[ignore = "cargo xtask slow"]
 fn seeds_drawn_from_the_commit_pass() {
     let git = Command::new("git").args(["-C", ROOT, "rev-parse", "HEAD"]).output();
     let commit = git.ok().filter(|git| git.status.success()).map(|git| git.stdout);
@@ -86,6 +88,7 @@ fn a_seed_always_does_the_same() {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn every_mutant_still_applies() {
     let files = fs::read_dir(Path::new(ROOT).join("testing/mutants")).unwrap().map(|entry| entry.unwrap().path());
     let patches: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "patch")).collect();

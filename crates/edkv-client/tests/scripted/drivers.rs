@@ -31,7 +31,7 @@ pub(crate) enum Driver {
 impl Driver {
     pub(crate) async fn connect(language: Language, options: &BTreeMap<String, String>, said: Said) -> Self {
         if let Language::Python = language {
-            let mut python = Command::new(format!("{PYTHON}/python"));
+            let mut python = Command::new("python3");
             python.arg(format!("{PYTHON}/tests/scenario_driver.py"));
             python.args(options.iter().map(|(name, value)| format!("{name}={value}")));
             let mut child = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();

@@ -14,11 +14,13 @@ const SCENARIOS: &str = include_str!("../../../../clients/scenarios.txt");
 const A_WHILE: Duration = Duration::from_millis(200);
 
 #[tokio::test]
+#[ignore = "cargo xtask slow"]
 async fn the_rust_client_passes_every_scenario() {
     play_all(Language::Rust).await;
 }
 
 #[tokio::test]
+#[ignore = "cargo xtask compat"]
 async fn the_python_client_passes_every_scenario() {
     play_all(Language::Python).await;
 }

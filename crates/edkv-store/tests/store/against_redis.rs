@@ -33,7 +33,7 @@ impl Redis {
             .current_dir(directory)
             .stdout(Stdio::null())
             .spawn()
-            .expect("this test needs redis-server 7.0, which .ci/run installs");
+            .expect("this test needs redis-server 7.0, which `cargo xtask compat` installs");
         let deadline = Instant::now() + Duration::from_secs(60);
         let connect = || UnixStream::connect(directory.join("socket"));
         while connect().is_err() && Instant::now() < deadline {
@@ -135,6 +135,7 @@ impl Pair {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn replies_are_those_of_redis() {
     let directory = tempfile::tempdir().unwrap();
     let mut pair = Pair { redis: Redis::start(directory.path()), leader: Leader::new() };
@@ -164,6 +165,7 @@ fn replies_are_those_of_redis() {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn time_left_is_counted_as_in_redis() {
     let mut leader = Leader::new();
     leader.exec(&["SETEX a 10 v", "PSETEX b 1499 v", "SET c v EX 2", "SET d v", "SET e v", "EXPIRE e 3"]);

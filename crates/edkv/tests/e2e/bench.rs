@@ -24,6 +24,7 @@ fn figures(printed: &str) -> HashMap<String, f64> {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn every_target_gets_the_same_requests_and_syncs_cross_zones() {
     let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --target edkv,null,redis --rtt 20ms --large 5")));
     for target in ["edkv", "null", "redis"] {

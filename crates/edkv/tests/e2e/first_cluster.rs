@@ -22,6 +22,7 @@ edkv() {
 "#;
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn every_step_succeeds() -> Result<()> {
     let (site, marker) = (Site::new()?, TempDir::new_in("/dev/shm")?);
     let blocks = PAGE.split("```sh").skip(1).filter_map(|rest| rest.split("```").next());

@@ -25,7 +25,7 @@ use edkv_wire::{Receipt, key_for_shard, shard_of, slot};
 use redis::cluster_async::ClusterConnection;
 use redis::{AsyncCommands, RedisResult};
 
-use crate::support::{CLIENTS, Process, Records, Router, address, losing, small, start};
+use crate::support::{Process, ROOT, Records, Router, address, losing, small, start};
 
 type Connect = fn(&Cluster) -> Result<Puppet>;
 
@@ -37,27 +37,32 @@ const LIBRARIES: [(&str, Connect); 4] = [
 ];
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn redis_py_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::redis_py)
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn ioredis_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::ioredis)
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn node_redis_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::node_redis)
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn redis_rs_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::redis_rs)
 }
 
 /// A frozen node closes no connection. node-redis is not here, because it has no setting that would make it leave one.
 #[test]
+#[ignore = "cargo xtask compat"]
 fn libraries_leave_a_leader_that_has_frozen() -> Result<()> {
     let cluster = start(small())?;
     let key = key_for_shard(0, cluster.file().shards);
@@ -73,6 +78,7 @@ fn libraries_leave_a_leader_that_has_frozen() -> Result<()> {
 
 /// Every node here leads some shards and follows the others. A library that took one for a replica would skip its keys.
 #[test]
+#[ignore = "cargo xtask compat"]
 fn every_library_finds_the_keys_of_every_node() -> Result<()> {
     let cluster = start(small())?;
     Router::new(&cluster).save(&Records::small(0..100))?;
@@ -87,6 +93,7 @@ fn every_library_finds_the_keys_of_every_node() -> Result<()> {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn no_recipe_repeats_a_read_that_cannot_succeed() -> Result<()> {
     let cluster = start(small())?;
     LIBRARIES.into_iter().try_for_each(|(name, connect)| {
@@ -101,6 +108,7 @@ fn no_recipe_repeats_a_read_that_cannot_succeed() -> Result<()> {
 
 /// redis-py refuses keys of two slots by itself, with the exception that it also raises when no node can be reached.
 #[test]
+#[ignore = "cargo xtask compat"]
 fn the_redis_py_recipe_gives_up_a_read_that_the_library_refuses() -> Result<()> {
     let cluster = start(small())?;
     let mut puppet = Puppet::redis_py(&cluster)?;
@@ -112,13 +120,13 @@ fn the_redis_py_recipe_gives_up_a_read_that_the_library_refuses() -> Result<()> 
 
 /// The other two libraries have no such option.
 #[test]
+#[ignore = "cargo xtask compat"]
 fn recipes_sync_the_shard_of_the_prefixed_key() -> Result<()> {
     for library in ["ioredis", "node-redis"] {
         let cluster = start(losing())?;
         let shard = |key: &str| shard_of(slot(key.as_bytes()), cluster.file().shards);
         assert_ne!(shard("fares:trip:1"), shard("trip:1"));
-        let mut puppet =
-            Puppet::script(&cluster, "../testing/compat/node", &["../testing/compat/puppet.js", library, "fares:"])?;
+        let mut puppet = Puppet::script(&cluster, "node", &["puppet.js", library, "fares:"])?;
         let mark: Receipt = puppet.ask("ED.MARK trip:1")?.parse()?;
         assert_eq!(mark.shard, shard("fares:trip:1"), "{library}");
         assert_eq!(
@@ -131,6 +139,7 @@ fn recipes_sync_the_shard_of_the_prefixed_key() -> Result<()> {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn ioredis_connects_to_a_cluster_that_has_lost_only_some_shards() -> Result<()> {
     let cluster = start(Options { shards: 3, replicas: 1, nodes_per_zone: 3, ..small() })?;
     let (dead, seed) = (cluster.home_node(0), cluster.home_node(1));
@@ -140,12 +149,12 @@ fn ioredis_connects_to_a_cluster_that_has_lost_only_some_shards() -> Result<()> 
         ensure!(info.as_str().is_some_and(|info| !info.contains("cluster_state:ok")), "{info:?}");
         Ok(())
     })?;
-    let mut puppet =
-        Puppet::seeded(&cluster, seed.id(), "../testing/compat/node", &["../testing/compat/puppet.js", "ioredis", ""])?;
+    let mut puppet = Puppet::seeded(&cluster, seed.id(), "node", &["puppet.js", "ioredis", ""])?;
     puppet.expect(&format!("set {} amsterdam", key_for_shard(1, 3)), "OK")
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn cluster_shards_gives_each_node_one_role() -> Result<()> {
     // Zone a leads the even shards and zone b the odd ones. Node c0 leads none, and follows shard 0 first.
     let cluster = start(Options { leader_zones: vec!["a".to_owned(), "b".to_owned()], ..small() })?;
@@ -230,8 +239,8 @@ impl Puppet {
     }
 
     fn seeded(cluster: &Cluster, seed: &str, interpreter: &str, args: &[&str]) -> Result<Self> {
-        let (mut command, seed) = (Command::new(format!("{CLIENTS}/{interpreter}")), address(cluster, seed));
-        command.current_dir(CLIENTS).args(args).args(seed.split(':'));
+        let (mut command, seed) = (Command::new(interpreter), address(cluster, seed));
+        command.current_dir(format!("{ROOT}/testing/compat")).args(args).args(seed.split(':'));
         if let Some(secrets) = cluster.secrets() {
             command.arg(fs::read_to_string(&secrets.password_file)?).arg(secrets.authority.certificate());
         }
@@ -239,15 +248,15 @@ impl Puppet {
     }
 
     fn redis_py(cluster: &Cluster) -> Result<Self> {
-        Self::script(cluster, "python/python", &["../testing/compat/puppet.py"])
+        Self::script(cluster, "python3", &["puppet.py"])
     }
 
     fn ioredis(cluster: &Cluster) -> Result<Self> {
-        Self::script(cluster, "../testing/compat/node", &["../testing/compat/puppet.js", "ioredis", ""])
+        Self::script(cluster, "node", &["puppet.js", "ioredis", ""])
     }
 
     fn node_redis(cluster: &Cluster) -> Result<Self> {
-        Self::script(cluster, "../testing/compat/node", &["../testing/compat/puppet.js", "node-redis", ""])
+        Self::script(cluster, "node", &["puppet.js", "node-redis", ""])
     }
 
     fn redis_rs(cluster: &Cluster) -> Result<Self> {

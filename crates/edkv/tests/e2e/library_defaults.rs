@@ -20,16 +20,18 @@ use fred::prelude::{ClientLike, KeysInterface};
 use redis::AsyncCommands;
 use tokio::sync::oneshot;
 
-use crate::support::{CLIENTS, Process, address, led_by_a0, small, start};
+use crate::support::{Process, ROOT, address, led_by_a0, small, start};
 
 const LIBRARIES: [&str; 7] = ["redis-py", "ioredis", "node-redis", "redis-rs", "valkey-glide", "fred", "phpredis"];
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn every_library_leaves_a_partitioned_node_that_led_every_shard() -> Result<()> {
     leave_and_return(led_by_a0())
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn every_library_leaves_a_partitioned_node_that_led_some_shards_and_followed_others() -> Result<()> {
     leave_and_return(small())
 }
@@ -50,7 +52,7 @@ fn leave_and_return(options: Options) -> Result<()> {
 
 /// Prints the figures for `docs/guide/redis-clients.md`: the longest time for which some shard took no write from a library.
 #[test]
-#[ignore = "a measurement, which takes three minutes"]
+#[ignore = "cargo xtask measure"]
 fn measure_gaps() -> Result<()> {
     let workload = Workload { puts: 15_000, charges: 300, ..Workload::FULL };
     println!("{LIBRARIES:?}");
@@ -133,9 +135,9 @@ impl Writer {
             }
         };
         let (interpreter, script) = match library {
-            "redis-py" | "valkey-glide" => (format!("{CLIENTS}/../testing/compat/python"), "writer.py"),
-            "ioredis" | "node-redis" => (format!("{CLIENTS}/../testing/compat/node"), "writer.js"),
-            "phpredis" => ("php".to_owned(), "writer.php"),
+            "redis-py" | "valkey-glide" => ("python3", "writer.py"),
+            "ioredis" | "node-redis" => ("node", "writer.js"),
+            "phpredis" => ("php", "writer.php"),
             _ => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 let writing = move || async move {
@@ -149,11 +151,7 @@ impl Writer {
             }
         };
         let mut command = Command::new(interpreter);
-        command
-            .arg(format!("{CLIENTS}/../testing/compat/defaults/{script}"))
-            .arg(library)
-            .args(seed.split(':'))
-            .args(keys);
+        command.arg(format!("{ROOT}/testing/compat/defaults/{script}")).arg(library).args(seed.split(':')).args(keys);
         let mut process = Process(command.stdout(Stdio::piped()).spawn().context(library)?);
         let lines = BufReader::new(process.0.stdout.take().context("it was asked for")?).lines();
         thread::spawn(move || lines.map_while(Result::ok).for_each(note));

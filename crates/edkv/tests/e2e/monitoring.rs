@@ -18,9 +18,10 @@ fn wait_until_positive(nodes: &[&Node], sample: &str) -> Result<()> {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn promtool_accepts_the_alert_rules_and_each_fires_when_it_should() -> Result<()> {
     for args in [["check", "rules", "alerts.yml"], ["test", "rules", "alerts.test.yml"]] {
-        let output = Command::new("promtool").args(args).current_dir(MONITORING).output().context("see .ci/run")?;
+        let output = Command::new("promtool").args(args).current_dir(MONITORING).output().context("promtool")?;
         assert!(output.status.success(), "{output:?}");
     }
     Ok(())

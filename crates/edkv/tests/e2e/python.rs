@@ -6,15 +6,16 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use edkv_lab::Options;
 
-use crate::support::{CLIENTS, Process, address, ready_to_lose, small, start};
+use crate::support::{Process, ROOT, address, ready_to_lose, small, start};
 
 fn python(args: &[&str]) -> Command {
-    let mut command = Command::new(format!("{CLIENTS}/python/python"));
-    command.current_dir(format!("{CLIENTS}/python")).args(args);
+    let mut command = Command::new("python3");
+    command.current_dir(format!("{ROOT}/clients/python")).args(args);
     command
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn its_own_tests_pass() -> Result<()> {
     let output = python(&["-m", "unittest", "discover", "tests"]).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -22,6 +23,7 @@ fn its_own_tests_pass() -> Result<()> {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn it_comes_through_a_handover_and_reports_the_loss_in_a_crash() -> Result<()> {
     let cluster = ready_to_lose()?;
     let leader = cluster.node("a0");
@@ -46,6 +48,7 @@ fn it_comes_through_a_handover_and_reports_the_loss_in_a_crash() -> Result<()> {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn it_logs_in_over_tls() -> Result<()> {
     let cluster = start(Options { secure: true, ..small() })?;
     let secrets = cluster.secrets().context("it is secure")?;

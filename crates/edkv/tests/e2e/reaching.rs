@@ -13,12 +13,13 @@ use edkv_client::Client;
 use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Options, wait_for};
 
-use crate::support::{CLIENTS, Process, address, led_by_a0, ok, start};
+use crate::support::{Process, ROOT, address, led_by_a0, ok, start};
 
 /// Reads the key `fare`, and returns the value or the words of the error.
 type Reader = Box<dyn FnMut() -> Result<String>>;
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn clients_find_a_cluster_whose_every_node_was_replaced_through_the_name_of_their_seed() -> Result<()> {
     let cluster = with_a_fare(Options { spares_per_zone: 1, ..led_by_a0() })?;
     let target = Arc::new(Mutex::new(cluster.node("b0").addresses().client));
@@ -36,6 +37,7 @@ fn clients_find_a_cluster_whose_every_node_was_replaced_through_the_name_of_thei
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn clients_say_that_a_leader_is_up_but_out_of_their_reach() -> Result<()> {
     let cluster = with_a_fare(led_by_a0())?;
     let mut readers = readers_in_zone_b(&cluster, &address(&cluster, "b0"))?;
@@ -76,8 +78,8 @@ fn all_say(readers: &mut [Reader], words: &[&str]) -> Result<()> {
 fn readers_in_zone_b(cluster: &Cluster, seed: &str) -> Result<[Reader; 2]> {
     let detours = cluster.client_detours("b")?.into_iter().map(|(node, way)| (node.to_string(), way.to_string()));
     let detours: HashMap<_, _> = detours.collect();
-    let mut python = Command::new(format!("{CLIENTS}/python/python"));
-    python.arg(format!("{CLIENTS}/python/tests/reader.py")).arg(seed);
+    let mut python = Command::new("python3");
+    python.arg(format!("{ROOT}/clients/python/tests/reader.py")).arg(seed);
     python.args(detours.iter().map(|(node, way)| format!("{node}={way}")));
     let mut python = Process(python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
     let mut lines = BufReader::new(python.0.stdout.take().context("it was asked for")?).lines();

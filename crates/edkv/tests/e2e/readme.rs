@@ -30,6 +30,7 @@ fn without_numbers(text: &str) -> String {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn the_examples_print_what_is_shown() -> Result<()> {
     let site = Site::new()?;
     // The put that is to be lost must start within a lease of the cut, however busy the machine is.

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Options};
 
-use crate::support::{CLIENTS, Router, bulk, single, small, start};
+use crate::dev::Site;
+use crate::support::{Router, bulk, single, small, start};
 
 const COMMANDS_MD: &str = include_str!("../../../../docs/guide/commands.md");
 const UNITS: [&str; 5] = ["type/string", "type/incr", "type/hash", "expire", "multi"];
@@ -31,6 +32,7 @@ fn tool(name: &str, cluster: &Cluster) -> Command {
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn redis_cli_follows_keys_to_their_leaders_with_a_password_over_tls() -> Result<()> {
     let cluster = start(Options { secure: true, ..small() })?;
     let secrets = cluster.secrets().expect("it is secure");
@@ -49,6 +51,7 @@ fn redis_cli_follows_keys_to_their_leaders_with_a_password_over_tls() -> Result<
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn redis_benchmark_spreads_its_load_over_the_leaders() -> Result<()> {
     for leader_zones in [vec![], vec!["a".to_owned(), "b".to_owned()]] {
         let cluster = start(Options { leader_zones, ..small() })?;
@@ -65,6 +68,7 @@ fn redis_benchmark_spreads_its_load_over_the_leaders() -> Result<()> {
 
 /// The manual must name exactly the tests that fail, and its count must be right.
 #[test]
+#[ignore = "cargo xtask compat"]
 fn redis_s_own_tests_pass_except_for_those_that_the_manual_explains() -> Result<()> {
     let (mut passed, mut failed) = (0, BTreeSet::new());
     for unit in UNITS {
@@ -85,7 +89,11 @@ fn redis_s_own_tests_pass_except_for_those_that_the_manual_explains() -> Result<
 fn run_unit(unit: &str) -> Result<String> {
     let cluster = start(single())?;
     let address = cluster.node("a0").addresses().client;
-    let mut runner = Command::new(format!("{CLIENTS}/../testing/compat/redis-tests"));
+    let mut runner = Command::new("tclsh");
+    runner.current_dir(std::env::var_os("REDIS_SOURCE").context("REDIS_SOURCE")?).arg("tests/test_helper.tcl");
+    // The runner listens 32 ports below its base port, which is otherwise the same in every run.
+    let site = Site::new()?;
+    runner.args(["--baseport", &(site.port + 32).to_string()]);
     runner.args(["--host", &address.ip().to_string(), "--port", &address.port().to_string()]);
     runner.args(["--cluster-mode", "--ignore-encoding", "--ignore-digest", "--durable", "--clients", "1"]);
     let output = runner.args(["--tags", TAGS, "--single", &format!("unit/{unit}")]).env("TERM", "dumb").output()?;

@@ -106,6 +106,7 @@ fn cluster_info_counts_the_slots_that_serve_even_on_a_node_that_holds_none_of_th
 }
 
 #[test]
+#[ignore = "cargo xtask compat"]
 fn redis_cli_follows_the_cluster() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, threads: Threads::Each(1), ..small() })?;
     wait_for("every node to name the leaders", || check_all_name_the_leaders(&cluster))?;

@@ -2,7 +2,7 @@
 //!
 //! A search must find exactly the facts that its test names. So it fails on a broken promise, printing the moves that
 //! break it, and also if it is too small to reach anything of interest. The larger ones run on request:
-//! `cargo test -p ed-raft exhaustive -- --ignored --nocapture`.
+//! `cargo xtask exhaustive -- --nocapture`.
 
 mod record;
 mod world;
@@ -75,31 +75,31 @@ fn a_sync_without_a_barrier_is_caught() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "cargo xtask exhaustive"]
 fn larger_a_failover_with_two_puts_and_a_sync() {
     Search::established(Budget { puts: 2, syncs: 1, ..ELECTION }).finds(A_LOSS_AND_BOTH_VERDICTS);
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "cargo xtask exhaustive"]
 fn larger_a_failover_with_two_candidates_and_a_restart() {
     Search::established(Budget { ticks: 2, restarts: 1, ..ELECTION }).finds(A_LOSS);
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "cargo xtask exhaustive"]
 fn larger_a_failover_with_a_bad_disk_and_a_restart() {
     Search::established(Budget { bad_disks: 1, restarts: 1, ..ELECTION }).finds(A_LOSS);
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "cargo xtask exhaustive"]
 fn larger_a_failover_with_a_slow_disk_a_restart_and_a_loss() {
     Search::established(Budget { stalls: 1, restarts: 1, losses: 1, ..ELECTION }).finds(A_LOSS);
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "cargo xtask exhaustive"]
 fn larger_a_handover_with_a_sync_and_a_restart() {
     Search::established(Budget { syncs: 1, restarts: 1, ..HANDOVER }).finds(&[Served, LaterEpochServed, SyncSucceeded]);
 }

@@ -17,8 +17,8 @@ pub(crate) use self::router::{Records, Router};
 
 /// The program under test.
 pub(crate) const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
-/// The directory of the clients that are not in Rust.
-pub(crate) const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
+/// The top of the repository.
+pub(crate) const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// A small cluster. Its lease is long, so that a busy machine causes no failover that the test did not ask for. Repair
 /// is off, or it could end a wait that the code under test should have ended.

@@ -1,0 +1,102 @@
+//! What the tests of the `compat` tier need: Debian packages, and in `testing/compat/` a Python environment, a Node.js
+//! with its libraries, and Redis's own tests. The tests just run `python3`, `node` or `promtool`.
+//!
+//! To add a need, add a row to [`PACKAGES`], or a line to `requirements.txt` or `package.json` in `testing/compat/`.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+
+use crate::shell::{Run, command, program, root};
+use crate::tools::{self, Package};
+
+const PACKAGES: &[Package] = &[
+    tools::PATCH,
+    tools::REDIS_CLI,
+    tools::REDIS_SERVER,
+    Package { name: "curl", probe: "curl --version" },
+    Package { name: "npm", probe: "npm --version" },
+    Package { name: "openssl", probe: "openssl version" },
+    Package { name: "php-cli", probe: "php --version" },
+    Package { name: "php-redis", probe: "php --ri redis" },
+    Package { name: "prometheus", probe: "promtool --version" },
+    Package { name: "python3-venv", probe: "python3 -c 'import ensurepip'" },
+    Package { name: "tcl", probe: "command -v tclsh" },
+];
+
+/// The version in Debian 12.
+const REDIS_VERSION: &str = "7.0.15";
+
+/// Installs whatever is missing, and returns the environment variables by which the tests find it.
+pub(crate) fn prepare() -> Result<Vec<(&'static str, OsString)>> {
+    tools::install(PACKAGES)?;
+    let dir = root().join("testing/compat");
+    let (venv, modules) = (dir.join(".venv"), dir.join("node_modules"));
+    install_if_changed(&dir.join("requirements.txt"), &venv, |requirements| {
+        command("python3 -m venv").arg(&venv).run()?;
+        program(venv.join("bin/pip")).args(["install", "--quiet", "--requirement"]).arg(requirements).run()
+    })?;
+    // The libraries need a newer Node.js than Debian 12's, so package.json has one too.
+    install_if_changed(&dir.join("package.json"), &modules, |_| {
+        let npm = "npm install --no-package-lock --no-audit --no-fund --ignore-scripts --loglevel error";
+        command(npm).current_dir(&dir).run()
+    })?;
+    let redis_source = match env::var_os("REDIS_SOURCE") {
+        Some(source) => source.into(),
+        None => fetch_redis_source(&dir.join(".redis"))
+            .with_context(|| format!("unpack the source of Redis {REDIS_VERSION} yourself, and set REDIS_SOURCE"))?,
+    };
+
+    let inherited = env::var_os("PATH").unwrap_or_default();
+    let path = [venv.join("bin"), modules.join(".bin")].into_iter().chain(env::split_paths(&inherited));
+    Ok(vec![
+        ("PATH", env::join_paths(path)?),
+        ("PYTHONPATH", root().join("clients/python/src").into()),
+        ("REDIS_SOURCE", redis_source.into()),
+    ])
+}
+
+/// Runs `install` unless `dir` was last installed from a `manifest` with the same contents.
+fn install_if_changed(manifest: &Path, dir: &Path, install: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    let (wanted, record) = (fs::read(manifest)?, dir.join(".installed"));
+    if !fs::read(&record).is_ok_and(|installed| installed == wanted) {
+        install(manifest)?;
+        fs::write(record, wanted)?;
+    }
+    Ok(())
+}
+
+/// Fetches Debian's source package from the mirrors that apt uses. That needs no root, and writes only to `cache`.
+fn fetch_redis_source(cache: &Path) -> Result<PathBuf> {
+    let (source, apt_dir) = (cache.join(format!("redis-{REDIS_VERSION}")), cache.join("apt"));
+    if source.exists() {
+        return Ok(source);
+    }
+    fs::create_dir_all(apt_dir.join("lists/partial"))?;
+    fs::create_dir_all(apt_dir.join("sources"))?;
+    let parts = fs::read_dir("/etc/apt/sources.list.d")?.flatten().map(|entry| entry.path());
+    for file in parts.chain(["/etc/apt/sources.list".into()]).filter(|file| file.is_file()) {
+        let name = file.file_name().unwrap_or_default().to_string_lossy();
+        if ["sources.list", "debian", "official"].iter().any(|prefix| name.starts_with(prefix)) {
+            let as_sources =
+                command("sed -E").arg("s/^deb /deb-src /; s/^Types:.*/Types: deb-src/").arg(&file).read()?;
+            fs::write(apt_dir.join("sources").join(&*name), as_sources)?;
+        }
+    }
+    let user = command("id -un").read()?;
+    let apt = |args: &str| {
+        let mut apt = command(&format!("apt-get -qq {args} -oDir::Etc::SourceList=/dev/null"));
+        for (option, dir) in [("Etc::SourceParts", "sources"), ("State::Lists", "lists"), ("Cache", ".")] {
+            apt.arg(format!("-oDir::{option}={}", apt_dir.join(dir).display()));
+        }
+        apt.arg(format!("-oAPT::Sandbox::User={}", user.trim())).current_dir(&apt_dir).run()
+    };
+    apt("update")?;
+    apt("source --tar-only redis")?;
+    command(&format!("tar -xzf redis_{REDIS_VERSION}.orig.tar.gz")).current_dir(&apt_dir).run()?;
+    fs::rename(apt_dir.join(format!("redis-{REDIS_VERSION}")), &source)?;
+    fs::remove_dir_all(apt_dir)?;
+    Ok(source)
+}

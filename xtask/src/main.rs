@@ -1,0 +1,146 @@
+//! `cargo xtask`: every check and chore besides `cargo test`. Each task installs the tools that it needs, or names them.
+
+mod compat;
+mod lint;
+mod mutants;
+mod shell;
+mod tiers;
+mod tools;
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::{Parser, ValueEnum};
+
+use crate::shell::{Run, build, cargo, command, root, target_dir};
+use crate::tiers::{Selection, Tier};
+
+/// Every check and chore besides `cargo test`.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// All that CI runs besides `cargo test`: lint, slow, torture, compat and mutants
+    Ci,
+    /// Formatting, clippy, rustdoc, licences and bans, and that the fuzzers and the server alone still build
+    Lint,
+    /// The tests that would make `cargo test` take too long
+    Slow(Selection),
+    /// The short form of every torture scenario, on real processes
+    Torture {
+        /// Run `edkv torture` at full load instead, which wants 16 cores or more
+        #[arg(long)]
+        full: bool,
+        #[command(flatten)]
+        selection: Selection,
+    },
+    /// The tests that need other programs: Redis, its client libraries, the Python client, Prometheus, openssl
+    Compat(Selection),
+    /// Show that the tests catch each seeded bug in testing/mutants
+    Mutants(mutants::Args),
+    /// Long runs of the simulator
+    Sim {
+        /// The first seed
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+    },
+    /// The larger exhaustive searches of ed-raft, which take minutes each
+    Exhaustive(Selection),
+    /// The tests that print figures for the documents
+    Measure(Selection),
+    /// Run the fuzzers, which need nightly Rust
+    Fuzz {
+        /// The fuzzers to run [default: all]
+        targets: Vec<String>,
+        /// How long each runs
+        #[arg(long, default_value_t = 600)]
+        seconds: u32,
+    },
+    /// Repeat the figures of docs/operations/performance.md with a release build, on 32 idle cores
+    Bench {
+        suite: Suite,
+        /// Further arguments for the suite's script in testing/bench/scripts
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        args: Vec<String>,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Suite {
+    /// The main figures, in four minutes. Give the path of a valkey-server to run every row
+    Summary,
+    /// Against a null server, Redis and an older edkv, whose path you give: 20 minutes
+    Compare,
+    /// Every other target: 30 minutes
+    Targets,
+    /// redis-benchmark against nodes of one core each. Give its flags, such as '-P 32 -n 6000000'
+    PerCore,
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run(Task::parse()) else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn run(task: Task) -> Result<()> {
+    match task {
+        Task::Ci => {
+            lint::run()?;
+            // One after the other: the mutants' builds would take the processor from tests that run real clusters.
+            tiers::run(&[Tier::Slow, Tier::Torture, Tier::Compat], &Selection::default())?;
+            mutants::run(&mutants::Args::default())
+        }
+        Task::Lint => lint::run(),
+        Task::Slow(selection) => tiers::run(&[Tier::Slow], &selection),
+        Task::Torture { full: false, selection } => tiers::run(&[Tier::Torture], &selection),
+        Task::Torture { full: true, selection } => {
+            cargo("run --locked --release -- torture").args(selection.filters).run()
+        }
+        Task::Compat(selection) => tiers::run(&[Tier::Compat], &selection),
+        Task::Mutants(args) => mutants::run(&args),
+        Task::Sim { from } => simulate(from),
+        Task::Exhaustive(selection) => tiers::run(&[Tier::Exhaustive], &selection),
+        Task::Measure(selection) => tiers::run(&[Tier::Measure], &selection),
+        Task::Fuzz { targets, seconds } => fuzz(targets, seconds),
+        Task::Bench { suite, args } => bench(suite, &args),
+    }
+}
+
+fn simulate(from: u64) -> Result<()> {
+    [("raft", 100_000), ("node", 20_000), ("recovery", 20_000), ("cluster", 5_000)].iter().try_for_each(
+        |(target, seeds)| {
+            cargo(&format!("run --locked --release -p edkv-sim -- {target} --from {from} --seeds {seeds}")).run()
+        },
+    )
+}
+
+fn fuzz(mut targets: Vec<String>, seconds: u32) -> Result<()> {
+    ensure!(cargo("+nightly --version").succeeds(), "the fuzzers need `rustup toolchain install nightly`");
+    tools::install_subcommand("fuzz", "0.13")?;
+    lint::prepare_fuzzers()?;
+    if targets.is_empty() {
+        targets = cargo("fuzz list --fuzz-dir testing/fuzz").read()?.lines().map(str::to_owned).collect();
+    }
+    targets.iter().try_for_each(|target| {
+        // `-a` keeps assertions and overflow checks. `-s none` drops the address sanitiser: the code has no `unsafe`.
+        let mut fuzzer = cargo("+nightly fuzz run --fuzz-dir testing/fuzz -s none -a");
+        fuzzer.args([target, "--", &format!("-max_total_time={seconds}")]);
+        match target.as_str() {
+            "resp" => fuzzer.arg("-dict=testing/fuzz/resp.dict").run(),
+            "peer_message" => fuzzer.args(["-max_len=600", "-len_control=0"]).run(),
+            _ => fuzzer.run(),
+        }
+    })
+}
+
+fn bench(suite: Suite, args: &[String]) -> Result<()> {
+    tools::install(&[tools::REDIS_SERVER, tools::REDIS_CLI])?;
+    build(&root(), &target_dir(), "--release -p edkv").run()?;
+    let script = match suite {
+        Suite::Summary => "summary",
+        Suite::Compare => "run compare",
+        Suite::Targets => "run targets",
+        Suite::PerCore => "per-core",
+    };
+    command(&format!("bash testing/bench/scripts/{script}")).arg(target_dir().join("release/edkv")).args(args).run()
+}
