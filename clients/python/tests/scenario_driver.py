@@ -1,7 +1,7 @@
-"""Makes the calls of `clients/scenarios.txt`. `crates/edkv-client/tests/scripted/scenarios.rs` runs this.
+"""Makes the calls of `clients/scenarios.txt`. `crates/edkv-client/tests/scripted/scenarios.rs` runs this script.
 
-The arguments are the client's options. Each line of input is `NAME CALL`. The output has `NAME began` once later calls
-are sure to come after it, and `NAME OUTCOME` when it ends.
+The arguments are the client's options. Each line of input is `NAME CALL`. The script prints `NAME began` once later
+calls are sure to be ordered after the call, and `NAME OUTCOME` when the call ends.
 """
 
 import itertools
@@ -86,7 +86,7 @@ def describe(error):
 
 
 class Observed(threading.Condition):
-    """A scope's lock, which shows when a sync has noted the operations that it must wait for."""
+    """A scope's lock that signals when a sync has recorded the operations that the sync must wait for."""
 
     def wait_for(self, predicate):
         threading.current_thread().has_begun.set()
@@ -94,7 +94,7 @@ class Observed(threading.Condition):
 
 
 def obey():
-    # A service may leave all of its work to other threads, so every scenario runs after the main one has returned.
+    # A service may do all its work in other threads, so every scenario runs after the main thread has returned.
     threading.main_thread().join()
     options = dict(word.split("=") for word in sys.argv[1:])
     seeds, dial = options.pop("seeds").split(","), options.pop("dial", None)

@@ -1,4 +1,4 @@
-"""What `clients/scenarios.txt` cannot arrange: a minute that passes, and threads that cannot be started."""
+"""Cases that `clients/scenarios.txt` cannot set up: a minute passing, and threads that cannot be started."""
 
 import time
 import unittest
@@ -9,7 +9,7 @@ from edkv._threads import in_parallel
 
 
 class OneShard:
-    """A pool to nodes that are each named by a letter, which is also the address. The first one leads."""
+    """A fake pool. Each node is named by a letter, which is also the node's address. The first node leads."""
 
     nodes = "abc"
 

@@ -1,7 +1,7 @@
-"""Takes the client through a handover and a crash of a real cluster.
+"""Runs the client through a leader transfer and a crash of a real cluster.
 
-`crates/edkv/tests/e2e/python.rs` runs this with a node's address. For each line printed here, it does that to the
-leader, and answers with a line.
+`crates/edkv/tests/e2e/python.rs` runs this script with a node's address. Each line that the script prints names a
+fault. The Rust test applies the fault to the leader, and answers with a line.
 """
 
 import sys

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 
 const TRIP_INTERVAL: Duration = Duration::from_millis(2);
 const QUEUE_LENGTH: usize = 1024;
-/// Neither service has anything better to do than to wait out an outage.
+/// Both services wait out an outage rather than fail.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The message from the trip service to billing.
@@ -35,7 +35,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     Ok(())
 }
 
-/// Runs both services, each with a client of its own. Returns how many trips were charged, and how many erased.
+/// Runs both services, each with its own client. Returns the numbers of trips charged and of trips erased.
 pub(crate) async fn run(address: &str, trips: u32) -> Result<(u32, u32), Error> {
     let options = Options { timeout: PATIENCE, ..Options::default() };
     let connect = || Client::connect_with([address], options.clone());
@@ -49,7 +49,8 @@ async fn finish_trips(client: Client, trips: u32, queue: mpsc::Sender<Finished>)
         let (key, cents) = (format!("trip:{trip}"), 500 + trip % 2500);
         let receipt = loop {
             match client.put(&key, cents.to_string()).await {
-                // The client never repeats a write that may have been applied. We know that this one can be.
+                // The client never resends a write that may have been applied. This put is idempotent, so repeating it
+                // is safe.
                 Err(Error::Unknown { .. }) => {}
                 answer => break answer?.receipt,
             }
@@ -76,7 +77,7 @@ async fn bill(client: Client, mut finished: mpsc::Receiver<Finished>) -> Result<
 
 async fn permanent_fare(client: &Client, trip: &Finished) -> Result<Option<Vec<u8>>, Error> {
     let fare = client.durably(|reads| {
-        // Without this, an erased write would leave us with an older fare.
+        // Without the adopted receipt, an erased write would leave billing with an older fare.
         reads.adopt(trip.receipt);
         reads.get(&trip.key)
     });

@@ -1,4 +1,4 @@
-//! What calls return.
+//! The values that calls return.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -14,9 +14,9 @@ use crate::call::{Decoded, Outcome};
 /// An answer that comes with a receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer<T> {
-    /// A get's value, or whether a delete found its key.
+    /// The value that a get read, or whether a delete found its key.
     pub value: T,
-    /// What to sync from, or ask the fate of.
+    /// The receipt to pass to a sync or a fate.
     pub receipt: Receipt,
     /// The node that answered.
     pub node: Arc<NodeInfo>,
@@ -25,24 +25,24 @@ pub struct Answer<T> {
 /// An answer without a receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response<T> {
-    /// What the node said.
+    /// The reply.
     pub value: T,
-    /// The node that said it.
+    /// The node that replied.
     pub node: Arc<NodeInfo>,
 }
 
-/// The verdict on a receipt. It never changes.
+/// Whether a receipt is durable or lost. A fate never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// It is permanent.
+    /// No failover can erase the operation.
     Durable,
-    /// A failover erased it.
+    /// A failover erased the operation.
     Lost(Loss),
 }
 
-/// A call that is under way. Await it for its result.
+/// A call in progress. Await this future for the result.
 ///
-/// The call began when it was made, not when this is first polled, and it goes on if this is dropped.
+/// The call starts when it is made, not when the future is first polled, and continues if the future is dropped.
 #[must_use = "the call goes on regardless, but only awaiting it tells whether it worked"]
 pub struct Pending<T> {
     pub(crate) outcome: oneshot::Receiver<Outcome>,
@@ -58,7 +58,7 @@ impl<T> Future for Pending<T> {
     }
 }
 
-/// The conversions for [`Pending`]. Each relies on the call's `Shape` having been checked.
+/// The conversions for [`Pending`]. Each assumes that the reply has been checked against the call's `Shape`.
 impl Response<Decoded> {
     pub(crate) fn receipt_only(self) -> Answer<()> {
         self.with_receipt(drop)

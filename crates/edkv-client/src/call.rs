@@ -1,4 +1,4 @@
-//! One request, from its encoding until its caller has the outcome.
+//! One call: encoding the request, decoding the reply, and delivering the outcome.
 
 use std::ops::Range;
 use std::time::Instant;
@@ -10,21 +10,22 @@ use tokio::sync::oneshot;
 use crate::scope::Ticket;
 use crate::{Error, Response};
 
-/// The most that RESP adds to an argument, or to a request as a whole.
+/// The most bytes that RESP framing adds to an argument, or to a whole request.
 const FRAMING_BYTES: usize = 16;
 
 pub(crate) type Outcome = Result<Response<Decoded>, Error>;
 
-/// Which connections a call may use. Replies come in order, so a call that waits must not stand before one that won't.
+/// Selects the connections that a call may use. Replies arrive in order, so a call that waits must not be pipelined
+/// ahead of a call that does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CallKind {
-    /// Answered from the leader's memory, at once.
+    /// Answered at once, from the leader's memory.
     Immediate,
-    /// Answered after a majority has been heard.
+    /// Answered only after the leader has heard from a majority.
     Waiting,
 }
 
-/// What a call's reply looks like when it is not an error.
+/// The expected form of a call's reply, unless the reply is an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Shape {
     /// `[OK, receipt]`
@@ -35,13 +36,13 @@ pub(crate) enum Shape {
     Deleted,
     /// A receipt alone.
     Receipt,
-    /// `DURABLE`, or the error `LOST`, which is an answer here.
+    /// `DURABLE`, or the error `LOST`, which is a normal result for `ED.FATE`.
     Verdict,
-    /// The reply to a command that the client knows nothing about.
+    /// Any reply: the client does not know the command.
     Any,
 }
 
-/// A reply, with its receipt taken out.
+/// A reply, with the receipt separated out.
 #[derive(Debug)]
 pub(crate) struct Decoded {
     pub(crate) reply: Reply,
@@ -49,12 +50,12 @@ pub(crate) struct Decoded {
 }
 
 impl Shape {
-    /// Whether sending such a call twice could change the data twice.
+    /// Whether such a call may change data, which makes resending unsafe.
     pub(crate) fn writes(self) -> bool {
         matches!(self, Self::Stored | Self::Deleted | Self::Any)
     }
 
-    /// Reads one reply. Only a value or an error costs an allocation.
+    /// Decodes one reply. Allocates only for a value or an error.
     pub(crate) fn decode(self, tokens: &mut Tokens) -> Result<Result<Decoded, ErrorReply>, Stop> {
         let start = tokens.clone();
         let (reply, receipt) = match (self, tokens.token()?) {
@@ -64,7 +65,7 @@ impl Shape {
             },
             (Self::Any, _) => {
                 *tokens = start;
-                // Build nothing until all of it is here, or a long array would be built again with every packet.
+                // Check first that the whole reply has arrived, or a long array would be rebuilt on every packet.
                 tokens.clone().skip_reply()?;
                 (tokens.reply()?, None)
             }
@@ -92,10 +93,10 @@ fn receipt(token: Token) -> Result<Receipt, ProtocolError> {
     Receipt::parse(text).map_err(|_| ProtocolError::MalformedReply)
 }
 
-/// A request, kept whole in case it has to be sent again.
+/// An encoded request, kept in case it must be resent.
 pub(crate) struct Request {
     pub(crate) bytes: Vec<u8>,
-    /// Where in `bytes` the key is.
+    /// The position of the key in `bytes`.
     key: Range<usize>,
     pub(crate) slot: u16,
     pub(crate) shape: Shape,
@@ -103,7 +104,7 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    /// `args` is a command's name, its key, and then the rest.
+    /// `args` holds the command's name, then the key, then any other arguments.
     pub(crate) fn new(args: &[&[u8]], shape: Shape, kind: CallKind) -> Self {
         let mut bytes = Vec::with_capacity(args.iter().fold(FRAMING_BYTES, |sum, arg| sum + arg.len() + FRAMING_BYTES));
         encode_request(&mut bytes, args);
@@ -118,11 +119,11 @@ impl Request {
     }
 }
 
-/// A request and those who wait for its outcome.
+/// A request, with the caller and the scope that wait for its outcome.
 pub(crate) struct Call {
     pub(crate) request: Request,
     pub(crate) shard: u32,
-    /// After this it is not sent any more.
+    /// The call is not sent or resent after this time.
     pub(crate) deadline: Instant,
     pub(crate) caller: oneshot::Sender<Outcome>,
     pub(crate) ticket: Option<Ticket>,
@@ -133,18 +134,20 @@ impl Call {
         self.request.shape.writes()
     }
 
-    /// Whether it reads or writes the key of `other`. To a mark, a sync or a fate, a key only names a shard.
+    /// Whether this call reads or writes the key of `other`. A mark, sync or fate does neither: its key only selects a
+    /// shard.
     pub(crate) fn uses_key_of(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.request, &other.request);
         ours.slot == theirs.slot && (self.writes() || ours.shape == Shape::Value) && ours.key() == theirs.key()
     }
 
-    /// About how much memory it holds.
+    /// The approximate memory that the call holds.
     pub(crate) fn memory_bytes(&self) -> usize {
         self.request.bytes.capacity() + size_of::<Self>() + size_of::<Outcome>()
     }
 
-    /// The scope hears first, and hears even if the caller has gone: dropping a future hides nothing from a sync.
+    /// Delivers the outcome. The scope is told first, even if the caller has dropped the future, so a sync sees every
+    /// outcome.
     pub(crate) fn finish(self, outcome: Outcome) {
         if let Some(ticket) = self.ticket {
             ticket.record_outcome(&self.request, self.shard, &outcome);

@@ -1,4 +1,4 @@
-//! The shared, long-lived handle, and the commands that it offers.
+//! [`Client`], the shared, long-lived handle, and its commands.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -14,18 +14,19 @@ use crate::router::Router;
 use crate::scope::Ticket;
 use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver, seeds};
 
-/// A client of one cluster. Clones share its connections, and may be used from any task or thread.
+/// A client of one cluster. Clones share connections, and may be used from any task or thread.
 ///
-/// A call begins when it is made. Make many before awaiting any, and they travel together. Calls on one key take
-/// effect in the order in which they were made, except that durable calls travel apart from the others.
+/// A call starts when it is made, so calls made before any is awaited are pipelined. Calls on one key take effect in
+/// the order in which they were made, except that durable calls use separate connections and are not ordered with the
+/// others.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
 struct Shared {
     router: Arc<Mutex<Router>>,
-    /// For each shard, a key that routes to it.
+    /// For each shard, a key that hashes to the shard.
     shard_keys: Box<[OnceLock<String>]>,
-    /// The `TIMEOUT` of a sync or fate: short enough that a healthy node never seems silent.
+    /// The `TIMEOUT` argument of a sync or fate. Kept below `reply_timeout`, so that a healthy node never seems silent.
     verdict_timeout_ms: String,
     options: Options,
 }
@@ -51,8 +52,9 @@ impl Client {
         Self::connect_with(seeds, Options::default()).await
     }
 
-    /// Learns the cluster's layout from whichever of `seeds` (`host:port`) answers first. Other nodes are dialled when
-    /// they are needed, and the seeds are asked again if those all go. The client's tasks run on the current runtime.
+    /// Fetches the cluster's layout from the first of `seeds` (`host:port`) to answer. Other nodes are dialled on
+    /// demand, and the seeds are queried again if no known node can serve a call. The client's tasks run on the current
+    /// runtime.
     pub async fn connect_with(
         seeds: impl IntoIterator<Item = impl Into<String>>,
         options: Options,
@@ -69,18 +71,19 @@ impl Client {
         Ok(Self(Arc::new(shared)))
     }
 
-    /// A connection of its own to the node that advertises `address`, made as the client makes its others.
+    /// Opens a separate connection to the node that advertises `address`, with this client's credentials and dial
+    /// mapping.
     pub async fn connection_to(&self, address: &str) -> io::Result<Connection> {
         let Options { dial, credentials, .. } = &self.0.options;
         Connection::open_by(address, &dial(address), credentials).await
     }
 
-    /// A new scope, for one piece of work.
+    /// Returns a new scope, for one unit of work.
     pub fn scope(&self) -> Scope {
         Scope::new(self.clone())
     }
 
-    /// Stores a value. It is answered before it is durable.
+    /// Stores a value, and answers before the put is durable.
     pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Answer<()>> {
         self.put_with(key, value, Put::default())
     }
@@ -95,45 +98,48 @@ impl Client {
         self.start(get(key.as_ref(), false), None, Response::stored_value)
     }
 
-    /// Reads a value, and answers once what it read is durable.
+    /// Reads a value, and answers once that value is durable.
     pub fn get_durable(&self, key: impl AsRef<[u8]>) -> Pending<Answer<Option<Vec<u8>>>> {
         self.start(get(key.as_ref(), true), None, Response::stored_value)
     }
 
-    /// Deletes a key, and tells whether it existed.
+    /// Deletes a key, and returns whether the key existed.
     pub fn del(&self, key: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
         self.start(del(key.as_ref(), false), None, Response::existed)
     }
 
-    /// Deletes a key, and answers once that is durable.
+    /// Deletes a key, and answers once the delete is durable.
     pub fn del_durable(&self, key: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
         self.start(del(key.as_ref(), true), None, Response::existed)
     }
 
-    /// A receipt for the shard of `key` as it is now. Await it before the work that a later sync is to cover.
+    /// Returns a receipt for the current state of `key`'s shard. Await the mark before the work that a later sync must
+    /// cover.
     pub fn mark(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
         self.start(mark(key.as_ref()), None, Response::receipt_only)
     }
 
-    /// Waits until all that the receipt's shard has acknowledged, to anyone, is durable. Fails as [`Error::Lost`] if
-    /// an epoch has ended cut since that of `from` began. The answer's receipt is the one to sync from next time.
+    /// Waits until every write that the receipt's shard has acknowledged, to any client, is durable. Returns the
+    /// receipt to start the next sync from.
+    ///
+    /// Fails with [`Error::Lost`] if the epoch of `from`, or a later one, ended cut (lost acknowledged writes).
     pub fn sync(&self, from: Receipt) -> Pending<Answer<()>> {
         self.ask_about(from, b"ED.SYNC", Shape::Receipt, Response::receipt_only)
     }
 
-    /// Syncs the shard of `key` from its birth, and so fails if it has ever had a cut.
+    /// Syncs `key`'s shard from the start of its history, and so fails if the shard has ever had a cut.
     pub fn sync_whole_history(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
         let args = [b"ED.SYNC", key.as_ref(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
         self.start(Request::new(&args, Shape::Receipt, CallKind::Waiting), None, Response::receipt_only)
     }
 
-    /// The exact verdict on one receipt. It waits only while the receipt is speculative.
+    /// Returns whether one receipt is durable or lost. Waits while the receipt is still speculative.
     pub fn fate(&self, receipt: Receipt) -> Pending<Response<Fate>> {
         self.ask_about(receipt, b"ED.FATE", Shape::Verdict, Response::fate)
     }
 
-    /// Any other command whose first argument is a key, such as `INCRBY`. It is taken for a write, and shares a
-    /// connection with other calls, so it must not wait or change the connection's state.
+    /// Sends any other command whose first argument is a key, such as `INCRBY`. The command is treated as a write. It
+    /// shares a connection with other calls, so it must not block or change the connection's state.
     pub fn command(&self, name: &str, key: impl AsRef<[u8]>, rest: &[&[u8]]) -> Pending<Response<Reply>> {
         let args = [&[name.as_bytes(), key.as_ref()], rest].concat();
         self.start(Request::new(&args, Shape::Any, CallKind::Immediate), None, Response::reply)
@@ -149,17 +155,17 @@ impl Client {
         shard_of(slot(key.as_ref()), self.shard_count())
     }
 
-    /// Some key of `shard`, if there is such a shard.
+    /// Returns a key that hashes to `shard`, or `None` if there is no such shard.
     pub fn key_for_shard(&self, shard: u32) -> Option<&str> {
         Some(self.0.shard_keys.get(shard as usize)?.get_or_init(|| key_for_shard(shard, self.shard_count())))
     }
 
-    /// Every shard, with its home zone, and with its leader as the client last heard.
+    /// Every shard, with its home zone and its last known leader.
     pub fn shards(&self) -> Vec<ShardInfo> {
         self.0.router.lock().map().shards()
     }
 
-    /// Every node, as the client last heard.
+    /// Every node that the client knows of.
     pub fn nodes(&self) -> Vec<NodeInfo> {
         self.0.router.lock().map().nodes()
     }
@@ -210,7 +216,7 @@ pub(crate) fn mark(key: &[u8]) -> Request {
     Request::new(&[b"ED.MARK", key], Shape::Receipt, CallKind::Immediate)
 }
 
-/// `args` ends in `DURABLE`, which is left off unless it is wanted.
+/// `args` ends in `DURABLE`, which is dropped unless `durable` is set.
 fn maybe_durable(args: &[&[u8]], durable: bool, shape: Shape) -> Request {
     if durable {
         Request::new(args, shape, CallKind::Waiting)

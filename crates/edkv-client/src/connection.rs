@@ -8,27 +8,27 @@ use edkv_wire::status::NodeStatus;
 use edkv_wire::{NodeInfo, ShardInfo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-/// A longer reply is taken for a broken stream.
+/// A longer reply is treated as a corrupt stream.
 const MAX_REPLY_BYTES: usize = 512 << 20;
-/// The least room that a read is given.
+/// The minimum free buffer space for a read.
 const READ_BYTES: usize = 16 << 10;
 
-/// A connection to one node, for one request at a time, with no routing, retrying or timeout. It is for questions
-/// about that very node; for data, use a [`Client`](crate::Client).
+/// A connection to one node, for one request at a time, with no routing, retries or timeouts. Use it to query that
+/// particular node; for data, use a [`Client`](crate::Client).
 ///
-/// A call that is cancelled leaves its reply unread: drop the connection with it.
+/// A cancelled call leaves its reply unread, so drop the connection after cancelling.
 pub struct Connection {
     pub(crate) stream: Stream,
     inbox: Vec<u8>,
 }
 
 impl Connection {
-    /// Dials `address`, a `host:port`, and logs in.
+    /// Dials `address`, a `host:port`, and authenticates.
     pub async fn open(address: &str, credentials: &Credentials) -> io::Result<Self> {
         Self::open_by(address, address, credentials).await
     }
 
-    /// The same, by dialling `route`.
+    /// Like [`open`](Self::open), but dials `route`. The node's certificate must still match `address`.
     pub(crate) async fn open_by(address: &str, route: &str, credentials: &Credentials) -> io::Result<Self> {
         let mut connection = Self { stream: credentials.dial(address, route).await?, inbox: Vec::new() };
         if let Some(password) = &credentials.password
@@ -54,7 +54,7 @@ impl Connection {
         }
     }
 
-    /// What the node knows of every shard.
+    /// The node's view of every shard.
     pub async fn shards(&mut self) -> io::Result<Vec<ShardInfo>> {
         self.ask(&["ED.SHARDS"], |reply| rows(reply, ShardInfo::parse)).await
     }
@@ -64,12 +64,13 @@ impl Connection {
         self.ask(&["ED.NODES"], |reply| rows(reply, NodeInfo::parse)).await
     }
 
-    /// What the node says about itself.
+    /// The node's own status.
     pub async fn status(&mut self) -> io::Result<NodeStatus> {
         self.ask(&["ED.STATUS"], |reply| serde_json::from_slice(reply.as_bytes()?).ok()).await
     }
 
-    /// Tells the node to refuse what it cannot answer at once, so that one shard never holds up the connection.
+    /// Tells the node to refuse commands instead of blocking them, so that one stalled shard never stalls the
+    /// connection.
     pub(crate) async fn forbid_holding(&mut self) -> io::Result<()> {
         self.ask(&["ED.HOLD", "0"], |_| Some(())).await
     }
@@ -87,7 +88,7 @@ pub(crate) fn rows<T>(reply: &Reply, parse: fn(&Reply) -> Option<T>) -> Option<V
     reply.as_array()?.iter().map(parse).collect()
 }
 
-/// Appends at least one byte to `inbox`. Cancelling it loses nothing.
+/// Appends at least one byte to `inbox`. Cancel-safe.
 pub(crate) async fn read_more(stream: &mut (impl AsyncReadExt + Unpin), inbox: &mut Vec<u8>) -> io::Result<()> {
     if inbox.len() > MAX_REPLY_BYTES {
         return Err(io::Error::other("the reply is too long"));

@@ -1,4 +1,4 @@
-//! The client's I/O: a task for each connection, and one that starts them and keeps time.
+//! The client's I/O: one task for each connection, and a driver task that spawns those and runs the router's timers.
 
 use std::io;
 use std::sync::Arc;
@@ -13,9 +13,9 @@ use crate::connection::read_more;
 use crate::router::{BATCH_BYTES, Dial, RETRY, Router, TICK};
 use crate::{Connection, Credentials, seeds};
 
-/// The kernel retries a lost SYN only after a second, so starting afresh finds a healed network sooner.
+/// The kernel resends a lost SYN only after a second, and then backs off. A new dial finds a healed network sooner.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The most seeds that are asked again at one time, and how long each may take, with the lookup of its name.
+/// The most seeds that are queried at once in a fallback. `SEED_TIMEOUT` bounds each query, with its name lookup.
 const SEEDS_AT_ONCE: usize = 3;
 const SEED_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -23,7 +23,7 @@ pub(crate) fn spawn(router: Arc<Mutex<Router>>, seeds: Vec<String>, credentials:
     tokio::spawn(Driver(router).run(seeds, credentials));
 }
 
-/// Fails the router's calls when it is dropped, so that nobody waits for a runtime that has gone.
+/// The driver task. Dropping it fails all the router's calls, so that no caller waits on a runtime that has shut down.
 struct Driver(Arc<Mutex<Router>>);
 
 impl Drop for Driver {
@@ -72,13 +72,15 @@ async fn run_link(router: Arc<Mutex<Router>>, dial: Dial) {
     }
 }
 
-/// Moves bytes until the connection fails, or the router has no more use for it.
+/// Sends requests and reads replies until the connection fails or the router closes the link.
 async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
     let mut connection =
         within(DIAL_TIMEOUT, Connection::open_by(&dial.address, &dial.route, &dial.credentials)).await?;
-    // Once a write is reported as unknown, the kernel should not go on trying to deliver it.
+    // Closing must discard unsent bytes: once a write is reported as unknown, the kernel must stop trying to deliver
+    // it.
     connection.stream.socket().set_zero_linger()?;
-    // No call is sent before this reply, so a node that accepts but is paused leaves no write in doubt.
+    // No call is sent before this reply arrives, so a paused node, whose kernel still accepts connections, receives no
+    // write.
     within(dial.time_limit, connection.forbid_holding()).await?;
     router.lock().greeted(dial.link, Instant::now());
 
@@ -89,7 +91,7 @@ async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
         if !router.lock().take_requests(dial.link, room, Instant::now()) {
             return Ok(());
         }
-        // Reading goes on while a write is blocked: the node may be waiting for room to answer.
+        // Keep reading while a write is blocked: the node may be waiting for buffer space for its replies.
         tokio::select! {
             sent = write_rest(&mut writer, &outbox, &mut written), if !outbox.is_empty() => {
                 sent?;
@@ -110,7 +112,7 @@ async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
     }
 }
 
-/// Sends `bytes` from `written` on. If it is cancelled, `written` says where to go on.
+/// Sends `bytes[written..]`. Cancel-safe: `written` records the progress.
 async fn write_rest(writer: &mut (impl AsyncWriteExt + Unpin), bytes: &[u8], written: &mut usize) -> io::Result<()> {
     while *written < bytes.len() {
         *written += writer.write(&bytes[*written..]).await?;

@@ -1,7 +1,7 @@
-//! Reading something that no failover can erase, in one call.
+//! [`Client::durably`]: reading values that no failover can erase.
 //!
-//! A sync fails after any cut, because it covers everybody's writes. A reader needs less: only what it read must be
-//! durable. So [`Client::durably`] asks for the fate of its own receipts, and reads again only if one of them is lost.
+//! A sync covers every client's writes, and so fails after any cut. A reader needs only the values that it read to be
+//! durable. So [`Client::durably`] asks for the fate of its own receipts, and reads again only if one of those is lost.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,16 +12,17 @@ use parking_lot::Mutex;
 
 use crate::{Answer, Cause, Client, Error, Fate};
 
-/// One attempt of [`Client::durably`]. It offers no writes, because the attempt may be repeated.
+/// The reads of one attempt of [`Client::durably`]. There are no write methods, because the attempt may be repeated.
 #[derive(Clone)]
 pub struct Reads {
     client: Client,
-    /// The highest index for each source and epoch. Losses form a suffix, so if that one is durable, all are. The
-    /// receipt in the key has index 0.
+    /// The highest index for each source and epoch. Losses form a suffix, so if the highest index is durable, all are.
+    /// The receipt in the map's key has index 0.
     receipts: Arc<Mutex<BTreeMap<(Source, Receipt), u64>>>,
 }
 
-/// Where a receipt came from. Adopted receipts are judged first, since reading again cannot mend their loss.
+/// Where a receipt came from. Adopted receipts sort first and are checked first, since reading again cannot undo their
+/// loss.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
     Adopted,
@@ -30,13 +31,14 @@ enum Source {
 }
 
 impl Client {
-    /// Runs `read`, and returns its result once all that it read is durable. If a failover erases any of that first,
-    /// `read` runs again, so it should have no other effect. Unlike a sync, this says nothing about any other write.
+    /// Runs `read`, and returns the result once every value that was read is durable. If a failover erases any of those
+    /// values first, `read` runs again, so `read` should have no side effects. Unlike a sync, this call says nothing
+    /// about other writes.
     ///
     /// # Errors
     ///
-    /// An error of `read` is returned as it is. [`Error::Lost`] means that an [adopted](Reads::adopt) write is lost.
-    /// No attempt begins after the client's `timeout`: the call then fails as [`Error::Unavailable`].
+    /// An error from `read` is returned unchanged. [`Error::Lost`] means that an [adopted](Reads::adopt) write is lost.
+    /// No attempt begins after the client's `timeout`: the call then fails with [`Error::Unavailable`].
     pub async fn durably<T, F>(&self, mut read: impl FnMut(Reads) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
@@ -65,14 +67,14 @@ impl Reads {
         async move { get.await.inspect(|answer| reads.note(Source::Get, answer.receipt)) }
     }
 
-    /// Covers whatever is read from the shard of `key` after the answer, by [`Client::command`] or any other client.
-    /// Such reads have no receipts, so this costs a sync, and any cut of the shard repeats the attempt.
+    /// Covers all reads from `key`'s shard made after the mark is answered, by [`Client::command`] or by any other
+    /// client. Such reads have no receipts, so a mark costs a sync, and any cut of the shard repeats the attempt.
     pub fn mark<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<(), Error>> + use<K> {
         let (reads, mark) = (self.clone(), self.client.mark(key));
         async move { mark.await.map(|answer| reads.note(Source::Mark, answer.receipt)) }
     }
 
-    /// Requires that another service's write is durable too, and not merely whatever its key holds now.
+    /// Also requires the write behind `receipt` to be durable, whatever value its key holds now.
     pub fn adopt(&self, receipt: Receipt) {
         self.note(Source::Adopted, receipt);
     }
@@ -83,7 +85,7 @@ impl Reads {
         *highest = receipt.index.max(*highest);
     }
 
-    /// Asks about all the receipts at once.
+    /// Checks all receipts in parallel, and returns the first loss.
     async fn first_loss(&self) -> Result<Option<(Source, Loss)>, Error> {
         let (mut fates, mut syncs) = (Vec::new(), Vec::new());
         for (&(source, receipt), &index) in self.receipts.lock().iter() {

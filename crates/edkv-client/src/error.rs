@@ -1,4 +1,4 @@
-//! Errors, sorted by what the caller may assume.
+//! Errors, grouped by what the caller may assume.
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,26 +8,26 @@ use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt};
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// A write was certainly not applied; a read, sync or fate got no answer. It is safe to try again.
+    /// A write was certainly not applied, or a read, sync or fate got no answer. Retrying is safe.
     #[error("shard {shard} is unavailable, and nothing was changed: {cause}")]
     Unavailable {
         /// The shard that the call was for.
         shard: u32,
-        /// What stood in the way.
+        /// Why the call could not be served.
         cause: Cause,
     },
-    /// A write may have been applied, or may yet be. The client will never send it again.
+    /// A write may have been applied, or may still be applied. The client never resends the write.
     #[error("a write to shard {shard} may or may not have been applied: {cause}")]
     Unknown {
         /// The shard that the write was for.
         shard: u32,
-        /// Why there is no telling.
+        /// Why the outcome is unknown.
         cause: Cause,
     },
-    /// A failover may have erased something that the call covered. Asking again fails again.
+    /// A failover may have erased something that the call covered. Repeating the call fails again.
     #[error(transparent)]
     Lost(Box<Lost>),
-    /// The request cannot succeed as it stands. Nothing changed.
+    /// The request is invalid, and would fail again. Nothing changed.
     #[error(transparent)]
     Rejected(ErrorReply),
     /// No seed answered [`Client::connect`](crate::Client::connect).
@@ -45,35 +45,35 @@ impl Error {
     }
 }
 
-/// What lies behind [`Error::Unavailable`] or [`Error::Unknown`].
+/// The cause of an [`Error::Unavailable`] or an [`Error::Unknown`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Cause {
     /// No leader could be reached before the timeout.
     #[error("no leader could be reached in time")]
     NoLeader,
-    /// The shard has a leader, by the word of another replica, but this client's own network does not reach it.
+    /// Another replica reports that the shard has a leader, but this client cannot reach that leader.
     #[error(
         "{} says that the leader {} is up, but this client cannot reach it at {}: {why}",
         named_by.id, leader.id, leader.address
     )]
     Unreachable {
-        /// The leader, with the address that it advertises.
+        /// The leader, with its advertised address.
         leader: Arc<NodeInfo>,
-        /// The replica that named it.
+        /// The replica that reported the leader.
         named_by: Arc<NodeInfo>,
-        /// What came of dialling it.
+        /// The error from dialling the leader.
         why: String,
     },
-    /// The last thing that a node said about it.
+    /// The last error reply that the call received.
     #[error("the node said \"{0}\"")]
     Node(ErrorReply),
     /// The connection ended before the reply came.
     #[error("the connection ended: {0}")]
     Disconnected(String),
-    /// The shard's unanswered calls already take [`backlog_bytes`](crate::Options::backlog_bytes).
+    /// The shard's unanswered calls already hold [`backlog_bytes`](crate::Options::backlog_bytes) of memory.
     #[error("too many calls are waiting for it")]
     Backlog,
-    /// It was refused, but a later write to the same key was not. Sent again, it would have undone or read that one.
+    /// The call was refused, but a later write to the same key was accepted. Resending the call would reorder the two.
     #[error("it was refused, and a later write to the same key overtook it")]
     Overtaken,
     /// The runtime on which the client was connected has shut down.
@@ -81,15 +81,15 @@ pub enum Cause {
     Closed,
 }
 
-/// What a failover did.
+/// What a failover erased.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub struct Lost {
-    /// The first cut on each shard that had one. Never empty.
+    /// The first cut of each affected shard. Never empty.
     pub losses: Vec<Loss>,
-    /// From a scope: its operations since its last successful sync, oldest first.
+    /// If a scope's sync failed: the scope's operations since its last successful sync, oldest first.
     pub operations: Vec<Operation>,
-    /// Whether there were too many operations to remember, so that the oldest are missing from the list.
-    /// [`Client::fate`](crate::Client::fate) can still judge their receipts.
+    /// Whether the oldest operations are missing from `operations`, because there were too many to keep. Check their
+    /// receipts with [`Client::fate`](crate::Client::fate).
     pub truncated: bool,
 }
 
@@ -110,13 +110,13 @@ impl fmt::Display for Lost {
     }
 }
 
-/// A read or write that a scope made, or a receipt that it adopted.
+/// A scope's read, write or adopted receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Operation {
-    /// Its key. An adopted receipt has none.
+    /// The key, or `None` for an adopted receipt.
     pub key: Option<Vec<u8>>,
-    /// Its receipt.
+    /// The operation's receipt.
     pub receipt: Receipt,
-    /// Whether it is durable or lost; `None` if its shard has given no verdict.
+    /// Whether the operation is durable (`true`) or lost (`false`). `None` if the shard has not said.
     pub survived: Option<bool>,
 }

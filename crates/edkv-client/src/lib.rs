@@ -1,6 +1,6 @@
 //! An async client for edkv.
 //!
-//! A [`Client`] is shared and long-lived. Before acting on what you read, read it [`durably`](Client::durably):
+//! A [`Client`] is shared and long-lived. Before acting on a value, read the value [`durably`](Client::durably):
 //!
 //! ```no_run
 //! # async fn bill(charge: fn(Option<Vec<u8>>)) -> Result<(), edkv_client::Error> {
@@ -10,14 +10,15 @@
 //! # Ok(()) }
 //! ```
 //!
-//! Work that also writes needs a [`Scope`]. That remembers what the work read and wrote, so that one
-//! [`sync`](Scope::sync) can make all of it permanent.
+//! Work that also writes needs a [`Scope`]. A scope records what the work read and wrote, so that one
+//! [`sync`](Scope::sync) makes all of that durable.
 //!
-//! # The way of a call
+//! # The path of a call
 //!
-//! `client` encodes a `call` and gives it to the `router`, which puts it in its shard's queue. The `driver` runs a task
-//! for each connection, which takes whatever is in queue, writes it in one go, and hands the replies back to the router.
-//! The router does no I/O, and makes every decision: where to send, when to send again, and when to give up.
+//! `client` encodes a `call` and passes the call to the `router`, which appends it to the shard's queue. The `driver`
+//! runs one task for each connection. That task takes the queued calls, sends them in one write, and passes the replies
+//! back to the router. The router does no I/O and makes every decision: where to send, when to resend, and when to give
+//! up.
 
 mod answer;
 mod call;

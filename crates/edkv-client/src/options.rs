@@ -1,34 +1,35 @@
-//! What a caller can tune.
+//! The client's options.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use edkv_secure::Credentials;
 
-/// Any longer time, such as [`Duration::MAX`], is taken for this. An `Instant` cannot be arbitrarily far ahead.
+/// Longer timeouts, such as [`Duration::MAX`], are capped at this value, so that adding one to an `Instant` cannot
+/// overflow.
 const LONGEST_WAIT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 type AddressMap = dyn Fn(&str) -> String + Send + Sync;
 
-/// How a [`Client`](crate::Client) behaves. The defaults suit a cluster with the default lease, in one region.
-/// [`Duration::MAX`] means for ever.
+/// The options of a [`Client`](crate::Client). The defaults suit a cluster in one region with the default lease.
+/// [`Duration::MAX`] means no limit.
 #[derive(Clone)]
 pub struct Options {
-    /// How long a call may wait for a leader, for room in the window or for a verdict. After that it is not sent
-    /// (again), and fails as [`Unavailable`](crate::Error::Unavailable). Default: 5 s.
+    /// How long a call may wait for a leader, for room in the window, or for a sync or fate result. After this time the
+    /// call is not sent or resent, and fails as [`Unavailable`](crate::Error::Unavailable). Default: 5 s.
     pub timeout: Duration,
-    /// How long a node may stay silent while it owes a reply. After that the connection is closed, and the writes on
-    /// it fail as [`Unknown`](crate::Error::Unknown). Default: 3 s.
+    /// How long a node may stay silent while a reply is outstanding. After this time the connection is closed, and its
+    /// unanswered writes fail as [`Unknown`](crate::Error::Unknown). Default: 3 s.
     pub reply_timeout: Duration,
-    /// After this much silence the client sends a node nothing more, and asks others who leads its shards. Keep it
-    /// above the longest round trip. Default: 50 ms.
+    /// After this much silence from a node, the client stops sending calls to the node, and asks other nodes for the
+    /// leaders of its shards. Keep this above the longest round trip. Default: 50 ms.
     pub suspect_after: Duration,
-    /// The most memory that one shard's unanswered calls may take; its waiting calls may take as much again. Further
-    /// calls fail at once. Default: 64 MiB.
+    /// The most memory that one shard's unanswered calls may hold. The limit applies separately to calls that wait for
+    /// durability and to the rest. Further calls fail at once. Default: 64 MiB.
     pub backlog_bytes: usize,
-    /// Turns the address that a node advertises into the one to dial, for NAT and proxies. Seeds are dialled as given.
+    /// Maps a node's advertised address to the address to dial, for NAT and proxies. Seeds are dialled as given.
     pub dial: Arc<AddressMap>,
-    /// The password, and whose certificates to trust. Default: no password, and no TLS.
+    /// The password, and the certificate authorities to trust. Default: no password and no TLS.
     pub credentials: Credentials,
 }
 

@@ -1,5 +1,5 @@
-//! Asking the addresses that the client was given for a map of the cluster: at the start, and again whenever the nodes
-//! that it knows get it nowhere. A name is looked up afresh each time, so it may stand for other nodes by then.
+//! Fetching the cluster map from the seeds, the addresses that the client was given. This happens on connecting, and
+//! again whenever no known node can serve a call. Seed names are resolved afresh each time, since they may point to new nodes.
 
 use std::io;
 use std::time::Duration;
@@ -11,13 +11,13 @@ use crate::driver::within;
 use crate::router::Map;
 use crate::{Connection, Credentials, Error, Options};
 
-/// The map of whichever seed answers first.
+/// Returns the map from the first seed to answer.
 pub(crate) async fn first_map(seeds: &[String], options: &Options) -> Result<Map, Error> {
     let attempts = seeds.iter().map(|seed| ask(seed.clone(), options.credentials.clone(), options.reply_timeout));
     first_success(attempts).await.map_err(|error| Error::Connect(error.to_string()))
 }
 
-/// The map of whichever of the seed's addresses answers first.
+/// Returns the map from the first of the seed's resolved addresses to answer.
 pub(crate) async fn ask(seed: String, credentials: Credentials, time_limit: Duration) -> io::Result<Map> {
     let map = within(time_limit, async {
         let routes = lookup_host(&seed).await?;
@@ -26,7 +26,7 @@ pub(crate) async fn ask(seed: String, credentials: Credentials, time_limit: Dura
     map.await.map_err(|error| io::Error::other(format!("{seed}: {error}")))
 }
 
-/// Makes all attempts at once, so that a silent node costs no time.
+/// Runs all attempts in parallel, so that a silent node causes no delay.
 async fn first_success(
     attempts: impl Iterator<Item = impl Future<Output = io::Result<Map>> + Send + 'static>,
 ) -> io::Result<Map> {

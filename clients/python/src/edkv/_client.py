@@ -1,4 +1,4 @@
-"""The shared, long-lived handle, and the commands that it offers."""
+"""`Client`, the shared, long-lived handle, and its commands."""
 
 import functools
 import itertools
@@ -20,20 +20,23 @@ from ._types import Answer, Data, Receipt, encode
 T = TypeVar("T")
 
 LONGEST_WAIT = 1e6
-"""Any longer time, such as `math.inf`, is taken for this. Sockets take none of over 24 days."""
+"""Longer timeouts, such as `math.inf`, are capped at this value. Sockets reject timeouts of over 24 days."""
 MAX_REQUEST_BYTES = 8 << 20
 FRAMING_BYTES = 16
-"""The most that RESP adds to an argument."""
+"""The most bytes that RESP framing adds to an argument."""
 
 
 class Client:
-    """A client of one cluster, which threads may share. `seeds` are `host:port` addresses of any of its nodes.
+    """A thread-safe client of one cluster. `seeds` are the `host:port` addresses of any of the cluster's nodes.
 
-    Times are in seconds. A call may wait `timeout` for a leader, for room in the window or for a verdict. A node may
-    stay silent for `reply_timeout` before a write becomes unknown; after `suspect_after`, others are asked who leads.
-    `dial` turns the address that a node advertises into the one to dial.
+    Times are in seconds.
 
-    With `tls_ca`, a PEM file of authorities, it speaks TLS. A node's certificate must be for the host that is dialled.
+    - `timeout`: how long a call may wait for a leader, for room in the window, or for a sync or fate result.
+    - `reply_timeout`: how long a node may stay silent before a write sent to that node fails as `Unknown`.
+    - `suspect_after`: how long a node may stay silent before the client asks other nodes for the leader.
+    - `dial`: maps a node's advertised address to the address to dial.
+    - `tls_ca`: a PEM file of certificate authorities, which turns TLS on. A node's certificate must name the dialled
+      host.
     """
 
     def __init__(
@@ -54,7 +57,8 @@ class Client:
         self._map = Map(seeds or ("127.0.0.1:7000",), self._pool, suspect_after, dial)
         self._router = Router(self._map, self._pool, timeout, dial)
         self._timeout = timeout
-        # Short enough that a healthy node never seems silent.
+        # The server-side timeout of a sync or fate. Kept below `reply_timeout`, so that a healthy node never seems
+        # silent.
         self._verdict_timeout = ("TIMEOUT", math.ceil(1000 * min(timeout, reply_timeout / 2)))
 
     def __enter__(self) -> Self:
@@ -64,19 +68,19 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Closes the connections that are not in use."""
+        """Closes the idle connections."""
         self._pool.close()
 
     def scope(self) -> Scope:
-        """A new scope, for one piece of work."""
+        """Returns a new scope, for one unit of work."""
         return Scope(self)
 
     def durably(self, read: Callable[[Reads], T]) -> T:
-        """Runs `read`, and returns its result once all that it read is durable.
+        """Runs `read`, and returns the result once every value that was read is durable.
 
-        If a failover erases any of that first, `read` runs again, so it should have no other effect. No attempt begins
-        after `timeout`: the call is then `Unavailable`. `Lost` means that an adopted write is lost. Unlike a sync,
-        this says nothing about any other write.
+        If a failover erases any of those values first, `read` runs again, so `read` should have no side effects. No
+        attempt begins after `timeout`: the call then raises `Unavailable`. `Lost` means that an adopted write is
+        lost. Unlike a sync, this call says nothing about other writes.
         """
         deadline = time.monotonic() + self._timeout
         while True:
@@ -88,39 +92,42 @@ class Client:
                 raise Unavailable(f"there is no time left to read again: {lost}")
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None, durable: bool = False) -> Receipt:
-        """Stores a value, for `ttl` seconds if given. Unless `durable`, it is answered before it is durable."""
+        """Stores a value, for `ttl` seconds if given. Returns before the put is durable, unless `durable` is set."""
         expiry = () if ttl is None else ("PX", math.ceil(1000 * ttl))
         return self._answer("ED.SET", key, (value, *expiry), durable, writes=True).receipt
 
     def get(self, key: Data, *, durable: bool = False) -> Answer[bytes | None]:
-        """Reads a value. Unless `durable`, a failover may still erase what was read."""
+        """Reads a value. Unless `durable` is set, a failover may still erase the value."""
         return self._answer("ED.GET", key, (), durable, writes=False)
 
     def delete(self, key: Data, *, durable: bool = False) -> Answer[bool]:
-        """Deletes a key, and tells whether it existed."""
+        """Deletes a key, and returns whether the key existed."""
         answer = self._answer("ED.DEL", key, (), durable, writes=True)
         return Answer(bool(answer.value), answer.receipt)
 
     def mark(self, key: Data) -> Receipt:
-        """A receipt for the shard of `key` as it is now. Take it before the work that a later sync is to cover."""
+        """Returns a receipt for the current state of `key`'s shard. Call this before the work that a later sync must
+        cover.
+        """
         return self._run(self._mark_call(key))
 
     def sync(self, start: Receipt) -> Receipt:
-        """Waits until all that the receipt's shard has acknowledged is durable, and returns the next start.
+        """Waits until every write that the receipt's shard has acknowledged is durable.
 
-        Raises `Lost` if an epoch has ended cut since that of `start` began.
+        Returns the receipt to start the next sync from. Raises `Lost` if the epoch of `start`, or a later one, ended
+        cut (lost acknowledged writes).
         """
         return self._run(self._sync_call(start))
 
     def survived(self, receipt: Receipt) -> bool:
-        """The fate of one receipt: durable, or lost. It waits only while the receipt is speculative."""
+        """Returns whether a receipt is durable (True) or lost (False). Waits while the receipt is still speculative."""
         try:
             return self._run(self._fate_call(receipt))
         except Lost:
             return False
 
     def command(self, name: str, key: Data, *rest: Data | int) -> Any:
-        """Any other command whose first argument is a key. It is taken for a write."""
+        """Sends any other command whose first argument is a key. The command is treated as a write."""
         return self._run(self._call(name, key, rest, lambda reply: reply, writes=True))
 
     @property
@@ -131,7 +138,7 @@ class Client:
         return key_slot(encode(key)) * self.shard_count // REDIS_CLUSTER_HASH_SLOTS
 
     def key_for_shard(self, shard: int) -> bytes:
-        """Some key of `shard`."""
+        """Returns a key that hashes to `shard`."""
         if not 0 <= shard < self.shard_count:
             raise Rejected(f"this cluster has no shard {shard}")
         return _keys_for_shards(self.shard_count)[shard]
@@ -153,7 +160,7 @@ class Client:
 
     def _call(self, name: str, key: Data, rest: Args, decode: Callable[[Any], T], writes: bool = False) -> Call[T]:
         args = [encode(str(arg) if isinstance(arg, int) else arg) for arg in (name, key, *rest)]
-        # The node would close the connection, which would leave the write in doubt.
+        # The node would close the connection on an oversized request, and the write's outcome would be unknown.
         if sum(len(arg) + FRAMING_BYTES for arg in args) > MAX_REQUEST_BYTES:
             raise Rejected(f"a request may take at most {MAX_REQUEST_BYTES} bytes")
         return Call(self.shard_of(args[1]), args, decode, writes)
@@ -176,7 +183,7 @@ def _decode_durable(reply: Any) -> bool:
 
 @functools.cache
 def _keys_for_shards(shards: int) -> dict[int, bytes]:
-    """For each shard, the least number that is a key of it."""
+    """Returns, for each shard, the smallest decimal number that hashes to the shard."""
     keys: dict[int, bytes] = {}
     numbers = (b"%d" % number for number in itertools.count())
     while len(keys) < shards:

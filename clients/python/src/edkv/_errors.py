@@ -1,4 +1,4 @@
-"""Errors, sorted by what the caller may assume."""
+"""Errors, grouped by what the caller may assume."""
 
 from collections.abc import Sequence
 
@@ -6,30 +6,31 @@ from ._types import Loss, Operation
 
 
 class Error(Exception):
-    """Any failure of a call."""
+    """The base class of all edkv errors."""
 
 
 class Unavailable(Error):
-    """A write was certainly not applied; a read, sync or fate got no answer. It is safe to try again."""
+    """A write was certainly not applied, or a read, sync or fate got no answer. Retrying is safe."""
 
 
 class Unreachable(Unavailable):
-    """The shard has a leader, by the word of another replica, but this client's own network does not reach it."""
+    """Another replica reports that the shard has a leader, but this client cannot reach that leader."""
 
 
 class Unknown(Error):
-    """A write may have been applied, or may yet be. The client will never send it again."""
+    """A write may have been applied, or may still be applied. The client never resends the write."""
 
 
 class Rejected(Error):
-    """The request cannot succeed as it stands. Nothing changed."""
+    """The request is invalid, and would fail again. Nothing changed."""
 
 
 class Lost(Error):
-    """A failover may have erased something that the call covered. Asking again fails again.
+    """A failover may have erased something that the call covered. Repeating the call fails again.
 
-    `losses` has the first cut on each shard that had one. From a scope, `operations` lists what it did since its last
-    successful sync, oldest first; if `truncated`, the oldest are missing, and `Client.survived` can judge them.
+    `losses` holds the first cut of each affected shard. If a scope raised the error, `operations` lists the scope's
+    operations since its last successful sync, oldest first. If `truncated` is set, the oldest operations are missing
+    from the list: check their receipts with `Client.survived`.
     """
 
     def __init__(self, losses: Sequence[Loss], operations: Sequence[Operation] = (), truncated: bool = False) -> None:

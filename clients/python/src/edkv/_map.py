@@ -1,4 +1,4 @@
-"""Who leads each shard, as far as the client knows, and how it finds out."""
+"""The client's cached map of shard leaders, and the refreshes that keep the map current."""
 
 import itertools
 import math
@@ -15,21 +15,24 @@ from ._pool import Args, Pool, Unanswered
 from ._threads import in_parallel
 
 DEPOSED_TIMEOUT_FACTOR = 4
-"""A silent node is given up after this many times `suspect_after`, if there is another. A slow one would answer."""
+"""If another leader is known, a silent node is abandoned after this many times `suspect_after`. A node that was
+merely slow would have answered by then.
+"""
 REFRESH_INTERVAL = 0.015
-"""The least time between two questions about one shard, however many threads wait for it."""
+"""The minimum time between two refreshes of one shard, however many threads wait for the shard."""
 FULL_REFRESH_INTERVAL = 1.0
-"""The lists of all nodes and shards are long, so a refresh asks for them at most this often."""
+"""The full lists of nodes and shards are long, so a refresh fetches them at most this often."""
 PERIODIC_REFRESH_INTERVAL = 60.0
-"""They are asked for this often in any case. Followers are replaced without a word to any client, and one that knew
-of none of the new ones would have nobody to ask when the leader died."""
+"""The full lists are fetched this often even when nothing is wrong. Clients are not told when followers are
+replaced, and a client that knew only the former followers would have no node to ask when the leader died.
+"""
 SEEDS_AT_ONCE = 3
-"""The most seeds that are asked again at one time."""
+"""The most seeds that are queried at once when the client falls back on its seeds."""
 
 
 @dataclass(frozen=True)
 class Shard:
-    """What the client believes about a shard. It is replaced whole, so threads can read it without a lock."""
+    """The cached entry for one shard. Entries are replaced and never modified, so threads read them without a lock."""
 
     epoch: int
     leader: str | None
@@ -38,7 +41,7 @@ class Shard:
 
 class Map:
     def __init__(self, seeds: Sequence[str], pool: Pool, suspect_after: float, dial: Callable[[str], str]) -> None:
-        """Asks all seeds at once, so that a silent one costs no time."""
+        """Queries all seeds in parallel, so that a silent seed causes no delay."""
         self._pool, self._dial = pool, dial
         self.time_limit = DEPOSED_TIMEOUT_FACTOR * suspect_after
         self.shards: list[Shard] = []
@@ -49,9 +52,11 @@ class Map:
         self._next_seeds = itertools.cycle(random.sample(seeds, len(seeds)))
         self._seeds_at_once, self._seeds_asked_at = min(SEEDS_AT_ONCE, len(seeds)), -math.inf
         self._stuck_since: dict[int, float] = {}
-        """By shard: when it was first in doubt, unless a call has gone through since."""
+        """By shard: when the shard's calls began to fail. Cleared by a successful call."""
         self._confirmed_leaders: dict[int, tuple[str, str]] = {}
-        """By shard: a replica, and the leader that it named although that one had failed the client."""
+        """By shard: a replica, and the leader that the replica reported while this client could not reach that
+        leader.
+        """
         failures = []
 
         def ask(seed: str) -> None:
@@ -74,19 +79,19 @@ class Map:
         self._confirmed_leaders.pop(shard, None)
 
     def refresh_periodically(self, node: str) -> None:
-        """Asks a node that is known to be up for the whole map, if nobody has for long."""
+        """Fetches the whole map from `node`, which is known to be up, if the periodic refresh is due."""
         if self._claim_full_refresh(PERIODIC_REFRESH_INTERVAL):
             self._learn_from(node, None, {})
 
     def who_confirms(self, shard: int, leader: str) -> str | None:
-        """A replica whose latest word is that `leader` leads the shard."""
+        """Returns a replica whose latest report is that `leader` leads the shard, if there is one."""
         replica, named = self._confirmed_leaders.get(shard, (None, None))
         return replica if named == leader else None
 
     def refresh(self, doubted: Mapping[int, str | None]) -> None:
-        """Asks who leads these shards, each given with the leader that has failed it.
+        """Asks for the current leaders of the shards in `doubted`, which maps each shard to the leader that failed.
 
-        A shard that another thread is asking about, or has just asked about, is left out.
+        Skips any shard that another thread is refreshing or has just refreshed.
         """
         with self._lock:
             now = time.monotonic()
@@ -97,7 +102,8 @@ class Map:
         try:
             self._fall_back_on_seeds(doubted)
             asked, shard = None if self._claim_full_refresh(FULL_REFRESH_INTERVAL) else shards, random.choice(shards)
-            # Its replicas know first. Failing them, any node: the shard may have left them all.
+            # Ask the shard's replicas first, since they learn of a new leader first. Then ask any node, since the shard
+            # may have moved off all the known replicas.
             for nodes in (self.shards[shard].replicas, self._addresses.values()):
                 others = [node for node in nodes if node != doubted[shard]]
                 if others and self._learn_from(random.choice(others), asked, doubted):
@@ -107,9 +113,9 @@ class Map:
                 self._next_refresh.update(dict.fromkeys(shards, time.monotonic() + REFRESH_INTERVAL))
 
     def _fall_back_on_seeds(self, doubted: Mapping[int, str | None]) -> None:
-        """Every node that the client knows may have been replaced. A seed's name is looked up afresh each time.
+        """Queries the seeds again, in case every known node has been replaced. Seed names are resolved afresh.
 
-        A failover is over before this happens, so the seeds are spared a visit from every client then.
+        This waits longer than a failover takes, so that a failover does not send every client to the seeds.
         """
         with self._lock:
             now = time.monotonic()
@@ -134,13 +140,16 @@ class Map:
             return is_due
 
     def _learn_from(self, node: str, shards: Sequence[int] | None, doubted: Mapping[int, str | None]) -> bool:
-        """Returns whether `node` answered. A wrong answer costs a refusal, nothing more."""
+        """Updates the map from `node`, and returns whether `node` answered. A wrong answer only costs a refused
+        call.
+        """
         try:
             described = self._describe(self._dial(node), shards, give_up=lambda silence: silence > self.time_limit)
         except Unanswered:
             described = {}
         for number in doubted.keys() & (described or doubted):
-            # Only another replica's word counts. Any other node goes on naming a leader that died with its followers.
+            # Only another replica's report counts. A non-replica keeps naming a leader that died along with its
+            # followers.
             heard = described.get(number)
             if heard and heard.leader and heard.leader != node and node in heard.replicas:
                 self._confirmed_leaders[number] = (node, heard.leader)
@@ -162,7 +171,7 @@ class Map:
     def _describe(
         self, address: str, shards: Sequence[int] | None, give_up: Callable[[float], bool]
     ) -> dict[int, Shard]:
-        """What a node knows of `shards`. Without any, it is asked for all, and for the nodes too."""
+        """Fetches a node's view of `shards`. If `shards` is None, fetches all shards and the node list."""
         questions: list[Args] = [("ED.NODES",), ("ED.SHARDS",)] if shards is None else [("ED.SHARDS", *shards)]
         replies: list[Any] = self._pool.call(address, questions, give_up)
         for question, rows in zip(questions, replies):

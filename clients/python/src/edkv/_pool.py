@@ -1,7 +1,7 @@
-"""Connections.
+"""The connection pool.
 
-These are redis-py's bare connections, because the layers above them send an unanswered write again. A call has its
-connection to itself, so a sync that waits holds up nobody.
+The pool uses redis-py's bare connections, because redis-py's higher layers resend an unanswered write. Each call has
+exclusive use of a connection, so a waiting sync blocks no other call.
 """
 
 import os
@@ -18,11 +18,11 @@ Args = Sequence[bytes | str | int]
 
 
 class NotApplied(Exception):
-    """The request certainly had no effect: no connection could be made, or the node refused it."""
+    """The request certainly had no effect: the connection could not be opened, or the node refused the request."""
 
 
 class Unanswered(Exception):
-    """The request may have had its effect: no reply came, or one that gives no verdict."""
+    """The request may have taken effect: no reply came, or the reply did not give the outcome."""
 
 
 class Pool:
@@ -33,10 +33,10 @@ class Pool:
         self._idle: dict[str, list[redis.Connection]] = {}
 
     def call(self, address: str, requests: Sequence[Args], give_up: Callable[[float], bool]) -> list[Any]:
-        """Sends requests once, in one pipeline, and returns a reply for each.
+        """Sends the requests once, in one pipeline, and returns a reply for each.
 
-        An error reply is returned, not raised, and so is `NotApplied` or `Unanswered`. While the node is silent,
-        `give_up` is asked now and then, with the length of the silence.
+        Error replies, `NotApplied` and `Unanswered` are returned, not raised. While the node is silent, `give_up` is
+        called periodically with the length of the silence, and ends the wait by returning True.
         """
         try:
             connection = self._reuse(address) or self._dial(address, give_up)
@@ -64,7 +64,9 @@ class Pool:
                 connection.disconnect()
 
     def _reuse(self, address: str) -> redis.Connection | None:
-        """An idle connection that is still open. A write on one that the node has closed would end up unknown."""
+        """Returns an idle connection that is still open. A write sent on a closed connection would fail as
+        `Unknown`.
+        """
         while True:
             with self._lock:
                 if not self._idle.get(address):
@@ -90,7 +92,8 @@ class Pool:
             **tls,
         )
         login: list[Args] = [] if self._password is None else [("AUTH", self._password)]
-        # No call is sent before these replies, so a node that accepts but is paused leaves no write in doubt.
+        # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,
+        # receives no write.
         for reply in self._exchange(connection, [*login, ("ED.HOLD", 0)], give_up):
             if isinstance(reply, redis.ResponseError):
                 connection.disconnect()

@@ -1,7 +1,7 @@
-"""Reading something that no failover can erase, in one call.
+"""`Client.durably`: reading values that no failover can erase.
 
-A sync fails after any cut, because it covers everybody's writes. A reader needs less: only what it read must be
-durable. So `Client.durably` asks for the fate of its own receipts, and reads again only if one of them is lost.
+A sync covers every client's writes, and so fails after any cut. A reader needs only the values that it read to be
+durable. So `Client.durably` asks for the fate of its own receipts, and reads again only if one of those is lost.
 """
 
 from collections.abc import Iterable
@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 
 class Reads:
-    """One attempt of `Client.durably`. It offers no writes, because the attempt may be repeated."""
+    """The reads of one attempt of `Client.durably`. There are no write methods, because the attempt may be repeated."""
 
     def __init__(self, client: "Client") -> None:
         self._client = client
@@ -31,18 +31,21 @@ class Reads:
         return answer
 
     def mark(self, key: Data) -> None:
-        """Covers whatever is read from the shard of `key` from now on, by `Client.command` or any other client.
+        """Covers all later reads from `key`'s shard, made by `Client.command` or by any other client.
 
-        Such reads have no receipts, so this costs a sync, and any cut of the shard repeats the attempt.
+        Such reads have no receipts, so a mark costs a sync, and any cut of the shard repeats the attempt.
         """
         self._marks.append(self._client.mark(key))
 
     def adopt(self, receipt: Receipt) -> None:
-        """Requires that another service's write is durable too, and not merely whatever its key holds now."""
+        """Also requires the write behind `receipt` to be durable, whatever value its key holds now."""
         self._adopted.append(receipt)
 
     def _first_loss(self) -> Lost | None:
-        """Asks about all the receipts at once. An adopted write's loss is raised: reading again cannot mend it."""
+        """Checks all receipts in parallel, and returns the first loss.
+
+        The loss of an adopted write is raised instead, since reading again cannot undo that loss.
+        """
         client = self._client
         adopted = [client._fate_call(receipt) for receipt in _highest(self._adopted)]
         fates = [client._fate_call(receipt) for receipt in _highest(self._gets)]
@@ -60,5 +63,5 @@ class Reads:
 
 
 def _highest(receipts: Iterable[Receipt]) -> Iterable[Receipt]:
-    """The last receipt of each epoch. Losses form a suffix, so if that one is durable, all are."""
+    """Returns the last receipt of each epoch. Losses form a suffix, so if the last receipt is durable, all are."""
     return {(it.history, it.shard, it.epoch): it for it in sorted(receipts, key=lambda it: it.index)}.values()

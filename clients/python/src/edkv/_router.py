@@ -1,4 +1,4 @@
-"""Where a call goes, and whether it is sent again."""
+"""Routing and retries: which node gets a call, and whether the call is resent."""
 
 import time
 from collections.abc import Callable, Sequence
@@ -17,15 +17,17 @@ from ._types import Loss, Receipt
 T = TypeVar("T")
 
 PAUSES = 0.005, 0.1
-"""The pause before a call is sent again is an eighth of the time already lost, within these bounds."""
+"""The bounds of the backoff before a retry, which is an eighth of the time spent so far."""
 MAX_PIPELINE = 1024
-"""The most calls on one connection. All are sent before any reply is read, so the replies must fit its buffers."""
+"""The most calls in one pipeline. All are sent before any reply is read, so the replies must fit in the socket
+buffers.
+"""
 NOT_SENT = NotApplied("no leader could be reached in time")
 
 
 @dataclass(eq=False)
 class Call(Generic[T]):
-    """One request, from its making until its caller has the outcome."""
+    """One request and its outcome."""
 
     shard: int
     args: Args
@@ -34,10 +36,10 @@ class Call(Generic[T]):
     writes: bool = False
     outcome: T | Exception = NOT_SENT
     unreached: str | None = None
-    """The node of the last attempt, if that brought no reply."""
+    """The node that the last attempt went to, if that attempt got no reply."""
 
     def is_pending(self) -> bool:
-        """The one place that decides whether a call is sent again."""
+        """Whether the call must be sent again. This is the only place that decides."""
         return isinstance(self.outcome, NotApplied) or (isinstance(self.outcome, Unanswered) and not self.writes)
 
     def result(self) -> T:
@@ -55,9 +57,9 @@ class Router:
         self._map, self._pool, self._timeout, self._dial = map_, pool, timeout, dial
 
     def run(self, calls: Sequence[Call[Any]]) -> None:
-        """Sends calls to their shards' leaders until each has its outcome. They share one `timeout`, however many.
+        """Sends calls to their shards' leaders until every call has an outcome. All the calls share one `timeout`.
 
-        They are sent in rounds, in which each leader gets its calls in one pipeline. So their order is not kept.
+        Calls are sent in rounds, with one pipeline for each leader, so the order of the calls is not preserved.
         """
         began, is_first_round = time.monotonic(), True
         deadline = began + self._timeout
@@ -78,7 +80,7 @@ class Router:
             if not calls:
                 return
             doubted = {call.shard: leaders[call.shard] for call in calls}
-            # The first redirection is followed at once. Otherwise, wait a little and ask another node who leads.
+            # The first redirect is followed at once. Otherwise, back off and ask another node for the leader.
             if not (is_first_round and self._have_moved(doubted)):
                 time.sleep(min(max(PAUSES[0], (time.monotonic() - began) / 8), PAUSES[1]))
                 self._map.refresh(doubted)
@@ -87,7 +89,7 @@ class Router:
             is_first_round = False
 
     def _mark_unreachable(self, calls: Sequence[Call[Any]]) -> None:
-        """Fails as `Unreachable` the calls whose shard has a leader that only this client fails to reach."""
+        """Fails a call as `Unreachable` if its shard has a live leader that only this client cannot reach."""
         for call in calls:
             if call.unreached and (replica := self._map.who_confirms(call.shard, call.unreached)):
                 call.outcome = Unreachable(
@@ -99,14 +101,14 @@ class Router:
         return all(self._map.shards[shard].leader not in (leader, None) for shard, leader in doubted.items())
 
     def _attempt(self, leader: str, calls: Sequence[Call[Any]], deadline: float) -> None:
-        """Sends the calls once."""
+        """Sends the calls to `leader` once, and stores their outcomes."""
         if time.monotonic() >= deadline:
             return
 
         def is_deposed(silence: float) -> bool:
             doubted: dict[int, str | None] = {call.shard: leader for call in calls}
             self._map.refresh(doubted)
-            # Reads can all be sent again, so one shard that has left a silent node is reason enough.
+            # Reads are safe to resend, so abandon the silent node as soon as any one shard has a new leader.
             return silence > self._map.time_limit and any(self._have_moved({shard: leader}) for shard in doubted)
 
         replies = self._pool.call(self._dial(leader), [call.args for call in calls], is_deposed)

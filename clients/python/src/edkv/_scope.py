@@ -1,4 +1,4 @@
-"""Scopes: the reads and writes of one piece of work, and the sync that makes them permanent."""
+"""Scopes: the reads and writes of one unit of work, and the sync that makes them durable."""
 
 import threading
 from collections.abc import Iterator, Sequence
@@ -14,9 +14,10 @@ if TYPE_CHECKING:
 
 
 class Scope:
-    """One piece of work, such as one charge. Threads may share it.
+    """One unit of work, such as one charge. Threads may share a scope.
 
-    It remembers the receipts of its operations, so that `sync` knows which shards to sync, and from where.
+    A scope records the receipts of its operations, so that `sync` knows which shards to sync, and from which
+    receipts.
     """
 
     def __init__(self, client: "Client") -> None:
@@ -32,21 +33,21 @@ class Scope:
         return receipt
 
     def get(self, key: Data) -> Answer[bytes | None]:
-        """Reads a value. Until a sync succeeds, a failover may still erase what was read."""
+        """Reads a value. Until a sync succeeds, a failover may still erase the value."""
         with self._operation(writes=False):
             answer = self._client.get(key)
             self._note(key, answer.receipt)
         return answer
 
     def delete(self, key: Data) -> Answer[bool]:
-        """Deletes a key, and tells whether it existed."""
+        """Deletes a key, and returns whether the key existed."""
         with self._operation(writes=True):
             answer = self._client.delete(key)
             self._note(key, answer.receipt)
         return answer
 
     def mark(self, key: Data) -> None:
-        """Marks the shard of `key`. From now on every sync covers all that anyone does there, through any client."""
+        """Marks `key`'s shard. Every later sync of this scope covers all clients' work on that shard."""
         self._mark([key])
 
     def mark_all(self) -> None:
@@ -54,7 +55,7 @@ class Scope:
         self._mark([self._client.key_for_shard(shard) for shard in range(self._client.shard_count)])
 
     def adopt(self, receipt: Receipt) -> None:
-        """Takes on a receipt from elsewhere, so that the next sync covers it."""
+        """Adds a receipt from elsewhere to the scope, so that the next sync covers the receipt."""
         with self._lock:
             if 0 <= receipt.shard < self._client.shard_count:
                 self._state.note(None, receipt)
@@ -62,17 +63,18 @@ class Scope:
                 self._state.poison(Rejected(f"this cluster has no shard {receipt.shard}"))
 
     def sync(self) -> None:
-        """Makes permanent every operation that the scope began before this call, in any thread.
+        """Makes durable every operation that the scope began before this call, in any thread.
 
-        After `Lost` or `Unknown`, every later sync of this scope fails too: start the work again in a new one. After
-        `Unavailable` nothing is forgotten: sync again. It is `Rejected` if a write or mark that it waited for fails.
+        - After `Lost` or `Unknown`, every later sync of this scope fails too. Redo the work in a new scope.
+        - After `Unavailable`, the scope is unchanged. Sync again.
+        - `Rejected` means that a write or mark that the sync waited for has failed.
         """
         with self._lock:
             earlier = set(self._state.in_flight)
             self._lock.wait_for(lambda: earlier.isdisjoint(self._state.in_flight))
             self._state.check_health()
             for failed in (operation.failure for operation in earlier if operation.failure):
-                # Not `Unavailable`, which says to sync again. No sync will make that write.
+                # Not `Unavailable`, which tells the caller to sync again: no sync can apply the failed write.
                 raise Rejected(f"a write or mark that this sync waited for failed: {failed}") from failed
             origins, planned_at = [start.receipt for start in self._state.starts.values()], self._state.now
         syncs = {origin: self._client._sync_call(origin) for origin in origins}
@@ -85,14 +87,16 @@ class Scope:
                     self._state.cut(origin, sync.outcome.losses[0])
         self._judge_operations_after_cuts()
         with self._lock:
-            # The scope state has the last word: another thread's sync may have met a loss in the meantime.
+            # Check the state again: another thread's sync may have found a loss in the meantime.
             self._state.check_health()
             for sync in syncs.values():
                 sync.result()
             self._state.forget_through(planned_at)
 
     def _judge_operations_after_cuts(self) -> None:
-        """A sync reports only the first cut, which says nothing of the epochs after it."""
+        """Asks for the fate of each undecided operation. A sync reports only the first cut, and nothing on later
+        epochs.
+        """
         with self._lock:
             fates = {receipt: self._client._fate_call(receipt) for receipt in self._state.undecided_after_cuts()}
         self._client._router.run(list(fates.values()))
@@ -125,7 +129,7 @@ class Scope:
             yield
         except BaseException as error:
             operation.failure = error if writes or marks else None
-            # Whatever else stops a write, even Ctrl-C, may have come after it was sent.
+            # Any other exception, even Ctrl-C, may have been raised after the write was sent.
             if writes and not isinstance(error, Unavailable | Rejected):
                 with self._lock:
                     self._state.poison(Unknown(f"a write of this scope has an unknown outcome: {error!r}"))

@@ -1,7 +1,8 @@
-"""A scope's memory: what is under way, where each shard's next sync starts, and what has gone wrong.
+"""A scope's state: the operations in flight, the receipt that each shard's next sync starts from, and any failures.
 
-Several syncs may run at once, and any may be interrupted. So a sync takes nothing out of the scope_state when it begins,
-and a start moves on only when its shard has confirmed it. The scope holds its lock around every use.
+Several syncs may run at once, and any sync may be interrupted. So starting a sync removes nothing from this state,
+and a shard's start advances only after the shard has confirmed the sync. The scope holds its lock around every
+access.
 """
 
 from collections import deque
@@ -12,30 +13,30 @@ from ._errors import Error, Lost, Rejected
 from ._types import Loss, Operation, Receipt
 
 MAX_OPERATIONS = 1024
-"""How many operations are remembered for the sake of `Lost.operations`. Syncing does not depend on them."""
+"""How many operations are kept for `Lost.operations`. The limit does not affect what a sync covers."""
 
 
 @dataclass
 class Start:
     receipt: Receipt
-    """Of the lowest epoch among those not yet covered."""
+    """A receipt of the lowest epoch that no sync has covered yet."""
     touched_at: int = 0
     marked: bool = False
-    """The scope cannot see the work done on a marked shard, so it is never finished with one."""
+    """The scope cannot see the work done on a marked shard, so every later sync includes that shard."""
 
 
 @dataclass(eq=False)
 class InFlight:
-    """An operation that has no outcome yet. A sync that waits for it keeps it, to see how it ended."""
+    """An operation with no outcome yet. A sync that waits for the operation keeps this object, to read the outcome."""
 
     failure: BaseException | None = None
-    """Only of a write or a mark. A failed read leaves nothing to cover."""
+    """Set only for a write or a mark. A failed read leaves nothing for a sync to cover."""
 
 
 class ScopeState:
     def __init__(self) -> None:
         self.now = 0
-        """Counts events, to tell which of two came first."""
+        """A logical clock, which orders the scope's events."""
         self.in_flight: set[InFlight] = set()
         self.starts: dict[int, Start] = {}
         self._operations: deque[tuple[int, Operation]] = deque()
@@ -66,7 +67,7 @@ class ScopeState:
         self._poisoned = self._poisoned or error
 
     def check_health(self) -> None:
-        """Raises if no sync of this scope may ever succeed again."""
+        """Raises if this scope has failed permanently, so that no later sync may succeed."""
         if self._losses:
             operations = [operation for _, operation in self._operations]
             raise Lost(list(self._losses.values()), operations, truncated=self._truncated_at > 0)
@@ -74,7 +75,7 @@ class ScopeState:
             raise type(self._poisoned)(*self._poisoned.args)
 
     def synced(self, origin: Receipt, planned_at: int, following: Receipt) -> None:
-        """A sync from `origin` has succeeded, and returned `following`."""
+        """Records that a sync from `origin` succeeded and returned `following`."""
         self._judge(lambda moment, receipt: True if receipt.shard == origin.shard and moment <= planned_at else None)
         start = self.starts.get(origin.shard)
         if start is None:
@@ -82,11 +83,12 @@ class ScopeState:
         if start.touched_at <= planned_at and not start.marked:
             del self.starts[origin.shard]
         elif start.receipt.history == following.history and origin.epoch <= start.receipt.epoch < following.epoch:
-            # The sync showed that these epochs ended whole, so even what they acknowledged later is safe.
+            # The sync showed that these epochs ended whole, so their writes are safe, even those made after the sync
+            # began.
             start.receipt = following
 
     def cut(self, origin: Receipt, loss: Loss) -> None:
-        """A sync from `origin` has met its first cut."""
+        """Records that a sync from `origin` reported the cut `loss`."""
 
         def verdict(_: int, receipt: Receipt) -> bool | None:
             same_log = (receipt.history, receipt.shard) == (origin.history, origin.shard)
@@ -105,13 +107,15 @@ class ScopeState:
         self._judge(lambda _, receipt: survived if receipt == judged else None)
 
     def _judge(self, verdict: Callable[[int, Receipt], bool | None]) -> None:
-        """Asks `verdict` whether each undecided operation survived. It answers None for one that it cannot tell."""
+        """Sets `survived` on each undecided operation to the result of `verdict`, which returns None if it cannot
+        tell.
+        """
         for position, (moment, operation) in enumerate(list(self._operations)):
             if operation.survived is None and (survived := verdict(moment, operation.receipt)) is not None:
                 self._operations[position] = (moment, replace(operation, survived=survived))
 
     def forget_through(self, planned_at: int) -> None:
-        """A sync that was planned at `planned_at` has succeeded on every shard."""
+        """Drops the operations covered by a sync that was planned at `planned_at` and succeeded on every shard."""
         while self._operations and self._operations[0][0] <= planned_at:
             self._operations.popleft()
         if self._truncated_at <= planned_at:

@@ -1,4 +1,4 @@
-"""Talking to several nodes at once."""
+"""Running requests to several nodes in parallel."""
 
 import threading
 from collections import deque
@@ -12,10 +12,10 @@ MAX_THREADS = 64
 
 
 def in_parallel(work: Callable[[T], None], items: Sequence[T]) -> None:
-    """Does all the work, and then raises the first error, if any.
+    """Runs `work` on every item in parallel, and then raises the first error, if any.
 
-    `concurrent.futures` takes no work once the main thread has returned. Plain threads may be refused too, at exit or
-    at a limit, so the calling thread takes part, and does whatever is left to it.
+    `concurrent.futures` is not used, because it rejects work once the main thread has returned. Starting a thread
+    can fail too, at exit or at a resource limit, so the calling thread also takes items from the queue.
     """
     if len(items) == 1:
         return work(items[0])

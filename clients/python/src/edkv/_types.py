@@ -22,7 +22,7 @@ def encode(data: Data) -> bytes:
 
 @dataclass(frozen=True)
 class Receipt:
-    """The point in a shard's log that an answer rests on. `str()` gives the text that can travel in a message."""
+    """The position in a shard's log that an answer depends on. `str()` gives a text form to pass to other services."""
 
     history: int
     shard: int
@@ -31,7 +31,7 @@ class Receipt:
 
     @classmethod
     def parse(cls, text: Data) -> "Receipt":
-        """Reads the text form, or raises `ValueError`."""
+        """Parses the text form, or raises `ValueError`."""
         match = _RECEIPT.fullmatch(encode(text).decode())
         if match is None:
             raise ValueError(f"malformed receipt {text!r}: expected <history in hex>-<shard>-<epoch>-<index>")
@@ -51,9 +51,9 @@ class Answer(Generic[T]):
 
 @dataclass(frozen=True)
 class Loss:
-    """A cut: all that `epoch` acknowledged after `last_index` is gone.
+    """A cut: every write that `epoch` acknowledged after `last_index` is lost.
 
-    `resume` is a receipt from just after the cut: a sync from it reports the next cut, if there has been one.
+    `resume` is a receipt from just after the cut. A sync from `resume` reports the next cut, if there has been one.
     """
 
     epoch: int
@@ -63,7 +63,7 @@ class Loss:
 
 @dataclass(frozen=True)
 class Operation:
-    """A scope's read or write, or a receipt that it adopted, which has no key. `survived` is None without a verdict."""
+    """A scope's read, write or adopted receipt. An adopted receipt has no key. `survived` is None while unknown."""
 
     key: bytes | None
     receipt: Receipt

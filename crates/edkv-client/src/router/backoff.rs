@@ -1,8 +1,9 @@
-//! Asking less often, the longer that a shard gets nowhere.
+//! Backoff for the retries and leader lookups of a shard that makes no progress.
 //!
-//! A shard may have stopped because its network is full. Questions cannot be gathered as calls are, so at a steady pace
-//! they would take more packets than the shard did when it served, and keep it from starting again. The pause is a small
-//! part of the time already lost, so a handover or a failover is noticed hardly any later.
+//! A shard may have stalled because its network is saturated. Lookups cannot be batched as calls are, so at a fixed
+//! rate they would use more packets than the shard's normal traffic, and would keep the shard from recovering. Each
+//! pause is a small fraction of the time spent so far, so a leader transfer or a failover is detected almost as soon as
+//! without backoff.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 const PARTS: u32 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
-/// When the first attempt was made, and when the next may be.
+/// The time of the first attempt, and the earliest time of the next.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Backoff(Option<(Instant, Instant)>);
 

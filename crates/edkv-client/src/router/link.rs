@@ -1,11 +1,11 @@
-//! Connections, as the router sees them.
+//! Links: the router's state for each connection.
 //!
-//! A node has one link for immediate calls, which it answers or refuses at once. Waiting calls use a pool, in which a
-//! link serves one shard at a time: a shard that cannot commit then holds up no other shard's syncs.
+//! The client has one link to each node for immediate calls, which the node answers or refuses at once. Waiting calls
+//! use a pool of links, each serving one shard at a time, so a shard that cannot commit delays no other shard's syncs.
 //!
-//! A immediate link sends each call at once, unless it is slow. Then the network may be short of room for packets, and
-//! one for each call would make it slower still. So it *gathers* calls: for as long as they are kept waiting in queues
-//! anyway, or if it is merely far, for a small part of its round trip.
+//! An immediate link sends each call at once, unless the link is slow. A slow network may be limited in packets, and
+//! one packet for each call would slow it further. So a slow link *batches* calls: for as long as the calls would wait
+//! in network queues anyway, or for a quarter of the round trip if the node is merely distant.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::once;
@@ -21,43 +21,43 @@ use super::queue::QueueId;
 use crate::Options;
 use crate::call::{Call, CallKind, Shape};
 
-/// The most waiting links to one node. If more of its shards wait at once, they share.
+/// The most waiting links to one node. If more of the node's shards wait at once, the shards share links.
 const MAX_WAITING_LINKS: usize = 64;
 
-/// A link is slow while it has waited this long for a reply, and awaits at least so many. With fewer, there would be
-/// little to gather.
+/// A link is slow while its oldest request has waited this long and at least this many replies are outstanding. With
+/// fewer, there would be little to batch.
 const SLOW: (Duration, usize) = (Duration::from_millis(1), 4);
 /// A slow link writes at most about this many times in a round trip.
 const WRITES_PER_ROUND_TRIP: u32 = 4;
 
-/// Never used twice. Sorts by node, so that one node's links lie together.
+/// Identifies a link, and is never reused. Sorts by node, so that one node's links are adjacent in a map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LinkId {
     pub(super) node: NodeId,
     serial: u64,
 }
 
-/// The order to open a connection.
+/// The router's request to the driver to open a connection.
 pub(crate) struct Dial {
     pub(crate) link: LinkId,
-    /// The node's own address, which its certificate must be for.
+    /// The node's advertised address, which the node's certificate must match.
     pub(crate) address: String,
-    /// What to dial to get there.
+    /// The address to dial.
     pub(crate) route: String,
     pub(crate) credentials: Credentials,
-    /// How long to wait for the reply to the greeting.
+    /// How long to wait for the reply to the greeting, `ED.HOLD 0`.
     pub(crate) time_limit: Duration,
-    /// Rung when there is something to take, and when the link is no longer wanted.
+    /// Notified when the link has requests to send, and when the router closes the link.
     pub(crate) wakeup: Arc<Notify>,
 }
 
-/// What a reply will be the answer to.
+/// A request that awaits its reply.
 pub(super) enum Awaited {
     Call(Call),
-    /// An `ED.RESUME`. An older node does not know it, so any reply will do.
+    /// `ED.RESUME`. An older node does not know the command, so any reply is accepted.
     Resumption,
     Nodes,
-    /// Who leads these shards, or with none, every shard.
+    /// `ED.SHARDS` for these shards, or for every shard if the list is empty.
     Shards(Vec<u32>),
 }
 
@@ -70,30 +70,31 @@ impl Awaited {
 pub(super) struct Link {
     pub(super) kind: CallKind,
     pub(super) greeted: bool,
-    /// Whether it has sent an `ED.RESUME`, and so has asked that refusals stand.
+    /// Whether the link has sent an `ED.RESUME`. The first one tells the node to refuse every write that follows a
+    /// refused write.
     has_resumed: bool,
-    /// The queues that have asked to be taken from. One may since have gone elsewhere.
+    /// The queues that have calls to send on this link. An entry is stale if its queue has since moved to another link.
     pub(super) due: VecDeque<QueueId>,
-    /// In the order of sending, which is that of the replies, and each with the time of sending.
+    /// The requests sent, each with its send time, in the order in which their replies will arrive.
     pub(super) awaited: VecDeque<(Awaited, Instant)>,
-    /// Whether its task has been told to leave the queues that are due for now.
+    /// Whether the link's task has been told to hold the due calls back, to batch them.
     batching: bool,
-    /// The least time that a reply has taken. Any more than that went in queues.
+    /// The shortest time that any reply has taken. Any time beyond this was spent in queues.
     min_round_trip: Duration,
-    /// The router's own questions, not yet sent.
+    /// The router's own `ED.NODES` and `ED.SHARDS` requests, not yet sent.
     questions: Vec<Awaited>,
-    /// When the node was last heard, or began to owe a reply if that is later.
+    /// When the node last sent anything, or when a reply became outstanding if that is later.
     quiet_since: Instant,
     wakeup: Arc<Notify>,
 }
 
 impl Link {
-    /// For how long the node has owed a reply and said nothing.
+    /// How long the node has been silent while a reply is outstanding.
     pub(super) fn silence(&self, now: Instant) -> Duration {
         if self.greeted && self.awaited.is_empty() { Duration::ZERO } else { now - self.quiet_since }
     }
 
-    /// For how long it has had nothing to do.
+    /// How long the link has been idle.
     pub(super) fn idleness(&self, now: Instant) -> Duration {
         if self.is_free() { now - self.quiet_since } else { Duration::ZERO }
     }
@@ -102,14 +103,15 @@ impl Link {
         self.quiet_since = now;
     }
 
-    /// What the reply that has just come is the answer to.
+    /// Removes and returns the request that the latest reply answers.
     pub(super) fn take_answered(&mut self, now: Instant) -> Awaited {
         let (awaited, sent) = self.awaited.pop_front().expect("a reply is decoded as the answer to something");
         self.min_round_trip = self.min_round_trip.min(now - sent);
         awaited
     }
 
-    /// Whether to leave the queues that are due. It needs no timer: the next reply, call or tick asks again.
+    /// Whether to hold the due calls back, to batch them. No timer is needed: the next reply, call or tick checks
+    /// again.
     pub(super) fn should_batch(&mut self, now: Instant) -> bool {
         let since = |sent: Option<&(Awaited, Instant)>| sent.map_or(Duration::ZERO, |&(_, at)| now - at);
         let (oldest, latest) = (since(self.awaited.front()), since(self.awaited.back()));
@@ -119,12 +121,13 @@ impl Link {
         self.batching
     }
 
-    /// Whether it was gathering, and has now done so for long enough.
+    /// Whether the link was batching, and the batch should now be sent.
     fn is_batch_due(&mut self, now: Instant) -> bool {
         self.batching && !self.should_batch(now)
     }
 
-    /// Asks who leads `shards`, or else for the lists of all nodes and shards. One refresh at a time is enough.
+    /// Asks for the leaders of `shards`, or if `None`, for the full lists of nodes and shards. Does nothing while a
+    /// refresh is pending.
     pub(super) fn refresh(&mut self, shards: Option<Vec<u32>>) {
         if !self.is_refreshing() {
             self.questions.extend(shards.is_none().then_some(Awaited::Nodes));
@@ -149,7 +152,8 @@ impl Link {
         }
     }
 
-    /// A write goes behind an `ED.RESUME` if it is the link's first, or if its queue `must_resume`.
+    /// Appends a call to `outbox`. A write is preceded by `ED.RESUME` if it is the link's first write, or if
+    /// `must_resume` is set.
     pub(super) fn send(&mut self, call: Call, must_resume: &mut bool, outbox: &mut Vec<u8>, now: Instant) {
         if call.writes() && (*must_resume || !self.has_resumed) {
             (*must_resume, self.has_resumed) = (false, true);
@@ -214,7 +218,7 @@ impl Links {
         link.due.push_back(queue);
     }
 
-    /// Rings a link's task, if it has gathered for long enough.
+    /// Wakes a link's task if the link's batch is due.
     pub(super) fn wake_if_batch_due(&mut self, id: LinkId, now: Instant) {
         if let Some(link) = self.links.get_mut(&id)
             && link.is_batch_due(now)
@@ -223,7 +227,7 @@ impl Links {
         }
     }
 
-    /// The link to `node` for a queue that has none, opened if need be.
+    /// Picks a link to `node` for a queue that has none, and opens a new link if necessary.
     pub(super) fn choose(&mut self, node: NodeId, address: &str, kind: CallKind, now: Instant) -> LinkId {
         self.best(node, kind).unwrap_or_else(|| self.open(node, address, kind, now))
     }
@@ -236,7 +240,7 @@ impl Links {
         self.best(node, CallKind::Immediate).is_some_and(|id| self.links[&id].is_refreshing())
     }
 
-    /// The open link that will do, if there is one.
+    /// The most suitable open link, if any is suitable.
     fn best(&self, node: NodeId, kind: CallKind) -> Option<LinkId> {
         let of_node = self.links.range(LinkId { node, serial: 0 }..=LinkId { node, serial: u64::MAX });
         let mut of_kind = of_node.filter(|(_, link)| link.kind == kind);
@@ -244,7 +248,7 @@ impl Links {
             CallKind::Immediate => of_kind.next(),
             CallKind::Waiting => of_kind.clone().find(|(_, link)| link.is_free()).or_else(|| {
                 let full = of_kind.clone().count() >= MAX_WAITING_LINKS;
-                // The one that spoke last is the least likely to be stuck.
+                // The link that received a reply most recently is the least likely to be stuck.
                 of_kind.max_by_key(|(_, link)| link.quiet_since).filter(|_| full)
             }),
         };
@@ -287,8 +291,8 @@ impl Links {
 mod tests {
     use super::*;
 
-    /// When a link writes, in microseconds, if it has a question for every ten and each is answered after `round_trip`,
-    /// but for the first, which takes `min_round_trip`.
+    /// Returns the times, in microseconds, at which a link writes, given one request every 10 µs. The first reply takes
+    /// `min_round_trip`, and every other reply takes `round_trip`.
     fn writes(min_round_trip: Duration, round_trip: Duration) -> Vec<u64> {
         let (mut links, start) = (Links::new(Options::default(), Arc::default()), Instant::now());
         let id = links.open(NodeId(0), "a0", CallKind::Immediate, start);

@@ -1,4 +1,4 @@
-//! What the client believes about the cluster. A wrong belief costs a refusal, never a wrong answer.
+//! The client's cached map of nodes and shard leaders. A stale entry costs a refused call, never a wrong answer.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use edkv_wire::{ErrorReply, NodeInfo, SLOTS, ShardInfo};
 
 use crate::Cause;
 
-/// A position in [`Map::nodes`], from which nothing is ever removed.
+/// An index into [`Map::nodes`]. Nodes are never removed, so the index stays valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct NodeId(pub(super) usize);
 
@@ -16,22 +16,22 @@ pub(crate) struct Map {
     nodes: Vec<Node>,
     by_name: HashMap<String, NodeId>,
     shards: Vec<Shard>,
-    /// By shard: a replica, and the leader that it named while that one was suspect.
+    /// By shard: a replica, and the leader that the replica reported while that leader was suspect.
     unreached_leaders: HashMap<u32, (NodeId, NodeId)>,
-    /// Whether it has been sent to a node that it does not know, since it last had the list.
+    /// Whether a reply has named an unknown node since the node list was last fetched.
     pub(super) lacks_a_node: bool,
 }
 
 struct Node {
     info: Arc<NodeInfo>,
-    /// It is silent, or could not be dialled. It is sent no calls until it is heard again.
+    /// Set if the node is silent or could not be dialled. A suspect node gets no calls until it replies again.
     suspect: bool,
-    /// Why it could not be dialled, unless it has been heard since.
+    /// The last dial error. Cleared when the node replies.
     dial_error: Option<String>,
 }
 
 struct Shard {
-    /// Its `leader` is not kept up; the field below is.
+    /// `info.leader` is not updated; use the `leader` field below.
     info: ShardInfo,
     leader: Option<NodeId>,
 }
@@ -77,7 +77,7 @@ impl Map {
         self.nodes[node.0].suspect
     }
 
-    /// Returns whether this is news.
+    /// Returns whether the flag changed.
     pub(super) fn set_suspect(&mut self, node: NodeId, suspect: bool) -> bool {
         let node = &mut self.nodes[node.0];
         node.dial_error.take_if(|_| !suspect);
@@ -91,7 +91,8 @@ impl Map {
         }
     }
 
-    /// Only another replica's word counts. Any other node goes on naming a leader that has died with its followers.
+    /// Records whether `from` reports a leader that this client suspects. Only another replica's report counts: a
+    /// non-replica keeps naming a leader that died along with its followers.
     pub(super) fn note_unreached_leader(&mut self, info: &ShardInfo, from: NodeId) {
         let is_replica = info.replicas.contains(&self.info(from).id);
         match self.named_leader(info).filter(|&leader| is_replica && leader != from && self.is_suspect(leader)) {
@@ -103,7 +104,7 @@ impl Map {
         };
     }
 
-    /// Whether the shard has a leader that only this client fails to reach.
+    /// Returns [`Cause::Unreachable`] if the shard has a live leader that only this client cannot reach.
     pub(super) fn unreached_leader(&self, shard: u32) -> Option<Cause> {
         let &(replica, leader) = self.unreached_leaders.get(&shard)?;
         let is_still_so = self.trusted_leader(shard).is_none() && self.is_suspect(leader) && !self.is_suspect(replica);
@@ -114,12 +115,12 @@ impl Map {
         })
     }
 
-    /// The node to send the shard's calls to, if there is one that is not suspect.
+    /// The shard's leader, if known and not suspect.
     pub(super) fn trusted_leader(&self, shard: u32) -> Option<NodeId> {
         self.shards[shard as usize].leader.filter(|&leader| !self.is_suspect(leader))
     }
 
-    /// The nodes that know best who leads the shard: its replicas, and whoever was last said to lead it.
+    /// The nodes to ask for the shard's leader: the shard's replicas, and then its last known leader.
     pub(super) fn nodes_to_ask(&self, shard: u32) -> impl Iterator<Item = NodeId> {
         let shard = &self.shards[shard as usize];
         let replicas = shard.info.replicas.iter().filter_map(|name| self.by_name.get(name).copied());
@@ -133,7 +134,7 @@ impl Map {
         }
     }
 
-    /// Learns what it can from a refusal, unless the client has already turned away from that node.
+    /// Updates the shard's leader from a refusal, unless `from` is no longer the cached leader.
     pub(super) fn learn_from_refusal(&mut self, shard: u32, from: NodeId, refusal: &ErrorReply) {
         let leader = &mut self.shards[shard as usize].leader;
         match refusal {
@@ -152,7 +153,8 @@ impl Map {
         nodes.into_iter().for_each(|node| self.learn_node(node));
     }
 
-    /// A newer epoch is always believed. For a shard that is getting nowhere, any lead is worth following.
+    /// Applies a row of `ED.SHARDS`. A newer epoch always wins. For a shard that is making no progress, any leader that
+    /// is not suspect is worth trying, whatever the epoch.
     pub(super) fn learn_shard(&mut self, info: ShardInfo, is_in_doubt: bool) {
         let leader = self.named_leader(&info);
         self.lacks_a_node |= info.leader.is_some() && leader.is_none();

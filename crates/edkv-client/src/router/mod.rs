@@ -1,9 +1,9 @@
-//! Every decision about a call, free of I/O.
+//! Routing, batching and retries: every decision about a call, with no I/O.
 //!
-//! A call waits in a [`ShardQueue`], of which each shard has one for each [`CallKind`]. When a queue has something to send, it
-//! becomes *due* on a [`Link`] to the shard's leader, and rings that link's task. The task takes the calls of all its
-//! due queues at once, which batches them without a timer. A queue that cannot send is simply not due, so it is in
-//! nobody's way. `watch` deals with all that takes time to notice.
+//! A call waits in a [`ShardQueue`]. Each shard has one queue for each [`CallKind`]. When a queue has calls to send,
+//! the queue becomes *due* on a [`Link`] to the shard's leader, and wakes that link's task. The task takes the calls of
+//! all its due queues at once, which batches them without a timer. A queue that cannot send is not due, and so blocks
+//! no other queue. `watch` handles timeouts and leader discovery.
 
 mod backoff;
 mod link;
@@ -29,7 +29,7 @@ use crate::call::{Call, CallKind, Decoded};
 use crate::connection::rows;
 use crate::{Cause, Error, Options, Response};
 
-/// A link takes no more calls once it has this much to write.
+/// A link takes no more calls once it has this many bytes to write.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
 
 pub(crate) struct Router {
@@ -37,29 +37,29 @@ pub(crate) struct Router {
     map: Map,
     queues: Vec<ShardQueue>,
     links: Links,
-    /// Rings the driver.
+    /// Wakes the driver.
     wakeup: Arc<Notify>,
-    /// Whether the driver is to tick. Set by any call, and cleared by a tick that finds none.
+    /// Whether the driver must tick. Set by every call, and cleared by a tick that finds no calls.
     busy: bool,
-    /// Whether the driver is to retry the queues that are fast retry.
+    /// Whether the driver must run a fast retry.
     fast_retry: bool,
     life: Life,
     fully_refreshed_at: Option<Instant>,
-    /// When it should next ask for the lists of nodes and shards, though nothing is in doubt.
+    /// When to fetch the full lists of nodes and shards next, even if nothing is wrong.
     periodic_refresh_at: Option<Instant>,
-    /// When the seeds were last asked again, and whether the driver has yet to do that.
+    /// When the router last fell back on the seeds. `needs_seeds` is set until the driver has started those queries.
     seeds_asked_at: Option<Instant>,
     needs_seeds: bool,
-    /// For each shard, when a refresh may next ask about it.
+    /// For each shard, the backoff between refreshes.
     refresh_backoffs: Vec<Backoff>,
 }
 
 #[derive(PartialEq)]
 enum Life {
     InUse,
-    /// The last `Client` is gone, but its calls are still seen through.
+    /// The last `Client` has been dropped. The remaining calls still run to completion.
     Retired,
-    /// The driver is gone.
+    /// The driver has been dropped.
     Closed,
 }
 
@@ -129,7 +129,8 @@ impl Router {
     pub(crate) fn submit(&mut self, call: Call, now: Instant) {
         let (id, shard) = (QueueId::of(&call), call.shard);
         if call.request.bytes.len() > MAX_REQUEST_BYTES {
-            // The node would close the connection, and leave the other writes on it in doubt.
+            // The node would close the connection, which would make the outcome of the connection's other writes
+            // unknown.
             return call.finish(Err(Error::rejected(format!("a request may take at most {MAX_REQUEST_BYTES} bytes"))));
         }
         if self.life == Life::Closed {
@@ -142,14 +143,15 @@ impl Router {
         }
     }
 
-    /// Makes a queue due on a link to its leader, if it has something to send and may send it.
+    /// Makes a queue due on a link to its shard's leader, if the queue has calls that it may send.
     fn dispatch(&mut self, id: QueueId, now: Instant) {
         let queue = &mut self.queues[id];
         let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| queue.can_send()) else { return };
         let link = match queue.link() {
             Some(link) if link.node == leader && queue.due => return self.links.wake_if_batch_due(link, now),
             Some(link) if link.node == leader => link,
-            // The old leader's replies come first, or what it refuses would land behind what is sent now.
+            // Wait for the old leader's replies, or calls that the old leader refuses would be resent behind later
+            // calls.
             Some(_) if queue.in_flight() > 0 => return,
             _ => self.links.choose(leader, self.map.address(leader), id.kind(), now),
         };
@@ -161,7 +163,7 @@ impl Router {
         QueueId::all(self.map.shard_count()).for_each(|id| self.dispatch(id, now));
     }
 
-    /// The link's node has answered its greeting.
+    /// Handles the node's reply to the link's greeting.
     pub(crate) fn greeted(&mut self, id: LinkId, now: Instant) {
         if let Some(link) = self.links.get_mut(id) {
             link.greeted = true;
@@ -170,7 +172,8 @@ impl Router {
         }
     }
 
-    /// Fills `outbox`, if the link's task has room, with what is due. Returns whether the link is still wanted.
+    /// Encodes the link's due requests into `outbox`, which is `None` while the task is still writing. Returns false if
+    /// the link has been closed.
     pub(crate) fn take_requests(&mut self, id: LinkId, outbox: Option<&mut Vec<u8>>, now: Instant) -> bool {
         let Some(link) = self.links.get_mut(id) else { return false };
         let Some(outbox) = outbox.filter(|_| !link.should_batch(now)) else { return true };
@@ -182,9 +185,9 @@ impl Router {
             if !queue.due || queue.link() != Some(id) {
                 continue;
             }
-            // A requeued call can be back on the wire before any tick has seen it, round after round.
+            // Check deadlines here too: a requeued call can be resent again and again without a tick ever seeing it.
             queue.fail_queued(|call| call.deadline <= now, None);
-            // If the leader changed or fell silent since the queue fell due, the next tick finds it a new link.
+            // If the leader changed or fell silent since the queue became due, the next tick picks a new link.
             let leads = self.map.trusted_leader(due.shard()) == Some(id.node);
             while leads
                 && outbox.len() < BATCH_BYTES
@@ -200,7 +203,7 @@ impl Router {
         true
     }
 
-    /// Deals with every whole reply in `inbox`, and returns how many bytes they took.
+    /// Handles every complete reply in `inbox`, and returns the number of bytes consumed.
     pub(crate) fn receive(&mut self, id: LinkId, inbox: &[u8], now: Instant) -> Result<usize, ProtocolError> {
         let mut tokens = Tokens::new(inbox);
         let mut used = 0;
@@ -235,7 +238,7 @@ impl Router {
         Ok(())
     }
 
-    /// The one place that decides whether a call that got a reply is sent again.
+    /// Completes or requeues a call that got a reply. This is the only place that decides which.
     fn conclude(&mut self, call: Call, node: NodeId, reply: Result<Decoded, ErrorReply>) {
         let (queue, shard) = (&mut self.queues[QueueId::of(&call)], call.shard);
         match reply {
@@ -255,7 +258,7 @@ impl Router {
         }
     }
 
-    /// A seed with another number of shards is of another cluster.
+    /// Merges a seed's map, unless the shard count differs, which means that the seed belongs to another cluster.
     pub(crate) fn learn_from_seed(&mut self, map: &Map, now: Instant) {
         if map.shard_count() == self.map.shard_count() {
             self.map.learn_nodes(map.nodes());
@@ -279,7 +282,7 @@ impl Router {
         }
     }
 
-    /// The link has failed, or is given up.
+    /// Closes a link that has failed or timed out.
     pub(crate) fn close(&mut self, id: LinkId, why: &str, now: Instant) {
         self.abandon(id, &Cause::Disconnected(why.to_owned()));
         self.dispatch_all(now);
@@ -287,7 +290,7 @@ impl Router {
 
     fn abandon(&mut self, id: LinkId, cause: &Cause) {
         let Some(link) = self.links.remove(id) else { return };
-        // A connection that once worked is worth one new attempt. After a failed attempt, only refreshes dial.
+        // A link that once worked is redialled by the next call. After a failed dial, only refreshes dial the node.
         if !link.greeted {
             self.map.note_failed_dial(id.node, cause);
         }

@@ -1,9 +1,11 @@
-//! The calls of one kind for one shard, and how their order survives a refusal.
+//! A shard's queue of calls of one kind, which preserves their order across refusals.
 //!
-//! When a call is refused, later ones may already be on their way. So the queue stops sending, and collects the *requeued*
-//! calls until every reply is in. Then they go back to its head, in order. The node refuses the later writes until it is
-//! told `ED.RESUME`, unless it is an older one or has only just begun to lead. A requeued call whose key a later write
-//! has reached after all is failed instead, since sent now it would undo that write or see it.
+//! When a call is refused, later calls may already be in flight. So the queue stops sending, and collects the refused
+//! calls until every reply has arrived. The refused calls are then *requeued* at the head, in order.
+//!
+//! After refusing one write, a node refuses the connection's later writes to the shard until it receives `ED.RESUME`.
+//! An older node, or one that has just become leader, may accept a later write anyway. A refused call to the same key
+//! then fails as [`Cause::Overtaken`], because resending the call would overwrite or read the later write.
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
@@ -18,11 +20,12 @@ use super::map::NodeId;
 use crate::call::{Call, CallKind, Outcome};
 use crate::{Cause, Error};
 
-/// The most calls that a queue has on the wire.
+/// The most calls that one queue has in flight.
 const MAX_IN_FLIGHT: usize = 4096;
-/// After repeated refusals one call goes ahead alone. Each answer then makes room for this many more.
+/// After repeated refusals, only one call is sent at a time. Each answer then raises the in-flight limit by this much.
 const RECOVERY_STEP: usize = 16;
-/// For this many rounds of refusals, a queue takes them for a handover or an election, which will be over in a moment.
+/// For this many rounds of refusals, the queue assumes a short leader transfer or election, and retries every
+/// [`RETRY`](super::RETRY).
 const FAST_RETRY_ROUNDS: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,29 +68,30 @@ impl IndexMut<QueueId> for Vec<ShardQueue> {
 }
 
 pub(super) struct ShardQueue {
-    /// Not yet sent, oldest first.
+    /// The calls not yet sent, oldest first.
     unsent: VecDeque<Call>,
-    /// Sent and to be sent again, oldest first. Empty unless other calls are still in flight.
+    /// The refused calls that will be resent, oldest first. Empty unless other calls are still in flight.
     requeued: Vec<Call>,
-    /// Whether a call has got `TRYAGAIN` since a write was last sent.
+    /// Whether a call has received `TRYAGAIN` since the last write was sent. If so, `ED.RESUME` precedes the next
+    /// write.
     pub(super) must_resume: bool,
-    /// How many calls await a reply. They are all on `link`.
+    /// How many calls await a reply. All of them were sent on `link`.
     in_flight: usize,
     max_in_flight: usize,
     link: Option<LinkId>,
-    /// Whether `link` has been asked to take calls from this queue.
+    /// Whether this queue is on `link`'s list of queues with calls to send.
     pub(super) due: bool,
-    /// The weight of all its calls, wherever they are.
+    /// The memory held by all the queue's calls: unsent, in flight and requeued.
     memory_bytes: usize,
-    /// Why calls last requeued, unless one has gone through since.
+    /// Why the last call was requeued. Cleared when a call completes.
     last_refusal: Option<Cause>,
-    /// The first tick that found calls here, unless one has gone through since.
+    /// The time of the first tick that found calls in this queue. Cleared when a call completes.
     pub(super) stuck_since: Option<Instant>,
-    /// How many rounds in a row have ended with requeued calls.
+    /// How many consecutive rounds have ended with requeued calls. A round ends when no call is in flight.
     refused_rounds: u32,
-    /// Whether it sends nothing until it is woken: by the next retry if it is fast retry, and otherwise by a tick.
+    /// Whether sending is paused, until the next fast retry or, once the fast retries are used up, until a tick.
     pub(super) backing_off: bool,
-    /// How long it rests, and the leader that has given it cause to.
+    /// The backoff, and the leader whose refusals caused the backoff.
     backoff: (Backoff, Option<NodeId>),
 }
 
@@ -118,12 +122,12 @@ impl ShardQueue {
         self.last_refusal.is_some()
     }
 
-    /// Whether it rests, and should do so only briefly.
+    /// Whether the queue is backing off and has fast retries left.
     pub(super) fn wants_fast_retry(&self) -> bool {
         self.backing_off && self.refused_rounds <= FAST_RETRY_ROUNDS
     }
 
-    /// Ends its rest, if that has been long enough or there is a new `leader` to try.
+    /// Resumes sending if the backoff has elapsed, or if `leader` is a new leader.
     pub(super) fn wake(&mut self, leader: Option<NodeId>, now: Instant) {
         if leader.is_some() && leader != self.backoff.1 {
             self.backoff = (Backoff::default(), leader);
@@ -138,7 +142,7 @@ impl ShardQueue {
         self.in_flight
     }
 
-    /// The link that it is using at this moment.
+    /// The link that the queue is using now, if any.
     pub(super) fn link(&self) -> Option<LinkId> {
         self.link.filter(|_| self.due || self.in_flight > 0)
     }
@@ -163,7 +167,7 @@ impl ShardQueue {
         Some(call)
     }
 
-    /// A call in flight has its outcome.
+    /// Completes an in-flight call with its outcome.
     pub(super) fn answered(&mut self, call: Call, outcome: Outcome) {
         if self.requeued.is_empty() {
             (self.last_refusal, self.stuck_since, self.refused_rounds, self.backoff) = Default::default();
@@ -172,7 +176,7 @@ impl ShardQueue {
             let overtaken: Vec<_> = self.requeued.extract_if(.., |earlier| earlier.uses_key_of(&call)).collect();
             overtaken.into_iter().for_each(|earlier| self.fail(earlier, Cause::Overtaken));
         } else if self.requeued.iter().any(|earlier| earlier.writes() && earlier.uses_key_of(&call)) {
-            // This read was made after that write, and should see it.
+            // This read was made after a refused write to the same key, and must see that write. Resend both.
             self.requeued.push(call);
             return self.after_reply();
         }
@@ -180,7 +184,7 @@ impl ShardQueue {
         self.after_reply();
     }
 
-    /// A call in flight was certainly not applied.
+    /// Holds an in-flight call for resending. The call was certainly not applied.
     pub(super) fn requeue(&mut self, call: Call, cause: Cause) {
         self.must_resume |= matches!(cause, Cause::Node(ErrorReply::TryAgain(_)));
         self.last_refusal = Some(cause);
@@ -188,7 +192,8 @@ impl ShardQueue {
         self.after_reply();
     }
 
-    /// A call in flight may or may not have been applied. Only a read can be sent again.
+    /// Handles an in-flight call that may or may not have been applied: a read is requeued, and a write fails as
+    /// unknown.
     pub(super) fn unanswered(&mut self, call: Call, cause: Cause) {
         if call.writes() {
             let unknown = Error::Unknown { shard: call.shard, cause };
@@ -198,7 +203,8 @@ impl ShardQueue {
         }
     }
 
-    /// Fails calls from the head of the queue while they are `should_fail`, for `cause` or else the queue's own trouble.
+    /// Fails unsent calls from the head of the queue while `should_fail` holds. The cause is `cause`, or else the last
+    /// refusal.
     pub(super) fn fail_queued(&mut self, should_fail: impl Fn(&Call) -> bool, cause: Option<Cause>) {
         while let Some(call) = self.unsent.pop_front_if(|call| should_fail(call)) {
             self.fail(call, cause.as_ref().or(self.last_refusal.as_ref()).cloned().unwrap_or(Cause::NoLeader));
@@ -212,7 +218,7 @@ impl ShardQueue {
         }
         self.requeued.drain(..).rev().for_each(|call| self.unsent.push_front(call));
         self.refused_rounds = self.refused_rounds.saturating_add(1);
-        // One refusal is most likely a redirection, and is followed at once. More of them call for patience.
+        // A single refusal is usually a redirect, so retry at once. Back off after repeated refusals.
         if self.refused_rounds > 1 {
             (self.backing_off, self.max_in_flight) = (true, 1);
         }

@@ -1,8 +1,8 @@
-//! All that takes time to notice: late calls, silent nodes, and leaders that have moved without a word.
+//! The router's timers: call deadlines, silent nodes, and leader discovery.
 //!
-//! A paused or cut-off leader sends no error. So after a short silence its node becomes *suspect*: new calls stay in
-//! queue, where they cannot become unknown, and a *refresh* asks the shard's other replicas who leads it now.
-//! They know at first hand, well before the gossip has told any other node.
+//! A paused or partitioned leader sends no error. So after a short silence the node becomes *suspect*. New calls then
+//! stay queued, where their outcome cannot become unknown, and a *refresh* asks the shard's other replicas for the
+//! current leader. The replicas learn of a new leader well before gossip reaches the other nodes.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -14,23 +14,25 @@ use super::map::NodeId;
 use super::queue::QueueId;
 use crate::call::CallKind;
 
-/// How often the router looks, while it has any calls. No call that can be sent waits for a tick.
+/// How often the router ticks while it has calls. A call that can be sent never waits for a tick.
 pub(crate) const TICK: Duration = Duration::from_millis(5);
-/// How soon a queue tries again after its first refusals. A whole handover takes only two or three ticks.
+/// The interval of a queue's fast retries. Ticks would be too coarse: a whole leader transfer takes only two or three.
 pub(crate) const RETRY: Duration = Duration::from_millis(1);
-/// For so long, a shard with no leader is asked about at every tick. An election is due within that time.
+/// For this long, a shard with no leader is refreshed on every tick. An election should finish within this time.
 const FAILOVER: Duration = Duration::from_millis(300);
-/// The most nodes that one tick asks, and the most that it dials. Each is asked only about its own shards: a client
-/// that is busy reading answers takes healthy nodes for silent, and then asks all the more.
+/// The most nodes that one tick queries, and the most that one tick dials. Each node is asked only about its own
+/// shards, to keep replies short: a client that is busy parsing replies mistakes healthy nodes for silent, and then
+/// asks even more.
 const REFRESH_NODES: usize = 20;
-/// The lists of all nodes and shards are long, so unless a node is missing a refresh asks for them at most this often.
+/// The full lists of nodes and shards are long, so a refresh fetches them at most this often, unless a node is unknown.
 const FULL_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// They are asked for this often in any case. Followers are replaced without a word to any client, and one that knew of
-/// none of the new ones would have nobody to ask when the leader died.
+/// The full lists are fetched this often even when nothing is wrong. Clients are not told when followers are replaced,
+/// and a client that knew only the former followers would have no node to ask when the leader died.
 const PERIODIC_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
-/// A deposed leader is given up after this many times `suspect_after`. One that is merely slow would answer.
+/// A silent former leader is abandoned after this many times `suspect_after`. A node that was merely slow would have
+/// answered by then.
 const DEPOSED_TIMEOUT_FACTOR: u32 = 4;
-/// A link that has had nothing to do for this long is closed.
+/// A link that has been idle for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Router {
@@ -66,7 +68,7 @@ impl Router {
     fn watch_link(&mut self, id: LinkId, now: Instant) {
         let Some(link) = self.links.get(id) else { return };
         let (silence, idleness) = (link.silence(now), link.idleness(now));
-        // Silence on a waiting link may only mean that its shard is slow to commit.
+        // Only immediate links count. Silence on a waiting link may just mean that the shard is slow to commit.
         if link.kind == CallKind::Immediate && silence > self.options.suspect_after {
             self.map.set_suspect(id.node, true);
         }
@@ -75,7 +77,7 @@ impl Router {
         }
     }
 
-    /// The replies that a silent old leader owes keep a queue from turning to the new one.
+    /// Closes the link to a silent former leader, whose outstanding replies keep the queue from using the new leader.
     fn give_up_deposed_leader(&mut self, queue: QueueId, now: Instant) {
         if let Some(link) = self.queues[queue].link()
             && self.map.is_suspect(link.node)
@@ -90,7 +92,7 @@ impl Router {
         self.links.get(link).map_or(Duration::ZERO, |link| link.silence(now))
     }
 
-    /// Whether the shard's calls are getting nowhere.
+    /// Whether the shard has calls that are making no progress.
     pub(super) fn is_in_doubt(&self, shard: u32, now: Instant) -> bool {
         QueueId::of_shard(shard).any(|id| {
             let queue = &self.queues[id];
@@ -104,12 +106,12 @@ impl Router {
         let Some(&any_node) = fastrand::choice(nodes_to_ask.keys()) else { return };
         if self.map.lacks_a_node || self.fully_refreshed_at.is_none_or(|at| now - at >= FULL_REFRESH_INTERVAL) {
             self.fully_refreshed_at = Some(now);
-            // In case the shard has left all the nodes that the client knew it to be on.
+            // Ask a random node too, in case the shard has moved off all the replicas that the client knows.
             for node in [any_node, self.map.random_node()] {
                 self.immediate_link(node, now).refresh(None);
             }
         }
-        // A suspect that has come back clears itself by answering a greeting, and needs no question.
+        // A suspect node with no link is only dialled, not queried: answering the greeting clears the suspicion.
         let is_unlinked = |node| self.map.is_suspect(node) && !self.links.has_immediate_link(node);
         let (unlinked, others): (Vec<_>, Vec<_>) = nodes_to_ask.into_iter().partition(|&(node, _)| is_unlinked(node));
         for (node, shards) in fastrand::choose_multiple(unlinked, REFRESH_NODES) {
@@ -132,8 +134,8 @@ impl Router {
         }
     }
 
-    /// Every node that the client knows may have been replaced, or be partitioned from those that replaced the rest. A
-    /// failover is over before this happens, so the seeds are spared a visit from every client then.
+    /// Queries the seeds again, in case every known node has been replaced, or is partitioned from the replacements.
+    /// This waits longer than a failover takes, so that a failover does not send every client to the seeds.
     fn fall_back_on_seeds(&mut self, now: Instant) {
         let is_long_ago = |time: Instant| now - time >= FULL_REFRESH_INTERVAL;
         let waiting = self.queues.iter_mut().filter(|queue| !queue.is_empty());
@@ -143,7 +145,7 @@ impl Router {
         }
     }
 
-    /// The nodes to ask, each with those of its shards that are in doubt and have not been asked about lately.
+    /// The nodes to query, each with its shards that are making no progress and whose backoff has elapsed.
     fn nodes_to_ask(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<u32>> {
         let mut nodes_to_ask = BTreeMap::<_, Vec<_>>::new();
         for shard in 0..self.map.shard_count() as u32 {
@@ -177,7 +179,7 @@ mod tests {
 
     const SHARDS: u32 = 1024;
 
-    /// Each shard has a node of its own, and a get that waits for it.
+    /// A router in which each shard has its own node and one queued get.
     fn with_a_get_for_each(shards: u32, now: Instant) -> Router {
         let name = |number: u32| format!("n{number}");
         let node = |number| NodeInfo { id: name(number), zone: "a".into(), address: name(number) };
@@ -281,7 +283,7 @@ mod tests {
         let mut router = with_a_get_for_each(1, now);
         router.refresh_backoffs[0].note_attempt(now);
         now += IDLE_TIMEOUT;
-        // The get runs out of time, and then the ticks stop.
+        // The get times out, and then the ticks stop.
         router.tick(now);
         assert!(!router.is_busy());
         router.refresh_backoffs[0].note_attempt(now);

@@ -1,4 +1,4 @@
-//! Scopes: the reads and writes of one piece of work, and the sync that makes them permanent.
+//! Scopes: the reads and writes of one unit of work, and the sync that makes them durable.
 
 mod state;
 
@@ -13,18 +13,18 @@ use crate::call::{Outcome, Request, Shape};
 use crate::client::{self, Convert};
 use crate::{Answer, Client, Error, Fate, Put, Response};
 
-/// One piece of work, such as one charge. It remembers the receipts of its operations, so that [`sync`](Self::sync)
-/// knows which shards to sync, and from where.
+/// One unit of work, such as one charge. A scope records the receipts of its operations, so that [`sync`](Self::sync)
+/// knows which shards to sync, and from which receipts.
 ///
-/// Clones are the same scope, and may be used from several tasks. As with a [`Client`], an operation begins when it is
-/// made; the scope learns its outcome even if its future is dropped.
+/// Clones refer to the same scope, and may be used from several tasks. As with a [`Client`], an operation starts when
+/// it is made. The scope records the outcome even if the operation's future is dropped.
 #[derive(Clone)]
 pub struct Scope {
     client: Client,
     state: Arc<watch::Sender<ScopeState>>,
 }
 
-/// Travels with a scope's call, and enters its outcome in the state.
+/// Attached to a scope's call, to record the call's outcome in the scope's state.
 pub(crate) struct Ticket {
     state: Arc<watch::Sender<ScopeState>>,
     number: u64,
@@ -49,7 +49,8 @@ impl Ticket {
     }
 }
 
-/// A failed read leaves nothing to cover. But a sync must not seem to cover a failed write, or work after a failed mark.
+/// Whether the request's failure must fail a sync. A failed read leaves nothing to cover. But a sync must not appear to
+/// cover a failed write, or work done after a failed mark.
 fn needs_success(request: &Request) -> bool {
     request.shape != Shape::Value
 }
@@ -79,18 +80,18 @@ impl Scope {
         self.start(client::put(key.as_ref(), value.as_ref(), options), Response::receipt_only)
     }
 
-    /// Reads a value. Until a sync succeeds, a failover may still erase what was read.
+    /// Reads a value. Until a sync succeeds, a failover may still erase the value.
     pub fn get<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<Option<Vec<u8>>>, Error>> + use<K> {
         self.start(client::get(key.as_ref(), false), Response::stored_value)
     }
 
-    /// Deletes a key, and tells whether it existed.
+    /// Deletes a key, and returns whether the key existed.
     pub fn del<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<bool>, Error>> + use<K> {
         self.start(client::del(key.as_ref(), false), Response::existed)
     }
 
-    /// Marks the shard of `key`. From the answer on, every sync of this scope covers all that anyone does there, such
-    /// as a [`Client::command`], which has no receipt of its own.
+    /// Marks `key`'s shard. Once the mark is answered, every sync of this scope covers all clients' work on that shard.
+    /// Use a mark before a [`Client::command`], which returns no receipt.
     pub fn mark<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<()>, Error>> + use<K> {
         self.start(client::mark(key.as_ref()), Response::receipt_only)
     }
@@ -108,8 +109,8 @@ impl Scope {
         }
     }
 
-    /// Takes on a receipt from elsewhere, such as a queue message, so that the next sync covers it. If it cannot be of
-    /// this cluster, every sync fails.
+    /// Adds a receipt from elsewhere, such as a queue message, so that the next sync covers the receipt. If the receipt
+    /// cannot belong to this cluster, every sync fails.
     pub fn adopt(&self, receipt: Receipt) {
         let exists = receipt.shard < self.client.shard_count();
         self.state.send_modify(|state| match exists {
@@ -118,15 +119,16 @@ impl Scope {
         });
     }
 
-    /// Makes permanent every operation that the scope began before this call, waiting first for any that are still
-    /// under way. All the shards concerned are synced at once.
+    /// Makes durable every operation that the scope began before this call, after waiting for any still in flight. The
+    /// shards are synced in parallel.
     ///
     /// # Errors
     ///
-    /// After [`Error::Lost`] or [`Error::Unknown`], every later sync of this scope fails too: start the work again in
-    /// a new one. After [`Error::Unavailable`], or if the future is dropped, nothing is forgotten: sync again. It is
-    /// [`Error::Rejected`] if a write or mark that it waited for fails, and for as long as one has failed that nobody
-    /// has awaited.
+    /// - After [`Error::Lost`] or [`Error::Unknown`], every later sync of this scope fails too. Redo the work in a new
+    ///   scope.
+    /// - After [`Error::Unavailable`], or if the future is dropped, the scope is unchanged. Sync again.
+    /// - [`Error::Rejected`] means that a write or mark that the sync waited for has failed, or that an earlier one
+    ///   failed and has not been awaited.
     pub async fn sync(&self) -> Result<(), Error> {
         let mut changes = self.state.subscribe();
         let (begun, earlier) = {
@@ -146,12 +148,12 @@ impl Scope {
             }
         }
         self.judge_operations_after_cuts().await;
-        // The state has the last word: another task's sync may have met a loss in the meantime.
+        // Check the state again: another task's sync may have found a loss in the meantime.
         self.state.borrow().health()?;
         result.inspect(|()| self.state.send_modify(|state| state.forget_through(plan.made_at)))
     }
 
-    /// A sync reports only the first cut, which says nothing of the epochs after it.
+    /// Asks for the fate of each undecided operation. A sync reports only the first cut, and nothing on later epochs.
     async fn judge_operations_after_cuts(&self) {
         let undecided = self.state.borrow().undecided_after_cuts();
         let fates: Vec<_> = undecided.into_iter().map(|receipt| (receipt, self.client.fate(receipt))).collect();

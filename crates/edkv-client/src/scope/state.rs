@@ -1,7 +1,7 @@
-//! A scope's memory: what is under way, where each shard's next sync starts, and what has gone wrong.
+//! A scope's state: the operations in flight, the receipt that each shard's next sync starts from, and any failures.
 //!
-//! Several syncs may run at once, and any may be dropped half-way. So a sync takes nothing out of the state when it
-//! begins. It copies a [`Plan`], and a start moves on only when a shard has confirmed it.
+//! Several syncs may run at once, and any sync may be cancelled. So starting a sync removes nothing from this state.
+//! The sync copies a [`Plan`], and a shard's start advances only after the shard has confirmed the sync.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -10,47 +10,47 @@ use edkv_wire::{Loss, Receipt};
 
 use crate::{Error, Lost, Operation};
 
-/// How many operations are remembered for the sake of [`Lost::operations`]. Syncing does not depend on them.
+/// How many operations are kept for [`Lost::operations`]. The limit does not affect what a sync covers.
 const MAX_OPERATIONS: usize = 1024;
 
-/// Counts the state's events, to tell which of two came first.
+/// A logical time, which orders the scope's events.
 type Moment = u64;
 
-/// Set if an operation that must succeed does not. Every sync that waits for the operation holds a share.
+/// Set if a write or mark fails. Every sync that waits for the operation holds a clone.
 pub(super) type Failure = Arc<OnceLock<Error>>;
 
 #[derive(Default)]
 pub(super) struct ScopeState {
     now: Moment,
-    /// When each operation began that has no outcome yet.
+    /// The operations with no outcome yet, by start time.
     in_flight: BTreeMap<Moment, Failure>,
     starts: BTreeMap<u32, Start>,
-    /// The latest operations since the last successful sync, each with the moment of its receipt.
+    /// The latest operations since the last successful sync, each with the time at which its receipt arrived.
     operations: VecDeque<(Moment, Operation)>,
-    /// The moment of the newest operation that had to make room, until a sync covers it.
+    /// The time of the newest operation evicted from `operations`. Cleared once a sync covers that operation.
     truncated_at: Option<Moment>,
-    /// For each shard, how many writes and marks have failed without their callers having looked.
+    /// For each shard, how many writes and marks have failed and have not been awaited by their callers.
     unseen_failures: BTreeMap<u32, u64>,
-    /// The first cut met on each shard. Never cleared.
+    /// The first cut found on each shard. Never cleared.
     losses: BTreeMap<u32, Loss>,
-    /// Any other reason why no sync can succeed. Never cleared.
+    /// Any other permanent failure of the scope. Never cleared.
     poisoned: Option<Error>,
 }
 
 /// Where a shard's next sync starts.
 struct Start {
-    /// Of the lowest epoch among those not yet covered.
+    /// A receipt of the lowest epoch that no sync has covered yet.
     receipt: Receipt,
-    /// When the shard last gave the scope a receipt.
+    /// When the scope last received a receipt from the shard.
     touched_at: Moment,
-    /// The scope cannot see the work done on a marked shard, so it is never finished with one.
+    /// The scope cannot see the work done on a marked shard, so every later sync includes that shard.
     marked: bool,
 }
 
-/// What one sync has to do.
+/// The receipts that one sync of the scope starts from, one for each shard.
 pub(super) struct Plan {
     pub(super) starts: Vec<Receipt>,
-    /// It covers the receipts noted up to this moment.
+    /// The sync covers the receipts recorded up to this time.
     pub(super) made_at: Moment,
 }
 
@@ -113,7 +113,7 @@ impl ScopeState {
         self.poisoned.get_or_insert(error);
     }
 
-    /// Fails if no sync of this scope may ever succeed again.
+    /// Returns an error if this scope has failed permanently, so that no later sync may succeed.
     pub(super) fn health(&self) -> Result<(), Error> {
         if self.losses.is_empty() {
             return self.poisoned.clone().map_or(Ok(()), Err);
@@ -125,10 +125,10 @@ impl ScopeState {
         })))
     }
 
-    /// For a sync that has waited for the `earlier` operations.
+    /// Plans a sync that has waited for the `earlier` operations.
     pub(super) fn plan(&self, earlier: &[Failure]) -> Result<Plan, Error> {
         self.health()?;
-        // Neither error is `Unavailable`, which says to sync again. No sync will make that write.
+        // Neither error is `Unavailable`, which tells the caller to sync again: no sync can apply the failed write.
         if let Some(error) = earlier.iter().find_map(|failure| failure.get()) {
             return Err(Error::rejected(format!("a write or mark that this sync waited for failed: {error}")));
         }
@@ -138,19 +138,19 @@ impl ScopeState {
         Ok(Plan { starts: self.starts.values().map(|start| start.receipt).collect(), made_at: self.now })
     }
 
-    /// A sync `from` a receipt, planned at `made_at`, has succeeded and returned `next`.
+    /// Records that a sync, planned at `made_at` and started `from` a receipt, succeeded and returned `next`.
     pub(super) fn synced(&mut self, from: Receipt, made_at: Moment, next: Receipt) {
         self.judge(|moment, receipt| (receipt.shard == from.shard && moment <= made_at).then_some(true));
         let Some(start) = self.starts.get_mut(&from.shard) else { return };
         if start.touched_at <= made_at && !start.marked {
             self.starts.remove(&from.shard);
         } else if start.receipt.history == next.history && (from.epoch..next.epoch).contains(&start.receipt.epoch) {
-            // The sync showed that these epochs ended whole, so even what they acknowledged after the plan is safe.
+            // The sync showed that these epochs ended whole, so their writes are safe, even those made after the plan.
             start.receipt = next;
         }
     }
 
-    /// A sync `from` a receipt has met its first cut.
+    /// Records that a sync started `from` a receipt reported the cut `loss`.
     pub(super) fn cut(&mut self, from: Receipt, loss: Loss) {
         self.losses.entry(from.shard).or_insert(loss);
         self.judge(|_, receipt| {
@@ -176,7 +176,7 @@ impl ScopeState {
         }
     }
 
-    /// A whole sync has succeeded.
+    /// Drops the operations covered by a sync that was planned at `made_at` and succeeded on every shard.
     pub(super) fn forget_through(&mut self, made_at: Moment) {
         self.operations.retain(|(moment, _)| *moment > made_at);
         self.truncated_at.take_if(|moment| *moment <= made_at);

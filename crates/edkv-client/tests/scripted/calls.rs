@@ -1,4 +1,4 @@
-//! The order of pipelined calls, and what they may cost.
+//! The order of pipelined calls, and the limits on their memory.
 
 use std::time::Duration;
 

@@ -1,4 +1,5 @@
-//! Making a scenario's calls, with either client. `clients/python/tests/scenario_driver.py` is the other half.
+//! Runs a scenario's calls with the Rust or the Python client. The Python side is
+//! `clients/python/tests/scenario_driver.py`.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
@@ -14,7 +15,7 @@ use crate::fake::receipt;
 
 const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python");
 
-/// Takes `NAME began` once later calls are sure to come after that one, and `NAME OUTCOME` when it ends.
+/// Carries `NAME began` once later calls are sure to be ordered after the call, and `NAME OUTCOME` when the call ends.
 type Said = UnboundedSender<String>;
 
 #[derive(Clone, Copy, Debug)]

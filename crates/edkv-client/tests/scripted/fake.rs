@@ -1,5 +1,5 @@
-//! Nodes `a`, `b` and `c`, which hold every shard. They describe the cluster by themselves, and pass every keyed command
-//! on to the test.
+//! A fake cluster of nodes `a`, `b` and `c`, which hold every shard. The nodes answer topology requests themselves, and
+//! forward every command with a key to the test.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 /// Longer than anything takes on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
-/// Keys of shard 0, and one of shard 1, if there are two.
+/// `X` and `Y` are keys of shard 0. `Z` is a key of shard 1, if there are two shards.
 pub(crate) const X: &str = "{bar}x";
 pub(crate) const Y: &str = "{bar}y";
 pub(crate) const Z: &str = "{foo}z";
@@ -43,7 +43,7 @@ struct World {
     to_test: mpsc::UnboundedSender<Asked>,
 }
 
-/// A command that awaits its reply. Dropping it closes its connection.
+/// A command that awaits its reply. Dropping this value closes the command's connection.
 pub(crate) struct Asked {
     pub(crate) node: String,
     pub(crate) args: Vec<String>,
@@ -51,7 +51,7 @@ pub(crate) struct Asked {
     reply: oneshot::Sender<Vec<u8>>,
 }
 
-/// Options under which nothing happens merely because the machine is slow.
+/// Options with timeouts so long that a slow machine triggers none of them.
 pub(crate) fn patient() -> Options {
     Options { timeout: PATIENCE, reply_timeout: PATIENCE, suspect_after: PATIENCE, ..Options::default() }
 }
@@ -91,7 +91,7 @@ impl Fake {
         self.world.lock().nodes.push(NodeInfo { id: id.into(), zone: id.into(), address });
     }
 
-    /// A host name that leads to the cluster whatever its nodes are, and that no node advertises.
+    /// Adds a host name that always resolves to the cluster, and that no node advertises.
     pub(crate) async fn add_name(&self) -> String {
         format!("localhost:{}", self.listen_as("name").await)
     }
@@ -123,7 +123,7 @@ impl Fake {
         (shard.leader, shard.epoch) = (Some(id.into()), shard.epoch + 1);
     }
 
-    /// Whoever asks is told that the shard has no leader.
+    /// Makes every node report that the shard has no leader.
     pub(crate) fn depose(&self, shard: usize) {
         self.world.lock().shards[shard].leader = None;
     }
@@ -136,7 +136,8 @@ impl Fake {
         self.world.lock().crashed.push(id.into());
     }
 
-    /// Gives a node an address that refuses connections: nothing listens on port 1. No client must know its old one.
+    /// Gives a node an address that refuses connections: nothing listens on port 1. Call this before any client has
+    /// learnt the node's address.
     pub(crate) fn take_down(&self, id: &str) {
         let mut world = self.world.lock();
         let place = world.nodes.iter().position(|node| node.id == id).unwrap();
@@ -249,7 +250,7 @@ impl World {
         let mut out = Writer::default();
         match asked.args[0].as_str() {
             "ED.HOLD" => out.ok(),
-            // As a node from before that command would.
+            // Answer as a node too old to know the command would.
             "ED.RESUME" => {
                 self.resumptions += 1;
                 out.error("ERR unknown command");

@@ -1,7 +1,8 @@
-//! The clients against a fake cluster, in which each test plays the nodes' part line by line.
+//! Tests of the clients against a fake cluster, in which each test scripts the nodes' replies.
 //!
-//! [`scenarios`] plays `clients/scenarios.txt` to the Rust client and the Python one. A test of what both do belongs in
-//! that file. The other modules are for what only the Rust client has: pipelining, and futures that are dropped.
+//! [`scenarios`] runs `clients/scenarios.txt` against the Rust and the Python client. A test of behaviour that both
+//! clients share belongs in that file. The other modules cover what only the Rust client has: pipelining and dropped
+//! futures.
 
 mod calls;
 mod drivers;

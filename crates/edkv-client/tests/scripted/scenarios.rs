@@ -1,4 +1,5 @@
-//! Plays `clients/scenarios.txt`, which describes its own language. Set `SCENARIO` to a part of a title to play only that.
+//! Runs `clients/scenarios.txt`, whose header describes the syntax. Set `SCENARIO` to part of a title to run only that
+//! scenario.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -10,7 +11,8 @@ use crate::drivers::{Driver, Language, short};
 use crate::fake::{Asked, Fake, PATIENCE, X, Y, Z};
 
 const SCENARIOS: &str = include_str!("../../../../clients/scenarios.txt");
-/// How long a call is watched to see that it waits. A busy machine can make that check miss a bug, but never fail.
+/// How long a call is watched to confirm that the call is waiting. On a busy machine the check may miss a bug, but
+/// cannot fail wrongly.
 const A_WHILE: Duration = Duration::from_millis(200);
 
 #[tokio::test]
@@ -59,13 +61,13 @@ struct Player {
     options: BTreeMap<String, String>,
     fake: Fake,
     began: Instant,
-    /// The client connects at its first call, so the steps before that set the scene.
+    /// The client connects at its first call, so earlier steps can set up the cluster.
     client: Option<(Driver, UnboundedReceiver<String>)>,
-    /// What the driver has said that no step has taken yet.
+    /// The driver's output lines that no step has consumed yet.
     said: Vec<String>,
     /// How many calls have each name.
     calls: BTreeMap<String, usize>,
-    /// The requests that no step has taken yet.
+    /// The requests that no step has consumed yet.
     unexpected: Vec<Asked>,
     unanswered: BTreeMap<String, Asked>,
 }
@@ -144,7 +146,7 @@ impl Player {
         }
     }
 
-    /// Waits until a call of this name has begun, or else until one has ended, and returns its outcome.
+    /// Waits until a call of this name has begun (if `has_begun`) or ended, and returns the outcome.
     async fn hear(&mut self, name: &str, has_begun: bool) -> String {
         let is_wanted =
             |line: &String| line.split_once(' ').is_some_and(|it| it.0 == name && (it.1 == "began") == has_begun);

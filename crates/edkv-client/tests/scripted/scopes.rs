@@ -25,7 +25,7 @@ async fn put(fake: &mut Fake, scope: &Scope, key: &str, answer: &str) {
     put.await.unwrap();
 }
 
-/// A sync must ask about exactly one shard, from `from`.
+/// Syncs the scope, and checks that exactly one shard is synced, starting at `from`.
 async fn sync(fake: &mut Fake, scope: &Scope, from: &str, next: &str) {
     let sync = begin_sync(scope).await;
     fake.expect_about("ED.SYNC", from).await.succeed(next);
