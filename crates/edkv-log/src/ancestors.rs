@@ -1,15 +1,16 @@
-//! The earlier runs of a data directory, which tell an outdated freshness marker from one that shows a loss.
+//! The earlier runs of a data directory, which distinguish an outdated freshness marker from one that proves a loss.
 //!
-//! A disk that moves between hosts leaves a freshness marker on each. When the disk returns, that freshness marker names an earlier run.
-//! So does the freshness marker of a disk that has been replaced by an old copy, but the copy does not list that run, or did not
-//! get as far in it.
+//! A *run* lasts from one start to the next. A disk that moves between hosts leaves a marker on each host. When the
+//! disk returns to a host, the marker there names an earlier run. If the disk has been replaced by an old copy, the
+//! marker also names another run. The difference is that the old copy does not list that run as an ancestor, or lists a
+//! shorter log for it.
 
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
 use crate::marker::MarkerRecord;
 
-/// How many runs are listed. The freshness marker of a run that is no longer listed counts as a known loss.
+/// How many runs are listed. A marker that names a run no longer listed counts as a known loss.
 const MAX_ANCESTORS: usize = 1024;
 
 /// Oldest first.
@@ -19,20 +20,20 @@ pub(crate) struct Ancestors(Vec<Ancestor>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Ancestor {
     run: u64,
-    /// How much of that run's log the next start found.
+    /// Where that run's log ended, as found by the next start.
     reached: Position,
-    /// Whether some host may still have a freshness marker that names the run.
+    /// Whether some host may still hold a marker that names the run.
     has_marker: bool,
 }
 
 impl Ancestors {
-    /// Whether the disk has been through all that `marker_record` saw.
+    /// Whether the disk holds every flush that `marker_record` records.
     pub(crate) fn include(&self, marker_record: MarkerRecord) -> bool {
         self.0.iter().any(|ancestor| ancestor.run == marker_record.run && ancestor.reached >= marker_record.end)
     }
 
-    /// Adds the last run. Runs with no freshness marker left make room first, so that any number of restarts on one host
-    /// pushes out no other host's run.
+    /// Adds the last run. If the list is full, runs without a marker are evicted first, so that restarts on one host
+    /// never evict another host's run.
     pub(crate) fn push(&mut self, run: u64, reached: Position, has_marker: bool) {
         if self.0.len() >= MAX_ANCESTORS {
             self.0.remove(self.0.iter().position(|ancestor| !ancestor.has_marker).unwrap_or(0));
@@ -40,7 +41,7 @@ impl Ancestors {
         self.0.push(Ancestor { run, reached, has_marker });
     }
 
-    /// Notes that the freshness marker which names `run` is about to be written over.
+    /// Records that the marker which names `run` is about to be overwritten.
     pub(crate) fn note_overwritten(&mut self, run: u64) {
         self.0.iter_mut().filter(|ancestor| ancestor.run == run).for_each(|ancestor| ancestor.has_marker = false);
     }

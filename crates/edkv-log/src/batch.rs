@@ -1,7 +1,7 @@
-//! Entries, the things that the log is made of, and the buffer in which they wait for a flush.
+//! Log entries, and the buffer that holds them until a flush.
 //!
-//! An entry is a kind (1 byte), a group (4), a length (4) and that many bytes. A batch holds entries exactly as they
-//! will lie on disk, so the thread that fills it does the encoding.
+//! An entry is a kind (1 byte), a group (4), a length (4) and that many bytes. A batch holds entries in their on-disk
+//! form, so the thread that fills the batch does the encoding, not the log's thread.
 
 use crate::file_header::{take_u32, take_u64};
 use crate::{Group, Position};
@@ -13,10 +13,10 @@ const FORGET: u8 = 4;
 const CATALOG: u8 = 5;
 const ABANDON_CHECKPOINT: u8 = 6;
 
-/// A batch may always keep this much memory for use again.
+/// A cleared batch always keeps a buffer of up to this size.
 const KEPT_BYTES: usize = 1 << 20;
 
-/// Entries on their way to [`Log::write`](crate::Log::write). Clear it and use it again.
+/// Entries to pass to [`Log::write`](crate::Log::write). Clear and reuse the batch to avoid allocations.
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
     bytes: Vec<u8>,
@@ -28,32 +28,34 @@ impl Batch {
         Batch::default()
     }
 
-    /// Adds a record to `group`. `encode` appends it to the buffer, and must leave what is already there alone.
+    /// Adds a record for `group`. `encode` appends the record to the buffer, and must not change the existing bytes.
     pub fn record(&mut self, group: Group, encode: impl FnOnce(&mut Vec<u8>)) {
         self.push(RECORD, group, encode);
     }
 
-    /// Begins checkpoint `id`, which takes `group`'s state as of here. It must come to hold all that the group's
-    /// earlier records do. A group must not use an id twice between one [`open`](crate::open()) and the next.
+    /// Begins checkpoint `id`, which must capture `group`'s state as of this entry, covering all the group's earlier
+    /// records. A group must not reuse an id between one [`open`](crate::open()) and the next.
     pub fn begin_checkpoint(&mut self, group: Group, id: u64) {
         self.push(BEGIN_CHECKPOINT, group, |bytes| bytes.extend(id.to_le_bytes()));
     }
 
-    /// Puts checkpoint `id`, for which [`finish`](crate::CheckpointWriter::finish) returned `size`, in place of all
-    /// that `group` had before it began. If the group has since been forgotten, or has finished a checkpoint that
-    /// began later, this only deletes the file.
+    /// Makes checkpoint `id` replace `group`'s previous checkpoint and the records that it covers. `size` is the result
+    /// of [`finish`](crate::CheckpointWriter::finish).
+    ///
+    /// If the group has since been forgotten, or has finished a checkpoint that began later, the file is deleted
+    /// instead.
     pub fn finish_checkpoint(&mut self, group: Group, id: u64, size: u64) {
         self.push(FINISH_CHECKPOINT, group, |bytes| {
             bytes.extend([id.to_le_bytes(), size.to_le_bytes()].as_flattened())
         });
     }
 
-    /// Notes that checkpoint `id` will never be finished.
+    /// Records that checkpoint `id` will never be finished.
     pub fn abandon_checkpoint(&mut self, group: Group, id: u64) {
         self.push(ABANDON_CHECKPOINT, group, |bytes| bytes.extend(id.to_le_bytes()));
     }
 
-    /// Drops all that `group` has so far.
+    /// Drops `group`'s checkpoint and all its records so far.
     pub fn forget(&mut self, group: Group) {
         self.push(FORGET, group, |_| {});
     }
@@ -74,7 +76,7 @@ impl Batch {
         self.bytes.is_empty()
     }
 
-    /// Drops the entries. It keeps the memory, unless that is much, and much more than they took.
+    /// Drops the entries. The buffer is kept, unless it is both large and much larger than the entries were.
     pub fn clear(&mut self) {
         if self.bytes.capacity() > KEPT_BYTES.max(8 * self.bytes.len()) {
             self.bytes = Vec::new();
@@ -126,11 +128,12 @@ pub(crate) enum Entry<'a> {
     Forget {
         group: Group,
     },
-    /// What all earlier entries add up to. Every segment starts with one.
+    /// An encoded [`Catalog`](crate::catalog::Catalog), which summarises all earlier entries. Every segment starts with
+    /// one.
     Catalog(&'a [u8]),
 }
 
-/// Decodes entries, each with its position, until the bytes end or stop making sense.
+/// Iterates over encoded entries and their positions. Stops at the end of the bytes, or at a malformed entry.
 pub(crate) struct Entries<'a> {
     rest: &'a [u8],
     position: Position,

@@ -1,7 +1,7 @@
-//! What the log adds up to: for each group, its checkpoint and where its later records begin.
+//! The catalog: for each group, the current checkpoint and the position of the first record after it.
 //!
-//! The running log and recovery build the catalog in the same way, by applying entries. A copy of it starts every
-//! segment, so old segments can be deleted, and recovery knows of every file that should be there.
+//! The running log and recovery build the catalog in the same way, by applying entries. Every segment starts with a
+//! copy of the catalog, so old segments can be deleted, and recovery knows which files must exist.
 
 use std::collections::BTreeMap;
 
@@ -14,18 +14,18 @@ use crate::{Batch, Group, Position};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
-    /// The run that is writing the log, and so the one that new checkpoints belong to.
+    /// The id of the current run. New checkpoints carry this id in their file names.
     pub(crate) run: u64,
     pub(crate) groups: BTreeMap<Group, GroupCatalog>,
 }
 
-/// What one group has.
+/// One group's part of the catalog.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct GroupCatalog {
     pub(crate) checkpoint: Option<Checkpoint>,
-    /// The first record that the checkpoint does not cover. The log must be kept from here on.
+    /// The first record that the checkpoint does not cover. The log must be kept from this position on.
     pub(crate) first_record: Option<Position>,
-    /// Checkpoints that are begun and not finished, oldest first.
+    /// The checkpoints that have begun and not finished, oldest first.
     begun: Vec<PendingCheckpoint>,
 }
 
@@ -45,7 +45,7 @@ impl Catalog {
         Batch::catalog(&postcard::to_stdvec(self).expect("plain data always encodes"))
     }
 
-    /// Takes account of an entry, and returns the checkpoint that it makes garbage.
+    /// Applies an entry, and returns the checkpoint file that the entry makes obsolete, if any.
     pub(crate) fn apply(&mut self, position: Position, entry: Entry<'_>) -> Option<Name> {
         match entry {
             Entry::Record { group, .. } => {
@@ -74,14 +74,14 @@ impl Catalog {
         }
     }
 
-    /// Hands the catalog to a new run. Checkpoints that were under way will never finish.
+    /// Starts a new run. Unfinished checkpoints of the previous run are dropped.
     pub(crate) fn restart(&mut self, run: u64) {
         self.run = run;
         self.groups.values_mut().for_each(|stored| stored.begun.clear());
         self.groups.retain(|_, stored| !stored.is_empty());
     }
 
-    /// The first record that any group still needs.
+    /// The position of the oldest record that any group still needs.
     pub(crate) fn first_record(&self) -> Option<Position> {
         self.groups.values().filter_map(|stored| stored.first_record).min()
     }
@@ -96,18 +96,19 @@ impl GroupCatalog {
         self.checkpoint.is_none() && self.first_record.is_none()
     }
 
-    /// From where this group will hold the log back once the checkpoints under way are finished. They count from
-    /// their beginnings, so that a group that gives one up is asked again in time.
+    /// The oldest log position that this group will need once its unfinished checkpoints finish. An unfinished
+    /// checkpoint counts from the position where it began, so a group whose checkpoint never finishes eventually
+    /// becomes due again.
     pub(crate) fn pin(&self) -> Option<Position> {
         self.first_record.map(|first| self.begun.last().map_or(first, |pending| pending.position))
     }
 
-    /// The id of the latest checkpoint that is under way.
+    /// The id of the latest unfinished checkpoint.
     pub(crate) fn unfinished(&self) -> Option<u64> {
         self.begun.last().map(|pending| pending.id)
     }
 
-    /// Returns whichever checkpoint is now of no use.
+    /// Applies a finished checkpoint, and returns the checkpoint that is now obsolete, if any.
     fn finish(&mut self, finished: Checkpoint) -> Option<Checkpoint> {
         let Some(index) = self.begun.iter().position(|pending| pending.id == finished.id) else {
             return Some(finished).filter(|_| self.checkpoint != Some(finished));

@@ -1,7 +1,8 @@
-//! Checkpoint files: a file header that holds the file's own name, and then chunks.
+//! Checkpoint files: a file header that holds the file's own name, followed by chunks.
 //!
-//! A chunk is a length (4 bytes), a checksum (4) and that many bytes. Each checksum continues the one before, so a
-//! chunk verifies only in its own place in its own file. The log records the file's size, which shows a truncation.
+//! A chunk is a length (4 bytes), a checksum (4) and that many bytes. Each checksum is seeded with the previous one, so
+//! a chunk verifies only at its own position in its own file. The log records the file's size, which detects
+//! truncation.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -16,10 +17,11 @@ use crate::{Error, Group, Result};
 
 const MAGIC: &Magic = b"edkv-chk";
 
-/// A writer syncs after every piece of this size, so that a flush of the log never queues behind more.
+/// The writer syncs after each piece of this size, so that a log flush never waits behind more checkpoint data than
+/// this.
 const PIECE_BYTES: usize = 1 << 20;
 
-/// A checkpoint that is in effect.
+/// Identifies a finished checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub(crate) run: u64,
@@ -33,7 +35,7 @@ impl Checkpoint {
     }
 }
 
-/// Makes checkpoint files for one [`Log`](crate::Log), on any thread.
+/// Creates checkpoint files for one [`Log`](crate::Log), from any thread.
 #[derive(Clone)]
 pub struct Checkpoints {
     pub(crate) disk: Arc<dyn Disk>,
@@ -42,8 +44,8 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// Starts the file of the checkpoint that [`Batch::begin_checkpoint`](crate::Batch::begin_checkpoint) begins. It
-    /// need not wait for that batch to be flushed.
+    /// Creates the file for a checkpoint begun by [`Batch::begin_checkpoint`](crate::Batch::begin_checkpoint). There is
+    /// no need to wait for that batch to be flushed.
     pub fn create(&self, group: Group, id: u64) -> Result<CheckpointWriter> {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
         let (buffer, checksum) = header(&name);
@@ -52,25 +54,26 @@ impl Checkpoints {
     }
 }
 
-/// A checkpoint being written. If it is dropped, its file is deleted.
+/// A checkpoint being written. Dropping an unfinished writer deletes the file.
 pub struct CheckpointWriter {
     disk: Arc<dyn Disk>,
     file: Box<dyn File>,
-    /// The file's name, until it is finished.
+    /// The file's name, or `None` once the checkpoint is finished.
     unfinished: Option<String>,
-    /// What follows the first `size` bytes. It is kept until it is synced, so an error leaves no hole behind.
+    /// The bytes after the first `size`. Bytes stay here until they are synced, so a failed write leaves no hole in the
+    /// file.
     buffer: Vec<u8>,
     size: u64,
     checksum: u32,
 }
 
 impl CheckpointWriter {
-    /// Adds a chunk. Replay holds one chunk in memory at a time, and reads fastest if they are 64 KiB or more.
+    /// Adds a chunk. Replay holds one chunk in memory at a time, and is fastest with chunks of 64 KiB or more.
     pub fn write(&mut self, chunk: &[u8]) -> Result<()> {
         self.write_with(|bytes| bytes.extend(chunk))
     }
 
-    /// The same for a chunk that `encode` appends to the buffer, leaving what is already there alone.
+    /// Adds a chunk that `encode` appends to the buffer. `encode` must not change the existing bytes.
     pub fn write_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let start = self.buffer.len();
         self.buffer.extend([0; 8]);
@@ -82,7 +85,7 @@ impl CheckpointWriter {
         Ok(self.flush(self.buffer.len() / PIECE_BYTES * PIECE_BYTES)?)
     }
 
-    /// Makes the file durable, and returns the size to give to
+    /// Makes the file durable, and returns the size to pass to
     /// [`Batch::finish_checkpoint`](crate::Batch::finish_checkpoint).
     pub fn finish(mut self) -> Result<u64> {
         self.flush(self.buffer.len())?;
@@ -95,7 +98,7 @@ impl CheckpointWriter {
         Ok(self.size)
     }
 
-    /// Saves the first `length` bytes of the buffer.
+    /// Writes and syncs the first `length` bytes of the buffer.
     fn flush(&mut self, length: usize) -> io::Result<()> {
         let mut offset = self.size;
         for piece in self.buffer[..length].chunks(PIECE_BYTES) {
@@ -116,7 +119,7 @@ impl Drop for CheckpointWriter {
     }
 }
 
-/// Reads a checkpoint's chunks, verifying each.
+/// Reads and verifies a checkpoint's chunks.
 pub(crate) struct Reader {
     file: Box<dyn File>,
     name: String,
@@ -137,7 +140,7 @@ impl Reader {
         Ok(reader)
     }
 
-    /// Puts the next chunk in `chunk`, or returns false at the end.
+    /// Reads the next chunk into `chunk`. Returns false at the end of the file.
     pub(crate) fn next_chunk(&mut self, chunk: &mut Vec<u8>) -> Result<bool> {
         if self.offset == self.size {
             return Ok(false);
@@ -164,7 +167,7 @@ impl Reader {
     }
 }
 
-/// Reads a checkpoint through, and says what is wrong with it, if anything.
+/// Reads a whole checkpoint, and returns a description of the damage, if there is any.
 pub(crate) fn find_damage(disk: &dyn Disk, group: Group, checkpoint: Checkpoint) -> Result<Option<String>> {
     let read = Reader::open(disk, group, checkpoint).and_then(|mut reader| {
         let mut chunk = Vec::new();
@@ -180,7 +183,7 @@ pub(crate) fn find_damage(disk: &dyn Disk, group: Group, checkpoint: Checkpoint)
     }
 }
 
-/// How a file starts, and the checksum that its first chunk continues.
+/// Returns the file's header, and the seed of the first chunk's checksum.
 fn header(name: &str) -> (Vec<u8>, u32) {
     (file_header::wrap(MAGIC, &name), crc32fast::hash(name.as_bytes()))
 }

@@ -1,4 +1,4 @@
-//! What can go wrong. Damage that [`open`](crate::open()) finds is not here: it is repaired and reported instead.
+//! The log's errors. Damage found by [`open`](crate::open()) is not an error: `open` repairs and reports the damage.
 
 use std::io;
 
@@ -8,10 +8,10 @@ use crate::file_header::FORMAT;
 /// The result of this crate's calls.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a data directory cannot be used, or can be used no longer.
+/// Why a data directory cannot be opened, or can no longer be used.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The disk refused or failed.
+    /// An I/O error.
     #[error(transparent)]
     Io(#[from] io::Error),
     /// Another process has the directory open.
@@ -23,25 +23,25 @@ pub enum Error {
          it, the id and the cluster file that it was made with"
     )]
     WrongOwner {
-        /// Whom the directory names.
+        /// The owner that the directory records.
         found: Owner,
-        /// Who tried to open it.
+        /// The node that tried to open the directory.
         expected: Owner,
     },
     /// The directory was written by a later release.
     #[error("the data directory has format {0}, and this build reads only format {FORMAT}: run a newer edkv")]
     NewerFormat(u32),
-    /// A checkpoint does not verify.
+    /// A checkpoint or a segment fails its checksum.
     #[error("{0} is damaged")]
     Damaged(String),
-    /// An earlier write failed, so nobody knows what the disk holds.
+    /// An earlier write failed, so the contents of the disk are unknown.
     #[error("the log takes no more writes, because an earlier one failed")]
     Poisoned,
 }
 
 impl Error {
-    /// Whether a write found no room, even in the reserve. That did no harm, and may be tried again. A failed flush is
-    /// never such an error.
+    /// Whether a write found no space, even in the reserve. Such a write did no harm, and may be retried. A failed
+    /// flush never counts as a full disk.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Error::Io(error) if error.kind() == io::ErrorKind::StorageFull)
     }

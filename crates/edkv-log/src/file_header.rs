@@ -1,16 +1,16 @@
-//! The wrapping of the value at the start of every file: magic, format, length, the value in postcard, a checksum.
+//! The header at the start of every file: magic, format version, length, a value in postcard, and a checksum.
 //!
-//! The wrapping will never change, so every release can tell a newer format from a damaged file.
+//! The header's layout will never change, so every release can tell a newer format from a damaged file.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{Error, Result};
 
-/// The version of everything that this crate writes.
+/// The format version of every file that this crate writes.
 pub(crate) const FORMAT: u32 = 1;
 
-/// Says what kind of file this is.
+/// Identifies the kind of file.
 pub(crate) type Magic = [u8; 8];
 
 pub(crate) fn wrap(magic: &Magic, value: &impl Serialize) -> Vec<u8> {
@@ -20,7 +20,7 @@ pub(crate) fn wrap(magic: &Magic, value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-/// The value at the start of `file` and the length of its file header, or `None` if it is damaged.
+/// Returns the value at the start of `file` and the length of the header, or `None` if the header is damaged.
 pub(crate) fn unwrap<T: DeserializeOwned>(magic: &Magic, file: &[u8]) -> Result<Option<(T, usize)>> {
     match verify(magic, file) {
         Some((FORMAT, value, length)) => Ok(postcard::from_bytes(value).ok().map(|value| (value, length))),

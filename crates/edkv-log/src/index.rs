@@ -1,4 +1,5 @@
-//! Where one group's records lie among the segments, so that a replay can read them without holding the log in memory.
+//! An index of one group's records in the segments, so that replay can read the records without holding the log in
+//! memory.
 
 use std::iter;
 
@@ -6,15 +7,17 @@ use crate::disk::{Disk, File};
 use crate::name::Name;
 use crate::{Error, Result};
 
-/// The places of a group's records, in order.
+/// The locations of a group's records, in order.
 #[derive(Default)]
 pub(crate) struct RecordIndex {
-    /// For each record, in postcard: how many segments further on it is, how far beyond the last record or else the start
-    /// of its segment, and its length. There can be millions, and this takes about five bytes for each.
+    /// Three postcard varints for each record: the segment number relative to the previous record's, the gap since the
+    /// previous record (or the offset, in a new segment), and the length. There can be millions of records, and each
+    /// takes about five bytes.
     steps: Vec<u8>,
-    /// The segment's number, and the offset, at which the last record ends.
+    /// The segment number and the offset at which the last record ends.
     end: (u64, u64),
-    /// Of all the records, which are read a second time without their frames.
+    /// A checksum of all the records. Replay reads the records again without their frames, so frame checksums cannot be
+    /// used.
     checksum: crc32fast::Hasher,
     pub(crate) count: usize,
     pub(crate) bytes: u64,
@@ -29,7 +32,8 @@ impl RecordIndex {
         (self.end, self.count, self.bytes) = ((segment, offset + length), self.count + 1, self.bytes + length);
     }
 
-    /// Reads the records, from the segments that `name_of` names. If any has changed, the last item is an error.
+    /// Reads the records from the segments that `name_of` names. If any record changed since indexing, the last item is
+    /// an error.
     pub(crate) fn read(&self, disk: &dyn Disk, name_of: impl Fn(u64) -> Name) -> impl Iterator<Item = Result<Vec<u8>>> {
         let (mut steps, mut segment, mut offset) = (self.steps.as_slice(), 0, 0);
         let (mut open, mut checksum) = (None::<Box<dyn File>>, crc32fast::Hasher::new());

@@ -1,4 +1,4 @@
-//! A look at a data directory that takes no lock and changes nothing.
+//! Read-only inspection of a data directory, without taking the lock.
 
 use std::sync::Arc;
 
@@ -12,59 +12,59 @@ use crate::{Group, Owner, Recovered, Result};
 /// What a data directory holds, as a start would find it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
-    /// Whose it is, unless the owner file is missing or damaged.
+    /// The directory's owner, unless the owner file is missing or damaged.
     pub owner: Option<Owner>,
-    /// The incarnation of its last run.
+    /// The incarnation of the last run.
     pub incarnation: Option<u64>,
-    /// The id of its latest known loss.
+    /// The id of the latest known loss.
     pub loss: Option<u64>,
     /// The segments, in order.
     pub segments: Vec<SegmentReport>,
     /// What each group would keep.
     pub groups: Vec<GroupReport>,
-    /// What is wrong, in words.
+    /// A description of each piece of damage.
     pub damage: Vec<String>,
     /// The files that earlier repairs set aside.
     pub aside: Vec<String>,
 }
 
-/// One file of the log.
+/// One segment of the log.
 #[derive(Clone, Debug, Serialize)]
 pub struct SegmentReport {
-    /// Its name.
+    /// The file's name.
     pub name: String,
-    /// Its size.
+    /// The file's size.
     pub bytes: u64,
-    /// How many of its flushes verify.
+    /// How many frames verify. Each frame is one flush.
     pub frames: usize,
-    /// Where the last of those ends. What follows is torn, unwritten, or left from the file's earlier use.
+    /// Where the last valid frame ends. Any later bytes are torn, unwritten, or left from before the file was recycled.
     pub used_bytes: u64,
 }
 
-/// What one group has.
+/// What one group has on disk.
 #[derive(Clone, Debug, Serialize)]
 pub struct GroupReport {
-    /// Which group.
+    /// The group's id.
     pub group: Group,
-    /// The size of its checkpoint, if it has one.
+    /// The size of the group's checkpoint, if there is one.
     pub checkpoint_bytes: Option<u64>,
     /// How many records follow the checkpoint.
     pub records: usize,
-    /// Their total size.
+    /// The total size of those records.
     pub record_bytes: u64,
 }
 
-/// Reads and verifies a whole directory. Under a running node, files come and go as they are read, which can look like
-/// damage or cause an error.
+/// Reads and verifies a whole directory. If a node is running there, files may change while they are read, which can
+/// look like damage or cause an error.
 pub fn inspect(disk: &dyn Disk) -> Result<Report> {
     Scan::take(disk, None).map(|scan| report(&scan))
 }
 
-/// Like [`inspect`], but also returns all that a start would replay. The freshness marker is not consulted.
+/// Like [`inspect`], but also returns everything that a start would replay. The freshness marker is not checked.
 pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
     let scan = Scan::take(&*disk, None)?;
     let report = report(&scan);
-    // Without an owner file nobody knows the incarnation, so take one that no replica will have stored.
+    // Without an owner file the incarnation is unknown, so use a value that no replica has stored.
     let (incarnation, loss, finding) = (report.incarnation.unwrap_or(u64::MAX), report.loss, report.damage.join("; "));
     let is_warning = !report.damage.is_empty();
     Ok((report, Recovered { incarnation, loss, finding, is_warning, disk, scan }))

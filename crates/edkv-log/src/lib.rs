@@ -1,7 +1,8 @@
-//! A node's data directory: one write-ahead log shared by many groups, their checkpoints, and the freshness marker.
+//! A node's data directory: one write-ahead log shared by many Raft groups, their checkpoints, and the freshness
+//! marker.
 //!
-//! A group's state is its latest *checkpoint*, if it has one, followed by its *records* since. Both are opaque bytes:
-//! this crate knows no Raft and no keys. It starts no thread and reads no clock, and reaches files only through
+//! A group's state is its latest *checkpoint*, if any, followed by its later *records*. Both are opaque bytes: this
+//! crate knows nothing of Raft or keys. The crate starts no threads, reads no clock, and accesses files only through
 //! [`Disk`], so a simulator can run all of it on a [`MemDisk`]. Every call blocks.
 //!
 //! ```
@@ -38,9 +39,8 @@
 //! # Ok::<(), edkv_log::Error>(())
 //! ```
 //!
-//! To follow a record to the disk, read `batch`, `log` and `segment`. To follow it back, read `open` and `scan`.
-//! For a disk that fills up, read `space` and `reserve`.
-//! `docs/internals/storage.md` gives the formats and the reasoning.
+//! For the write path, read `batch`, `log` and `segment`. For recovery, read `open` and `scan`. For a full disk, read
+//! `space` and `reserve`. `docs/internals/storage.md` gives the formats and the reasoning.
 
 mod ancestors;
 mod batch;
@@ -80,9 +80,9 @@ pub use recovered::Recovered;
 pub use reserve::Reserve;
 pub use space::{Space, StateSize};
 
-/// Names one of the groups that share a log. Ids need not be dense.
+/// Identifies one of the groups that share a log. Ids need not be consecutive.
 pub type Group = u32;
 
-/// A place in the log: how many bytes of entries came before it. Every flush moves the log's end forward, so the end
-/// is also the counter that the freshness marker keeps.
+/// A position in the log: the number of bytes of entries before that point. Every flush advances the log's end, so the
+/// freshness marker stores the end as its counter.
 type Position = u64;

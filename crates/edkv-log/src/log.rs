@@ -1,4 +1,5 @@
-//! The running log: one frame and one flush for each write, and the bookkeeping that keeps its size bounded.
+//! The running log: group commit, with one frame and one flush for each write, and the bookkeeping that bounds the
+//! log's size.
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,21 +21,24 @@ use crate::{
     Batch, Checkpoints, Error, FreshnessMarker, Group, Maintenance, Position, Reserve, Result, Space, StateSize, pace,
 };
 
-/// If maintenance are late, a segment grows to this many times its size before the log stops to make the next one itself.
+/// If maintenance is late, a segment grows to this many times its target size before a write blocks to create the next
+/// segment.
 const MAX_OVERSIZE: u64 = 4;
 
-/// Every start adds a segment, however little it then writes. This many are allowed beyond what the budget explains.
+/// Every start adds a segment, however little the run writes. This many segments are allowed beyond the log's budget
+/// before checkpoints become due.
 const MAX_SMALL_SEGMENTS: u64 = 32;
 
-/// How much log is kept for each byte of checkpoint. More means less writing of checkpoints, and a longer replay.
+/// How many bytes of log are kept for each byte of checkpoint. A higher value means fewer checkpoint writes and a
+/// longer replay.
 const LOG_PER_CHECKPOINT: u64 = 2;
 
-/// The sizes that the log works to. They may differ from one start to the next.
+/// The log's target sizes. They may change from one start to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The size at which a segment is full, on a disk with ample room. Disk is given back a segment at a time.
+    /// The size at which a segment is full, when the disk has ample space. Space is freed a segment at a time.
     pub segment_bytes: u64,
-    /// How much log may be kept, if that is more than twice the total of the checkpoints.
+    /// The log may grow to this size, or to twice the total size of the checkpoints if that is larger.
     pub min_log_bytes: u64,
 }
 
@@ -44,29 +48,30 @@ impl Default for Options {
     }
 }
 
-/// The writing end of a data directory, made by [`open`](crate::open()). It holds the directory's lock.
+/// The writer of a data directory, returned by [`open`](crate::open()). Holds the directory's lock.
 pub struct Log {
     disk: Reserve,
     marker: FreshnessMarker,
     options: Options,
-    /// From the last review of the space.
+    /// Set by the last space review.
     limits: Limits,
     head: Head,
-    /// Whether the head has no frame yet, so that the next one must start with the catalog.
+    /// Whether the head segment has no frame yet, so that the next frame must start with the catalog.
     head_is_new: bool,
-    /// Where the head's first catalog ends.
+    /// The position at which the head segment's first catalog ends.
     head_start: Position,
-    /// The earlier segments that are kept, oldest first.
+    /// The earlier segments that are still kept, oldest first.
     closed: VecDeque<Closed>,
     preallocated: Arc<Mutex<Preallocated>>,
-    /// The preallocated, if it was taken for a frame that the disk had no room for.
+    /// The preallocated segment, if it was taken for a frame whose write then failed on a full disk.
     next: Option<Writer>,
-    /// Maintenance hold a clone of one of these until they have run: the first if they delete files, or else the second.
+    /// Each pending `Maintenance` holds a clone of one of these two: the first if it deletes files, and otherwise the
+    /// second.
     deleting_maintenance: Arc<()>,
     other_maintenance: Arc<()>,
     recycled_segments: RecycledFiles,
     recycled_checkpoints: RecycledFiles,
-    /// Checkpoints for the next maintenance to delete.
+    /// Obsolete checkpoint files, for the next maintenance to delete.
     garbage: Vec<Name>,
     poisoned: bool,
     _lock: Lock,
@@ -78,7 +83,7 @@ pub(crate) struct Closed {
     pub(crate) end: Position,
 }
 
-/// The end of the log: the segment being written, and what the log adds up to so far.
+/// The end of the log: the segment being written, and the catalog as of the last frame.
 pub(crate) struct Head {
     pub(crate) segment: Writer,
     pub(crate) end: FrameBoundary,
@@ -87,7 +92,7 @@ pub(crate) struct Head {
 }
 
 impl Head {
-    /// Writes the frame without flushing it, and returns the checkpoints that it makes garbage.
+    /// Writes the frame without flushing, and returns the checkpoint files that the frame makes obsolete.
     pub(crate) fn append_frame(&mut self, sealed: bool) -> io::Result<Vec<Name>> {
         let start = self.end;
         self.end = self.segment.append(&mut self.frame, start, sealed)?;
@@ -131,11 +136,12 @@ impl Log {
         }
     }
 
-    /// Appends the batches, flushes once, and updates the freshness marker. After a crash, either all of them are there or none.
-    /// If they are all empty, it writes nothing, unless a frame is all that it takes to free a segment.
+    /// Appends the batches, flushes once, and updates the freshness marker. The write is atomic: after a crash, either
+    /// all the batches are in the log or none is. If all the batches are empty, nothing is written, unless a frame is
+    /// needed to free a segment.
     ///
-    /// After an error that [is a full disk](Error::is_disk_full), write the same batches again. After any other, all
-    /// later writes fail too: a second flush could succeed without saving anything.
+    /// After a [full-disk error](Error::is_disk_full), write the same batches again. After any other error, all later
+    /// writes fail too, because a repeated flush could succeed without saving anything.
     pub fn write<'a>(&mut self, batches: impl IntoIterator<Item = &'a Batch>) -> Result<()> {
         if self.poisoned {
             return Err(Error::Poisoned);
@@ -159,7 +165,7 @@ impl Log {
         match self.head.append_frame(next.is_some()) {
             Ok(garbage) => self.garbage.extend(garbage),
             Err(error) => {
-                // The next attempt writes over whatever part of the frame is there.
+                // The next attempt overwrites the partial frame.
                 self.poisoned = error.kind() != io::ErrorKind::StorageFull;
                 self.next = next;
                 return Err(error.into());
@@ -170,26 +176,27 @@ impl Log {
         Ok(())
     }
 
-    /// Takes the work that has come up, if any. Call it after every write and every review: it is cheap.
+    /// Returns the maintenance that is due, if any. This is cheap: call it after every write and every space review.
     pub fn maintenance(&mut self) -> Option<Maintenance> {
         if self.poisoned {
             return None;
         }
         let mut garbage = std::mem::take(&mut self.garbage);
-        // Until the head has a catalog of its own, recovery needs the one in the segment before.
+        // Until the head segment has its own catalog, recovery needs the catalog in the previous segment.
         if !self.head_is_new {
             let needed = self.head.catalog.first_record().unwrap_or(Position::MAX);
             let count = self.closed.partition_point(|segment| segment.end <= needed);
             garbage.extend(self.closed.drain(..count).map(|segment| Name::Segment(segment.number)));
         }
-        // Anything but garbage is found again later, so it is not handed out while other maintenance are waiting.
+        // Obsolete files are reported only once. Any other work is found again later, so skip it while maintenance is
+        // pending.
         if garbage.is_empty()
             && [&self.deleting_maintenance, &self.other_maintenance].iter().any(|it| Arc::strong_count(it) > 1)
         {
             return None;
         }
         let Limits { segment_bytes, is_trimming, max_recycled_checkpoint, .. } = self.limits;
-        // A segment never shrinks, so one that grew well past its size would waste disk, and time at a start, for ever.
+        // A recycled segment never shrinks, so an oversized one would waste disk space and start-up time indefinitely.
         let largest = if is_trimming { [0, 0] } else { [segment_bytes + segment_bytes / 2, max_recycled_checkpoint] };
         let recycled = [(self.recycled_segments.clone(), largest[0]), (self.recycled_checkpoints.clone(), largest[1])];
         let preallocate = self.next.is_none()
@@ -208,11 +215,11 @@ impl Log {
         })
     }
 
-    /// Measures the disk, sets the log's own limits, and says what the host should do. Call it often while writes
-    /// come, and now and then when they do not. It returns `None` if the disk cannot be measured at this moment.
+    /// Measures the disk, updates the log's limits, and returns what the host should do. Call this often under writes,
+    /// and occasionally when idle. Returns `None` if the disk cannot be measured at this moment.
     ///
-    /// `size_of` gives the state of each group that the host runs. If `is_idle`, few writes have come for a while, so
-    /// that space is worth more than speed.
+    /// `size_of` gives the state size of each group that the host runs. `is_idle` means that writes have been rare for
+    /// a while, so saving space matters more than speed.
     pub fn review_space(
         &mut self,
         size_of: impl Fn(Group) -> Option<StateSize>,
@@ -232,7 +239,7 @@ impl Log {
             }
         });
         let groups: Vec<_> = groups.collect();
-        // Before measuring, so that files which are deleted in between are not missed by both.
+        // Check before measuring, so that a file deleted between the two steps is counted by at least one of them.
         let can_delete = self.can_delete();
         let Some(measured) = self.disk.measure()? else { return Ok(None) };
         let review = Review::new(&groups, measured, self.options, is_idle);
@@ -248,21 +255,22 @@ impl Log {
         Ok(Some(space))
     }
 
-    /// Whether a write has needed the reserve since the last review, so that another is due.
+    /// Whether a write has used the reserve since the last space review. If so, another review is due.
     pub fn has_used_reserve(&self) -> bool {
         self.disk.was_used()
     }
 
-    /// The directory with its reserve, for the host's own small files.
+    /// The directory, backed by the reserve, for the host's own small files.
     pub fn reserve(&self) -> Reserve {
         self.disk.clone()
     }
 
-    /// The groups that should begin a checkpoint now whatever the space, most urgent first.
-    /// A group is named until it has begun one.
+    /// The groups that should begin a checkpoint now, even with ample space, most urgent first. A group stays in the
+    /// list until its checkpoint has begun.
     ///
-    /// If they do, the log stays near the larger of [`Options::min_log_bytes`] and twice the checkpoints, and
-    /// the work comes evenly. A group with no record since its checkpoint is never named.
+    /// If the host takes these checkpoints, the log stays near the larger of [`Options::min_log_bytes`] and twice the
+    /// size of the checkpoints, and the work is spread evenly. A group with no record since its last checkpoint is
+    /// never listed.
     pub fn checkpoints_due(&self) -> Vec<Group> {
         self.due_within(self.usual_budget(self.checkpoint_bytes()))
     }
@@ -281,7 +289,7 @@ impl Log {
         pace::due(self.head.catalog.groups.iter().map(|(&group, stored)| (stored.pin(), group)), end, budget)
     }
 
-    /// A handle with which another thread can write checkpoints.
+    /// Returns a handle with which another thread can write checkpoints.
     pub fn checkpoints(&self) -> Checkpoints {
         Checkpoints {
             disk: Arc::new(self.disk.clone()),
@@ -295,12 +303,12 @@ impl Log {
         self.head.catalog.first_record().map_or(0, |first| self.head.end.position - first)
     }
 
-    /// The total size of the checkpoints in effect.
+    /// The total size of the current checkpoints.
     pub fn checkpoint_bytes(&self) -> u64 {
         self.head.catalog.checkpoints().map(|(_, checkpoint)| checkpoint.size).sum()
     }
 
-    /// Whether maintenance and a frame or two would free some files.
+    /// Whether maintenance and one or two more frames would free some files, with no further checkpoint.
     fn can_delete(&self) -> bool {
         let needed = self.head.catalog.first_record().unwrap_or(Position::MAX);
         !self.garbage.is_empty()
@@ -314,7 +322,8 @@ impl Log {
         !self.head_is_new && self.head.end.position - self.head_start >= self.limits.segment_bytes
     }
 
-    /// A segment can be deleted only after a frame has sealed it, and another has begun the next.
+    /// Whether to write a frame even with no entries. A segment can be deleted only after one frame has sealed it and
+    /// another has begun the next segment.
     fn wants_frame(&self) -> bool {
         let has_next = || {
             self.next.is_some() || self.preallocated.try_lock().is_some_and(|preallocated| preallocated.ready.is_some())
@@ -333,10 +342,11 @@ impl Log {
         Ok(())
     }
 
-    /// The segment to move to, if the frame at hand fills the head and there is one.
+    /// Returns the next segment, if the current frame fills the head segment and a next segment is available.
     fn next_segment(&mut self) -> io::Result<Option<Writer>> {
         let size = self.head.segment.size + self.head.frame.entries().len() as u64;
-        // Nothing is deleted while the head is new, so it must not always be.
+        // Nothing is deleted while the head segment is new, so when space is short, do not switch segments on every
+        // frame.
         let must_wait = self.head_is_new && self.limits.is_trimming;
         if self.next.is_some() || size < self.limits.segment_bytes || must_wait {
             Ok(self.next.take())

@@ -1,4 +1,5 @@
-//! The log's slow work, kept off the path of a flush: making the next segment, deleting garbage, and resizing the reserve.
+//! The log's slow work, kept off the flush path: preallocating the next segment, deleting obsolete files, and resizing
+//! the reserve.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -13,23 +14,24 @@ use crate::segment::Writer;
 use crate::temp_file::TempFile;
 use crate::{Owner, Reserve, Result};
 
-/// Work that [`Log::maintenance`](crate::Log::maintenance) hands out, to be run soon on some other thread. Maintenance may be late or
-/// out of order. If they are dropped, their garbage stays until the next [`open`](crate::open()).
+/// Work returned by [`Log::maintenance`](crate::Log::maintenance), to be run soon on another thread. Maintenance may
+/// run late or out of order. If it is dropped, its obsolete files remain until the next [`open`](crate::open()).
 #[must_use = "garbage is deleted only if the maintenance is run"]
 pub struct Maintenance {
     pub(crate) disk: Reserve,
     pub(crate) preallocated: Arc<Mutex<Preallocated>>,
-    /// The old segments and the old checkpoints, each with the size of the largest that is worth keeping.
+    /// The recycled segments and the recycled checkpoints, each with the largest file size that is worth keeping.
     pub(crate) recycled: [(RecycledFiles, u64); 2],
     pub(crate) preallocate: bool,
     pub(crate) new_reserve: Option<u64>,
     pub(crate) garbage: Vec<Name>,
-    /// Tells the log that some maintenance are waiting.
+    /// The log reads this `Arc`'s reference count to tell whether maintenance is pending.
     pub(crate) _waiting: Arc<()>,
 }
 
 impl Maintenance {
-    /// Does the work. An error means that the disk is failing. What a full disk prevents is handed out again later.
+    /// Does the work. An error means that the disk is failing. Work that a full disk prevents is returned again by a
+    /// later call.
     pub fn run(self) -> Result<()> {
         if self.preallocate {
             self.preallocated.lock().prepare(&self.disk)?;
@@ -44,17 +46,18 @@ impl Maintenance {
                 _ => {}
             }
         }
-        // Garbage that came back after a power loss could, beside damage, bring a forgotten group back with it.
+        // Make the deletions durable. If deleted files reappeared after a power loss, and the newer files were damaged,
+        // recovery could restore a forgotten group.
         if !self.garbage.is_empty() {
             self.disk.sync()?;
         }
-        // The reserve holds no data, and the next review finds it as small as it is.
+        // A failure is harmless: the reserve holds no data, and the next space review measures its real size.
         let _ = self.new_reserve.map(|bytes| self.disk.resize(bytes));
         Ok(())
     }
 }
 
-/// The segment that the log will move to next. The log and its maintenance share it.
+/// The next segment, created ahead of time. Shared between the log and its maintenance.
 pub(crate) struct Preallocated {
     owner: Owner,
     nonces: Rng,
@@ -68,7 +71,7 @@ impl Preallocated {
         Preallocated { owner, nonces, number, ready: None, recycled: RecycledFiles::default() }
     }
 
-    /// Makes the segment, unless the disk is full.
+    /// Creates the segment, unless it exists already or the disk is full.
     pub(crate) fn prepare(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.ready.is_some() {
             return Ok(());

@@ -1,8 +1,9 @@
-//! The freshness marker: evidence, kept off the disk, of how far the disk has got.
+//! The freshness marker: a record, kept off the disk, of how far the log has been flushed.
 //!
-//! Nothing on a disk can show that the disk is current, because a restored copy would hold the same evidence. So after
-//! every flush the log's end is noted in a file in memory, which outlives the process but not the machine, and which
-//! no backup includes. A freshness marker that could survive a reboot could fall behind, and would then vouch for an old disk.
+//! Nothing on a disk can prove that the disk is current, because a restored backup would hold the same proof. So after
+//! every flush, the log's end is written to a file on tmpfs. That file survives a process crash but not a reboot, and
+//! is in no backup. The marker is never synced, so a marker that survived a reboot could be stale, and would make an
+//! old disk look current.
 
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -17,14 +18,15 @@ use crate::{MemDisk, Owner, Position, RealDisk};
 const MAGIC: &Magic = b"edkv-mrk";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// What a freshness marker says: that the log of this run was flushed up to here.
+/// The marker's contents: the log of `run` was flushed up to `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MarkerRecord {
     pub(crate) run: u64,
     pub(crate) end: Position,
 }
 
-/// The freshness marker of one data directory, or the reason why it has none. Without one, every start is a new incarnation.
+/// The freshness marker of one data directory, or the reason why there is none. Without a marker, every start is a new
+/// incarnation.
 pub struct FreshnessMarker(Result<Present, String>);
 
 struct Present {
@@ -33,14 +35,14 @@ struct Present {
 }
 
 impl FreshnessMarker {
-    /// The freshness marker of `data`, kept in `directory`, which is made if it is missing. If that is not in memory, is not
-    /// this user's alone or cannot be used, there is no freshness marker, and
-    /// [`Recovered::finding`](crate::Recovered::finding) will say why.
+    /// Opens or creates the marker for `data` in `directory`, creating `directory` if necessary. There is no marker if
+    /// `directory` is not on tmpfs, is not private to this user, or cannot be used.
+    /// [`Recovered::finding`](crate::Recovered::finding) then gives the reason.
     pub fn find(directory: impl AsRef<Path>, owner: &Owner, data: &RealDisk) -> FreshnessMarker {
         FreshnessMarker::of(Present::find(directory.as_ref(), owner, data))
     }
 
-    /// A freshness marker for simulations, kept on a disk of its own. To imitate a reboot, use a new, empty one.
+    /// A marker for simulations, kept on its own in-memory disk. To simulate a reboot, pass a new, empty disk.
     pub fn on(tmpfs: &MemDisk) -> FreshnessMarker {
         let file = tmpfs.edit("marker").or_else(|_| tmpfs.create("marker"));
         FreshnessMarker::of(file.and_then(|file| Present::new(file, String::new())))
@@ -50,12 +52,12 @@ impl FreshnessMarker {
         FreshnessMarker(found.map_err(|error| error.to_string()))
     }
 
-    /// Why there is no freshness marker, if there is none.
+    /// The reason why there is no marker, if there is none.
     pub(crate) fn absence(&self) -> Option<&str> {
         self.0.as_ref().err().map(String::as_str)
     }
 
-    /// What was last noted since the machine booted, unless it is gone or damaged.
+    /// The last record written since the machine booted, unless the record is missing or damaged.
     pub(crate) fn read(&self) -> Option<MarkerRecord> {
         let present = self.0.as_ref().ok()?;
         let bytes = present.file.read_all().ok()?;
@@ -79,7 +81,8 @@ impl Present {
     }
 
     fn new(file: Box<dyn File>, boot: String) -> io::Result<Present> {
-        // Claims the file's one page now, so that a full tmpfs costs us the freshness marker and not, later, the process.
+        // Allocate the file's single page now. A full tmpfs then means running without a marker, instead of a fatal
+        // error at a later flush.
         if file.size()? == 0 {
             file.write_at(0, &MAGIC[..1])?;
         }

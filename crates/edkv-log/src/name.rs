@@ -1,25 +1,25 @@
-//! The names of the files in a data directory. Any other file there is none of our business.
+//! The names of the files in a data directory. The log ignores files with other names.
 
 use std::{fmt, io};
 
 use crate::Group;
 use crate::disk::Disk;
 
-/// What a file is, going by its name.
+/// A parsed file name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Name {
     Owner,
-    /// Segments are numbered in the order of the log.
+    /// Segments are numbered in log order.
     Segment(u64),
-    /// With the run in the name, an id needs to be unique only until the next restart.
+    /// The name includes the run, so an id needs to be unique only until the next restart.
     Checkpoint {
         group: Group,
         run: u64,
         id: u64,
     },
-    /// A file that is not yet complete, or that waits to be written over.
+    /// A temporary file that is still being written, or a recycled file that waits to be overwritten.
     Incomplete(String),
-    /// A file that was set aside. Those of one recovery make up one numbered set.
+    /// A file that a repair set aside instead of deleting. The files of one repair share a set number.
     Aside {
         set: u32,
         name: String,
@@ -27,7 +27,7 @@ pub(crate) enum Name {
 }
 
 impl Name {
-    /// Our files on `disk`, in order.
+    /// The log's files on `disk`, sorted.
     pub(crate) fn list(disk: &dyn Disk) -> io::Result<Vec<Name>> {
         let exact = |text: &String| Name::parse(text).filter(|name| name.to_string() == *text);
         let mut names: Vec<_> = disk.list()?.iter().filter_map(exact).collect();

@@ -1,13 +1,14 @@
-//! Starting: judging a directory against its freshness marker, and getting it ready for more writes.
+//! Opening a data directory: checking the directory against its freshness marker, repairing damage, and preparing for
+//! writes.
 //!
-//! The steps are ordered so that a crash between any two loses nothing and hides nothing:
+//! The steps are ordered so that a crash between any two neither loses data nor hides a loss:
 //!
-//! 1. Flush what was found, since it may have been only in the page cache.
-//! 2. Write the verdict into the owner file, before any evidence for it is touched.
-//! 3. Publish a new segment. That leaves a torn tail behind for good. After a loss, the new segment also takes a copy
-//!    of every record that can be kept, so that the log no longer needs any of the old ones.
+//! 1. Flush the files found, since their contents may be only in the page cache.
+//! 2. Write the verdict to the owner file, before touching any evidence for the verdict.
+//! 3. Create a new segment, so that a torn tail is never appended to. After a loss, copy every usable record into the
+//!    new segment, so that the log needs none of the old segments.
 //! 4. Delete the files that are no longer needed or, after a loss, set them aside.
-//! 5. Note in the owner file that this is done, and only then tell the freshness marker of the new run.
+//! 5. Record in the owner file that the start is complete, and only then write the new run to the marker.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -26,15 +27,16 @@ use crate::scan::Scan;
 use crate::segment::{FrameBuffer, Writer};
 use crate::{Batch, Error, FreshnessMarker, Log, Options, Owner, Recovered, Reserve, Result};
 
-/// How many sets of files set aside are kept besides the very first, which is the likeliest to be an only copy.
+/// How many recent sets of set-aside files are kept. The very first set is kept too, as the likeliest to hold the only
+/// copy of some data.
 const MAX_RECENT_SETS: u32 = 2;
 
 /// A repair copies records in frames of about this size.
 const REPAIR_FRAME_BYTES: usize = 1 << 20;
 
-/// Locks and recovers a data directory, or begins one if it is blank. `entropy` must be a fresh random number.
+/// Locks and recovers a data directory, or initialises a blank one. `entropy` must be a fresh random number.
 ///
-/// Damage is not an error. Each group keeps what it can, and [`Recovered::loss`] changes.
+/// Damage is not an error. Each group keeps the data that verify, and [`Recovered::loss`] gets a new value.
 pub fn open(
     disk: Arc<dyn Disk>,
     marker: FreshnessMarker,
@@ -69,12 +71,12 @@ pub fn open(
     Ok((log, Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, is_warning, disk, scan }))
 }
 
-/// Whether a directory has never held a log. This changes nothing, and reads no file.
+/// Whether a directory has never held a log. Only lists the directory.
 pub fn is_blank(disk: &dyn Disk) -> Result<bool> {
     Ok(Name::list(disk)?.iter().all(|name| matches!(name, Name::Incomplete(_))))
 }
 
-/// Deletes a directory's log and checkpoints, so that it is blank again. After a crash, call it again.
+/// Deletes a directory's log and checkpoints, leaving the directory blank. If a crash interrupts this call, call again.
 pub fn erase(disk: &dyn Disk) -> Result<()> {
     let _lock = disk.lock()?.ok_or(Error::Locked)?;
     let names = Name::list(disk)?;
@@ -84,13 +86,13 @@ pub fn erase(disk: &dyn Disk) -> Result<()> {
 
 /// How far a directory can be trusted.
 enum Verdict {
-    /// It holds nothing, whether or not a freshness marker shows that it once did.
+    /// The directory is empty. `had_data` is set if a marker shows that the directory once held data.
     Blank {
         had_data: bool,
     },
-    /// It holds everything that was ever flushed.
+    /// The directory holds everything that was ever flushed.
     Current,
-    /// It verifies, but so would an old copy: there is no freshness marker, or only an outdated one.
+    /// The directory verifies, but may be an old copy: the marker is missing or outdated.
     Unconfirmed,
     Lost(String),
 }
@@ -103,7 +105,8 @@ impl Verdict {
         let Some(file) = &scan.owner_file else { return Verdict::Blank { had_data: marker_record.is_some() } };
         let Some(marker_record) = marker_record else { return Verdict::Unconfirmed };
         if file.previous_marker_record == Some(marker_record) {
-            // The last start never got to tell the freshness marker, or anyone else, of its verdict. So that still stands.
+            // The last start crashed before updating the marker, and so before using its verdict. That verdict still
+            // holds.
             Verdict::Current
         } else if file.ancestors.include(marker_record) {
             Verdict::Unconfirmed
@@ -172,10 +175,10 @@ impl Verdict {
     }
 }
 
-/// Step 1: makes all that was found durable, and deletes the temp files that a crash left.
+/// Step 1: makes the files found durable, and deletes leftover temporary files.
 fn flush_all(disk: &dyn Disk, scan: &Scan) -> Result<()> {
-    // After a failed flush, Linux may still show bytes that it will never save, unless they are written again. Only
-    // the last frame can be like that, because a failed flush is the last thing that a log does.
+    // After a failed flush, Linux may keep serving bytes that it will never save unless they are written again. Only
+    // the last frame can be affected, because the log writes nothing after a failed flush.
     if let Some((segment, frame)) = scan.last_frame() {
         let file = disk.edit(&Name::Segment(segment.number).to_string())?;
         file.write_at(frame.extent.start as u64, &frame.read(disk, segment.number, |_, _, _| ())?)?;
@@ -190,7 +193,7 @@ fn flush_all(disk: &dyn Disk, scan: &Scan) -> Result<()> {
     Ok(disk.sync()?)
 }
 
-/// Step 3: begins a new segment, with a copy of every record that is kept if this is a repair.
+/// Step 3: creates a new segment. In a repair, the segment gets a copy of every usable record.
 fn publish_head(disk: &dyn Disk, scan: &Scan, file: &OwnerFile, run: u64, nonce: u64) -> Result<Head> {
     let number = scan.segments.last().map_or(0, |segment| segment.number) + 1;
     let (temp_file, segment) = Writer::create(disk, &file.owner, number, nonce, &RecycledFiles::default())?;
@@ -220,7 +223,7 @@ fn publish_head(disk: &dyn Disk, scan: &Scan, file: &OwnerFile, run: u64, nonce:
     Ok(head)
 }
 
-/// Step 4: gets rid of the files that `head` does not need, and returns the segments that it does.
+/// Step 4: deletes or sets aside the files that `head` does not need, and returns the segments that are kept.
 fn clear_out(disk: &dyn Disk, scan: &Scan, head: &Head, set: Option<u32>) -> io::Result<VecDeque<Closed>> {
     let first_record = head.catalog.first_record().filter(|_| set.is_none());
     let closed: VecDeque<_> = (scan.segments.iter())
@@ -250,7 +253,7 @@ fn clear_out(disk: &dyn Disk, scan: &Scan, head: &Head, set: Option<u32>) -> io:
     Ok(closed)
 }
 
-/// The set of each file that was set aside, in order.
+/// The set number of each set-aside file, in order.
 fn aside_sets(scan: &Scan) -> impl Iterator<Item = u32> {
     scan.names.iter().filter_map(|name| if let Name::Aside { set, .. } = name { Some(*set) } else { None })
 }

@@ -1,4 +1,4 @@
-//! The owner file: whose directory this is, and what the last start decided about it.
+//! The owner file: which node the directory belongs to, and what the last start concluded about the directory.
 
 use std::{fmt, io};
 
@@ -18,9 +18,9 @@ const MAGIC: &Magic = b"edkv-own";
 /// The one node that may use a data directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
-    /// The name and the id of its cluster.
+    /// The cluster's name and id.
     pub cluster: String,
-    /// Its id in that cluster.
+    /// The node's number in that cluster.
     pub node: u32,
 }
 
@@ -35,22 +35,23 @@ pub(crate) struct OwnerFile {
     pub(crate) owner: Owner,
     pub(crate) incarnation: u64,
     pub(crate) loss: Option<u64>,
-    /// The last run. Every start is a new run, so two copies of a directory that went separate ways can never be
-    /// taken for each other, even if their logs are of one length.
+    /// The random id of the last run. Every start is a new run, so two diverged copies of a directory are never
+    /// mistaken for each other, even if their logs have the same length.
     pub(crate) run: u64,
     /// Whether that run had a freshness marker.
     pub(crate) has_marker: bool,
     pub(crate) ancestors: Ancestors,
-    /// What the freshness marker said when that run started. If it says so still, the run died before `open` returned.
+    /// The marker's record when that run started. If the marker still holds this record, the run crashed before `open`
+    /// returned.
     pub(crate) previous_marker_record: Option<MarkerRecord>,
-    /// The log was durable at least up to here.
+    /// The log was durable at least up to this position.
     pub(crate) end: Position,
-    /// While a loss is being repaired, the set that files are moved aside into.
+    /// While a loss is being repaired, the number of the set that files are moved aside into.
     pub(crate) repairing: Option<u32>,
 }
 
 impl OwnerFile {
-    /// The ancestors of the next run, whose start finds `marker_record` and a log that ends at `end`.
+    /// The ancestors of the next run, given that its start finds `marker_record` and a log that ends at `end`.
     pub(crate) fn next_ancestors(&self, end: Position, marker_record: Option<MarkerRecord>) -> Ancestors {
         let mut ancestors = self.ancestors.clone();
         let died_starting = marker_record.is_some() && marker_record == self.previous_marker_record;

@@ -1,16 +1,17 @@
-//! When each group should take a checkpoint.
+//! Scheduling checkpoints.
 //!
-//! A group's *age* is how much log has been written since the first record that it still needs, and no age should pass
-//! the *budget*. Waiting until one does would send groups that started together to the disk together, again and again.
-//! Instead the groups queue, oldest first, and are served at an even pace: with `n` groups, one for every
-//! `budget / n` bytes of log. A group is due as soon as any further wait would make someone in the queue late.
+//! A group's *age* is the amount of log written since the oldest record that the group still needs. No age should
+//! exceed the *budget*. If each group waited until its age reached the budget, groups that started together would
+//! always checkpoint together. Instead the groups queue, oldest first, and checkpoint at an even pace: with `n` groups,
+//! one checkpoint for every `budget / n` bytes of log. A group is due as soon as any further wait would push some
+//! queued group past the budget.
 //!
-//! `n` counts idle groups too. A group is idle for a moment after each checkpoint, and a pace that changed each time
-//! would keep finding someone late.
+//! `n` includes idle groups. A group is idle for a moment after each checkpoint, and if the pace changed each time,
+//! some group would keep turning out to be late.
 
 use crate::{Group, Position};
 
-/// The groups that are due, most urgent first. `pins` gives the position from which each holds the log back, if any.
+/// The groups that are due, most urgent first. `pins` gives the oldest log position that each group needs, if any.
 pub(crate) fn due(
     pins: impl ExactSizeIterator<Item = (Option<Position>, Group)>,
     end: Position,

@@ -1,4 +1,4 @@
-//! What a start found, ready to be replayed.
+//! The result of opening a data directory, ready for replay.
 
 use std::iter;
 use std::sync::Arc;
@@ -8,18 +8,19 @@ use crate::disk::Disk;
 use crate::scan::Scan;
 use crate::{Group, Result};
 
-/// What [`open`](crate::open()) found. To rebuild a group, take its [`chunks`](Recovered::chunks) and then its
-/// [`records`](Recovered::records); any number of threads may do so at once. They are read from the disk as they are
-/// taken, so finish before the log's first maintenance.
+/// What [`open`](crate::open()) found. To rebuild a group, replay its [`chunks`](Recovered::chunks) and then its
+/// [`records`](Recovered::records). Several threads may replay at once. The data are read lazily from the disk, so
+/// finish replaying before the log's first maintenance.
 pub struct Recovered {
-    /// The same as in the last run only if the freshness marker shows that the directory has lost nothing since. Never zero.
+    /// A random, non-zero id. Unchanged from the last run only if the freshness marker shows that the directory has
+    /// lost nothing.
     pub incarnation: u64,
-    /// A random id, never zero, of the latest time that the directory was *known* to have lost data: it was damaged,
-    /// or it lacked something that its freshness marker saw. A blank directory or a missing freshness marker does not count.
+    /// A random, non-zero id for the latest *known* loss of data: the directory was damaged, or lacked a flush that its
+    /// marker recorded. A blank directory or a missing marker is not a known loss.
     pub loss: Option<u64>,
-    /// What was found and done, in words for the operator.
+    /// What was found and done, as a message for the operator.
     pub finding: String,
-    /// Whether the finding is that data was lost, or that there can be no freshness marker.
+    /// Whether `finding` reports lost data, or that no marker can be kept.
     pub is_warning: bool,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) scan: Scan,
@@ -31,7 +32,7 @@ impl Recovered {
         self.scan.groups()
     }
 
-    /// The chunks of `group`'s checkpoint, if it has one. They verified a moment ago, so an error means that the disk
+    /// The chunks of `group`'s checkpoint, if any. The chunks were verified at opening, so an error means that the disk
     /// is failing now.
     pub fn chunks(&self, group: Group) -> impl Iterator<Item = Result<Vec<u8>>> {
         let checkpoint = self.scan.catalog.groups.get(&group).and_then(|stored| stored.checkpoint);
@@ -46,7 +47,8 @@ impl Recovered {
         iter::from_fn(move || next().transpose())
     }
 
-    /// The records that follow `group`'s checkpoint, in order. An error means the same, and spoils those before it too.
+    /// The records that follow `group`'s checkpoint, in order. An error means that the disk is failing now, and that
+    /// the records returned before the error cannot be trusted either.
     pub fn records(&self, group: Group) -> impl Iterator<Item = Result<Vec<u8>>> {
         self.scan.read_records(&*self.disk, group)
     }

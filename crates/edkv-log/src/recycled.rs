@@ -1,8 +1,8 @@
-//! Old files that wait to be written over.
+//! Recycling obsolete files.
 //!
-//! A flush that extends a file must save its length and its new blocks as well, and waits for whatever else the file
-//! system is doing, such as freeing the blocks of a deleted file. One that overwrites saves only the bytes. So a few old
-//! segments and checkpoints are kept, and new ones are written over them.
+//! A flush that extends a file must also save the file's length and block map, and waits for other file system work,
+//! such as freeing the blocks of a deleted file. A flush that overwrites existing blocks saves only the data. So a few
+//! obsolete segments and checkpoints are kept, and new files overwrite them.
 
 use std::io;
 use std::sync::Arc;
@@ -12,18 +12,20 @@ use parking_lot::Mutex;
 use crate::disk::{Disk, File};
 use crate::name::Name;
 
-/// How many old files of one kind may wait.
+/// How many obsolete files of one kind are kept.
 const MAX_RECYCLED_FILES: usize = 4;
 
-/// The old files of one kind. They are named as temp files, so the next start deletes them. Clones share them.
+/// The obsolete files of one kind that await reuse. The files have temporary names, so the next start deletes them.
+/// Clones share the list.
 #[derive(Clone, Default)]
 pub(crate) struct RecycledFiles {
-    /// Each one's name and size.
+    /// The name and size of each file.
     files: Arc<Mutex<Vec<(String, u64)>>>,
 }
 
 impl RecycledFiles {
-    /// Keeps a file that is garbage if it is no larger than `max_bytes`, or else deletes it.
+    /// Keeps an obsolete file for reuse. Deletes the file instead if it is larger than `max_bytes`, or if enough are
+    /// kept.
     pub(crate) fn discard(&self, disk: &dyn Disk, name: &str, max_bytes: u64) -> io::Result<()> {
         let (size, recycled) = (disk.open(name)?.size()?, Name::Incomplete(name.to_owned()).to_string());
         if self.files.lock().len() >= MAX_RECYCLED_FILES || size > max_bytes {
@@ -41,7 +43,7 @@ impl RecycledFiles {
         unwanted.iter().try_for_each(|(name, _)| disk.remove(name))
     }
 
-    /// Makes the file `name`: from an old one, with whatever that holds, or else empty.
+    /// Creates the file `name`, by renaming a recycled file if there is one. A recycled file keeps its old contents.
     pub(crate) fn create(&self, disk: &dyn Disk, name: &str) -> io::Result<Box<dyn File>> {
         let recycled = self.files.lock().pop();
         let Some((recycled, _)) = recycled else { return disk.create(name) };

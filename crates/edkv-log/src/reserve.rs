@@ -1,8 +1,8 @@
-//! The reserve: a file that holds disk space for the log, so that no other program can take it.
+//! The reserve: a file that holds disk space for the log, so that no other program can take that space.
 //!
-//! [`Reserve`] is a [`Disk`] around the real one. When the file system refuses a write for lack of space, it shortens
-//! the file and writes again. It also keeps count of the bytes that segments and checkpoints take. How large the file
-//! should be is decided in [`space`](crate::space).
+//! [`Reserve`] wraps the real [`Disk`]. When a write fails for lack of space, the wrapper shrinks the reserve file and
+//! retries the write. The wrapper also counts the bytes that segments and checkpoints use. [`space`](crate::space)
+//! decides the size of the reserve.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -16,37 +16,37 @@ use crate::name::Name;
 
 const FILE_NAME: &str = "reserve";
 
-/// A data directory that falls back on its reserve. A file that is no segment or checkpoint may use all of the
-/// reserve, so it must be small. Clones share it.
+/// A data directory that falls back on its reserve when the disk is full. A file other than a segment or a checkpoint
+/// may use the whole reserve, so such files must be small. Clones share the reserve.
 #[derive(Clone)]
 pub struct Reserve(Arc<Shared>);
 
 struct Shared {
     disk: Arc<dyn Disk>,
-    /// The least that is worth giving up or taking back: one block, with the default options.
+    /// The smallest amount by which the reserve changes: one block, with the default options.
     step: u64,
-    /// The total size of the segments and the checkpoints, recycled and unfinished ones included.
+    /// The total size of the segments and checkpoints, including recycled and unfinished ones.
     used: AtomicU64,
-    /// Whether some of the reserve has been given up since the last measurement.
+    /// Whether any of the reserve has been released since the last measurement.
     was_used: AtomicBool,
-    /// Locked while the file's size changes.
+    /// Locked while the reserve file changes size.
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// The last part, which is not planned with. See [`Kind`].
+    /// The part of the reserve that space reviews do not count on. See [`Kind`].
     minimum: u64,
-    /// Whether the file system refuses space although it reports plenty, as it does under a quota.
+    /// Whether the file system refuses writes although it reports free space, as happens under a quota.
     was_refused: bool,
 }
 
-/// The space that a data directory has, at one moment.
+/// A measurement of a data directory's space.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Measurement {
     pub(crate) capacity: Capacity,
     pub(crate) used: u64,
-    /// What segments and checkpoints may take from the reserve.
+    /// The part of the reserve that segments and checkpoints may use.
     pub(crate) reserved: u64,
     pub(crate) was_refused: bool,
 }
@@ -63,12 +63,13 @@ impl Reserve {
         }))
     }
 
-    /// Ends a start: counts the files that it has left, and keeps `minimum` bytes for the next one.
+    /// Called at the end of `open`: counts the existing files, and keeps `minimum` bytes in reserve for the next start.
     pub(crate) fn finish_start(&self, minimum: u64) -> io::Result<()> {
         let sizes = self.list()?.into_iter().filter(|name| is_counted(name)).map(|name| self.open(&name)?.size());
         self.0.used.store(sizes.sum::<io::Result<u64>>()?, Relaxed);
         self.0.state.lock().minimum = minimum;
-        // A copy of the directory may have made the file sparse. If it cannot be filled now, it holds less than it seems.
+        // Copying the directory may have made the reserve file sparse. If allocating fails, the reserve holds less than
+        // its size.
         let _ = self.0.disk.edit(FILE_NAME).and_then(|file| file.allocate(0, file.size()?));
         Ok(())
     }
@@ -77,11 +78,12 @@ impl Reserve {
         self.0.was_used.load(Relaxed)
     }
 
-    /// Returns `None` while the reserve is changing size, when the figures would not add up.
+    /// Returns `None` while the reserve is being resized, because the figures would be inconsistent.
     pub(crate) fn measure(&self) -> io::Result<Option<Measurement>> {
         let Some(state) = self.0.state.try_lock() else { return Ok(None) };
         self.0.was_used.store(false, Relaxed);
-        // A file that is deleted between the two readings counts twice, which is harmless for a moment.
+        // A file deleted between the two readings counts as both used and free, which is harmless until the next
+        // review.
         let (used, mut capacity) = (self.0.used.load(Relaxed), self.0.disk.capacity()?);
         let size = self.0.disk.open(FILE_NAME).and_then(|file| file.size()).unwrap_or(0);
         if state.was_refused {
@@ -95,7 +97,7 @@ impl Reserve {
         }))
     }
 
-    /// Makes the reserve hold `bytes` beyond its floor, or as much of that as the disk has.
+    /// Resizes the reserve to `bytes` above its minimum, or as close to that as the disk allows.
     pub(crate) fn resize(&self, bytes: u64) -> io::Result<()> {
         let (Shared { disk, step, .. }, mut state) = (&*self.0, self.0.state.lock());
         let file = disk.edit(FILE_NAME).or_else(|_| disk.create(FILE_NAME))?;
@@ -103,7 +105,7 @@ impl Reserve {
         if file.size()? > wanted {
             file.truncate(wanted)?;
         }
-        // After a refusal, only asking again can show that there is room.
+        // After a refusal, only a successful allocation can show that there is space again.
         let wanted = wanted + if state.was_refused { *step } else { 0 };
         let mut most = disk.capacity()?.free;
         while most >= *step {
@@ -123,12 +125,13 @@ impl Reserve {
         Ok(())
     }
 
-    /// Whether the free space that is reported passes `bytes` by more than a file system's bookkeeping could take.
+    /// Whether the reported free space exceeds `bytes` by more than file system overhead could explain.
     fn reports_more_than(&self, bytes: u64) -> io::Result<bool> {
         Ok(self.0.disk.capacity()?.free.saturating_sub(bytes) > 256 * self.0.step)
     }
 
-    /// Gives up no more than `attempt` turns out to need, since another program may take whatever is left over.
+    /// Retries `attempt` on a full disk, releasing the reserve in doubling steps. Releasing too much would let another
+    /// program take the excess.
     fn retry<T>(&self, bytes: u64, kind: Kind, mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         let mut bytes = bytes.max(1).next_multiple_of(self.0.step);
         loop {
@@ -142,7 +145,7 @@ impl Reserve {
         }
     }
 
-    /// Returns whether there was anything to give up.
+    /// Shrinks the reserve by up to `bytes`, and returns whether anything was released.
     fn release(&self, bytes: u64, kind: Kind) -> io::Result<bool> {
         let mut state = self.0.state.lock();
         self.0.was_used.store(true, Relaxed);
@@ -165,8 +168,8 @@ impl Reserve {
     }
 }
 
-/// How deep into the reserve a file may go. Checkpoints leave the log room to finish them, and the log leaves room for
-/// the next start.
+/// How much of the reserve a file may use. Checkpoints leave space for the log to record their completion, and segments
+/// leave space for the next start.
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Checkpoint,
@@ -185,7 +188,7 @@ impl Kind {
     }
 }
 
-/// Whether a file is one that checkpoints can make smaller or needless.
+/// Whether a file counts towards [`Shared::used`]: a segment or a checkpoint, which checkpointing can shrink or free.
 fn is_counted(name: &str) -> bool {
     Kind::of(name) != Kind::Other
 }
@@ -194,7 +197,8 @@ fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-/// A flush that has failed must never be tried again, so it must not look like a full disk even if that was the cause.
+/// Hides the error's kind. A failed flush must never be retried, so it must not look like a full disk, even if that was
+/// the cause.
 fn as_final(error: io::Error) -> io::Error {
     io::Error::other(error)
 }
@@ -244,7 +248,7 @@ struct ReservedFile {
     file: Box<dyn File>,
     reserve: Reserve,
     kind: Kind,
-    /// Its part of [`Shared::used`], if it is counted. A file has one writer at a time.
+    /// This file's share of [`Shared::used`], if the file is counted. A file has one writer at a time.
     size: Option<AtomicU64>,
 }
 

@@ -1,10 +1,11 @@
-//! Reading a data directory without changing it: what verifies, what each group can keep, and what is damaged.
+//! Scanning a data directory without changing it: what verifies, what each group can keep, and what is damaged.
 //!
-//! Frames that join make a *chain*, and a healthy log is one chain. The last copy of the catalog, with the entries
-//! after it, says what each group should have. A group keeps its checkpoint if all of it verifies, and then its records
-//! from the first one to the end of the chain that holds it. So whatever a group keeps is a state that it once had.
+//! Consecutive frames form a *chain*, and a healthy log is a single chain. The last copy of the catalog, plus the
+//! entries after that copy, says what each group should have. A group keeps its checkpoint if the whole checkpoint
+//! verifies. The group then keeps its records, from its first record to the end of that record's chain. So a group
+//! always keeps a state that it really had at some time.
 //!
-//! Only one segment is in memory at a time, so each is read more than once.
+//! Only one segment is in memory at a time, so each segment is read more than once.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,10 +19,10 @@ use crate::owner::OwnerFile;
 use crate::segment::{FrameBoundary, Segment, Span};
 use crate::{Error, Group, Owner, Position, Result, checkpoint};
 
-/// All that a directory was found to hold.
+/// The result of scanning a directory.
 pub(crate) struct Scan {
     pub(crate) names: Vec<Name>,
-    /// `None` if it is missing or damaged.
+    /// `None` if the owner file is missing or damaged.
     pub(crate) owner_file: Option<OwnerFile>,
     pub(crate) segments: Vec<Segment>,
     /// The end of the last frame that verifies.
@@ -29,17 +30,17 @@ pub(crate) struct Scan {
     /// Lists only checkpoints that verify.
     pub(crate) catalog: Catalog,
     pub(crate) records: BTreeMap<Group, RecordIndex>,
-    /// The set that the segments have since been moved to, by a repair.
+    /// The number of the set that a repair has since moved the segments to, if any.
     pub(crate) set_aside: Option<u32>,
-    /// What is wrong, in words. A torn tail is not wrong: it was never confirmed.
+    /// A description of each piece of damage. A torn tail is not damage, because that write was never confirmed.
     pub(crate) damage: Vec<String>,
 }
 
-/// Frames that join: one or more spans, each with its segment's number.
+/// Consecutive frames: one or more spans, each with its segment's number.
 struct Chain(Vec<(u64, Span)>);
 
 impl Scan {
-    /// Reads the directory, which must belong to `expected` if that is given.
+    /// Scans the directory, which must belong to `expected` if that is given.
     pub(crate) fn take(disk: &dyn Disk, expected: Option<&Owner>) -> Result<Scan> {
         let names = Name::list(disk)?;
         let owner_file = if names.contains(&Name::Owner) { OwnerFile::read(disk)? } else { None };
@@ -70,7 +71,7 @@ impl Scan {
         self.names.iter().all(|name| matches!(name, Name::Incomplete(_)))
     }
 
-    /// The groups that have anything, in order.
+    /// The groups that have a checkpoint or a record, in order.
     pub(crate) fn groups(&self) -> impl Iterator<Item = Group> {
         self.catalog.groups.iter().filter(|(_, stored)| !stored.is_empty()).map(|(&group, _)| group)
     }
@@ -100,7 +101,7 @@ impl Scan {
         self.damage.push(damage.to_owned());
     }
 
-    /// Looks for signs that the log once went on beyond its last good frame by more than one torn write.
+    /// Detects a log that once extended beyond its last valid frame by more than one torn write.
     fn check_tail(&mut self) {
         let (last, sealed) = self.last_frame().map_or((0, false), |(segment, frame)| (segment.number, frame.sealed));
         let next = Name::Segment(last.saturating_add(1));
@@ -114,7 +115,8 @@ impl Scan {
         }
     }
 
-    /// Starts from the last copy of the catalog. A later chain has no copy, and so cannot be read.
+    /// Rebuilds the catalog from its last copy. A later chain has no copy of the catalog, so is unusable and counts as
+    /// damage.
     fn rebuild_catalog(&mut self, disk: &dyn Disk, chains: &[Chain]) -> Result<()> {
         let starts =
             chains.iter().enumerate().flat_map(|(index, chain)| (0..chain.0.len()).map(move |span| (index, span)));
@@ -133,14 +135,14 @@ impl Scan {
         for (group, checkpoint) in self.catalog.checkpoints().collect::<Vec<_>>() {
             if let Some(damage) = checkpoint::find_damage(disk, group, checkpoint)? {
                 self.damage.push(damage);
-                // Its records mean nothing without it.
+                // The group's records are useless without the checkpoint.
                 self.catalog.groups.remove(&group);
             }
         }
         Ok(())
     }
 
-    /// Gives each group its records, from its first to the end of the chain that holds that one.
+    /// Indexes each group's records, from the group's first record to the end of that record's chain.
     fn find_records(&mut self, disk: &dyn Disk, chains: &[Chain]) -> Result<()> {
         let chain_at = |first| chains.iter().rposition(|chain| chain.positions().contains(&first));
         for (index, chain) in chains.iter().enumerate() {
@@ -178,7 +180,7 @@ impl Chain {
         self.0[0].1.start.position..self.0[self.0.len() - 1].1.end.position
     }
 
-    /// The catalog as of the chain's end, if the span at `start` begins with a copy.
+    /// The catalog as of the chain's end, if the span at `start` begins with a copy of the catalog.
     fn catalog_from(&self, start: usize, disk: &dyn Disk) -> Result<Option<Catalog>> {
         if !self.0[start].1.starts_with_catalog {
             return Ok(None);
@@ -196,7 +198,7 @@ impl Chain {
         Ok(catalog)
     }
 
-    /// The records of each group in `firsts`, from the position given there.
+    /// Indexes the records of each group in `firsts`, starting from the position given for the group.
     fn records(&self, firsts: BTreeMap<Group, Position>, disk: &dyn Disk) -> Result<BTreeMap<Group, RecordIndex>> {
         let mut found = BTreeMap::<_, RecordIndex>::new();
         let earliest = firsts.values().copied().min().unwrap_or(Position::MAX);

@@ -1,12 +1,12 @@
-//! Segments, the files of the log: a file header, and then one *frame* for each flush.
+//! Segments, the files of the log: a file header, followed by one *frame* for each flush.
 //!
 //! ```text
 //! nonce (8) | checksum (4) | previous frame's checksum (4) | position (8) | length (8) | sealed (1) | entries
 //! ```
 //!
-//! A frame verifies whole or not at all, and names the one before it, so the log is a chain in which a missing piece
-//! shows. The nonce is a random number of the segment's own. It lets a reader find the frames beyond a bad one, and
-//! since no client can know it, no stored value can pass for a frame.
+//! A frame verifies as a whole or not at all, and includes the previous frame's checksum, so a missing frame is
+//! detected. The nonce is a random number chosen for each segment. A reader searches for the nonce to find frames
+//! beyond a damaged one. No client can know the nonce, so no stored value can be mistaken for a frame.
 
 use std::io;
 use std::ops::Range;
@@ -24,7 +24,7 @@ use crate::{Error, Owner, Position, Result};
 
 const MAGIC: &Magic = b"edkv-log";
 
-// Where the fields of a frame's header lie. The checksum covers all that follows it.
+// The offsets of the fields in a frame's header. The checksum covers every byte after the checksum field.
 const NONCE: Range<usize> = 0..8;
 const CHECKSUM: Range<usize> = 8..12;
 const PREVIOUS_CHECKSUM: Range<usize> = 12..16;
@@ -33,10 +33,10 @@ const LENGTH: Range<usize> = 24..32;
 const SEALED: usize = 32;
 const FRAME_HEADER: usize = 33;
 
-/// After a larger frame, the buffer gives its memory back.
+/// After a larger frame, the buffer shrinks back to this size.
 const MAX_IDLE_BUFFER_BYTES: usize = 4 << 20;
 
-/// No log gets this far, so a position that does is damage, and adding to any other cannot overflow.
+/// No log reaches this position, so a higher one means damage, and adding a length to a lower one cannot overflow.
 const MAX_POSITION: Position = 1 << 62;
 
 #[derive(Serialize, Deserialize)]
@@ -46,14 +46,14 @@ struct Header {
     nonce: u64,
 }
 
-/// The place where one frame ends and the next one joins it.
+/// The boundary between two frames: the log position, and the checksum of the frame that ends there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct FrameBoundary {
     pub(crate) position: Position,
     checksum: u32,
 }
 
-/// A frame being put together.
+/// A frame being assembled.
 #[derive(Default)]
 pub(crate) struct FrameBuffer(Vec<u8>);
 
@@ -81,9 +81,10 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Starts a segment as a temp file. So a segment never has a torn file header: a bad one is always damage.
+    /// Creates a segment under a temporary name. So a crash never tears a segment's header, and a bad header always
+    /// means damage.
     ///
-    /// It may be written over a `recycled` file, whose old frames bear another nonce and so are never seen.
+    /// The segment may overwrite a `recycled` file. That file's old frames have a different nonce, and so are ignored.
     pub(crate) fn create(
         disk: &dyn Disk,
         owner: &Owner,
@@ -97,13 +98,13 @@ impl Writer {
         Ok((temp_file, Writer { number, file, size: header.len() as u64, nonce }))
     }
 
-    /// Frees whatever is left of a recycled file beyond the frames.
+    /// Truncates the part of a recycled file that lies beyond the frames.
     pub(crate) fn trim(&self) -> io::Result<()> {
         if self.file.size()? > self.size { self.file.truncate(self.size) } else { Ok(()) }
     }
 
-    /// Writes a frame that joins `after`, without flushing it, and returns its end. A `sealed` frame is the segment's
-    /// last, and attests that the next segment exists.
+    /// Writes a frame that follows `after`, without flushing, and returns the frame's end. A `sealed` frame is the
+    /// segment's last, and implies that the next segment exists.
     pub(crate) fn append(
         &mut self,
         frame: &mut FrameBuffer,
@@ -126,33 +127,35 @@ impl Writer {
     }
 }
 
-/// What a segment was found to hold. Its bytes are not kept.
+/// The result of scanning a segment. The segment's bytes are not kept.
 pub(crate) struct Segment {
     pub(crate) number: u64,
     pub(crate) size: u64,
-    /// Whether the file header verifies, and names this owner and this number. If not, no frame is believed.
+    /// Whether the header verifies, and names the expected owner and number. If not, all the segment's frames are
+    /// ignored.
     pub(crate) is_ours: bool,
     /// The frames that verify. A healthy segment has one span.
     pub(crate) spans: Vec<Span>,
     pub(crate) frame_count: usize,
     pub(crate) last_frame: Option<Span>,
-    /// How many frames that do not verify start after the last one that does. A crash can leave one.
+    /// How many invalid frames start after the last valid frame. A crash can leave at most one.
     pub(crate) bad_frames_at_end: usize,
 }
 
-/// One frame that verifies, or several that lie side by side and join. A copy of the catalog begins a new span.
+/// A run of one or more valid frames that are adjacent and consecutive. A frame that starts with the catalog begins a
+/// new span.
 #[derive(Clone, Debug)]
 pub(crate) struct Span {
     pub(crate) start: FrameBoundary,
     pub(crate) end: FrameBoundary,
     pub(crate) sealed: bool,
     pub(crate) starts_with_catalog: bool,
-    /// Where it lies in its segment.
+    /// The span's byte range in its segment.
     pub(crate) extent: Range<usize>,
 }
 
 impl Segment {
-    /// Reads a segment, which must be `owner`'s if that is known.
+    /// Scans a segment, which must belong to `owner` if the owner is known.
     pub(crate) fn read(disk: &dyn Disk, number: u64, owner: Option<&Owner>) -> Result<Segment> {
         let bytes = disk.open(&Name::Segment(number).to_string())?.read_all()?;
         let header = file_header::unwrap::<Header>(MAGIC, &bytes)?
@@ -194,8 +197,9 @@ impl Segment {
 }
 
 impl Span {
-    /// Reads it again, from segment `number`, and gives `visit` each entry with its position and the offset of its end.
-    /// Returns its bytes. They verified a moment ago, so an error means that the disk is failing now.
+    /// Reads the span again from segment `number`, and returns the bytes. Calls `visit` with each entry's position, the
+    /// entry, and the file offset of the entry's end. The span was verified a moment ago, so an error means that the
+    /// disk is failing now.
     pub(crate) fn read(
         &self,
         disk: &dyn Disk,

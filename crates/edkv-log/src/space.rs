@@ -1,36 +1,38 @@
-//! How the log lives within its disk: what to checkpoint, how much to reserve, and when to refuse or delay writes.
+//! Disk space policy: what to checkpoint, how much to reserve, and when to refuse or delay writes.
 //!
-//! Freeing space takes space, because a checkpoint is written before what it replaces is deleted. So everything here
-//! follows from three figures:
+//! Freeing space needs space, because a new checkpoint is written before the files that it replaces are deleted. Every
+//! decision here follows from four figures:
 //!
 //! - *needed*: the most extra space that checkpointing every group, one at a time and in any order, would take.
-//! - *spare*: the free and the reserved space, less what is needed. Every write uses some up.
-//! - *headroom*: what would be spare after those checkpoints. Only a change in the size of the data, or another
-//!   program, moves it. The difference between the two is *garbage*.
+//! - *spare*: the free space plus the reserve, minus *needed*. Every write reduces this figure.
+//! - *headroom*: what *spare* would be after those checkpoints. Only a change in the size of the data, or another
+//!   program's use of the disk, changes this figure.
+//! - *garbage*: *headroom* minus *spare*, which is the space that those checkpoints would free.
 //!
 //! | Condition | Response |
 //! |---|---|
 //! | Headroom is less than a snapshot of the largest group, plus a margin | The host refuses writes that add data |
 //! | The log passes a third of the headroom | Checkpoints at an even pace, sooner than usual |
 //! | Garbage passes half of the headroom | No file is kept for recycling |
-//! | Garbage passes two thirds of it | Every group is checkpointed |
-//! | Garbage passes three quarters of it, and under half of the margin is spare | The host delays all writes until it does not |
+//! | Garbage passes two thirds of the headroom | Every group is checkpointed |
+//! | Garbage passes three quarters of the headroom, and under half of the margin is spare | The host delays all writes until space is freed |
 //!
 //! There is no I/O here. All sizes scale with [`Options::segment_bytes`], so that a simulator can use small ones.
 
 use crate::reserve::Measurement;
 use crate::{Group, Options, Position};
 
-/// How large a checkpoint of a group would be now. The host knows, and must not guess too low.
+/// The current size of a group's state, as a checkpoint would store it. The host supplies this, and must not
+/// underestimate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StateSize {
-    /// The part that lasts.
+    /// The size of the committed data.
     pub data: u64,
-    /// By how much that will grow as the group catches up with its leader.
+    /// How much `data` will grow as the replica catches up with its leader.
     pub to_come: u64,
-    /// What it would hold besides only because some writes are not committed yet.
+    /// The extra bytes that a checkpoint would hold for uncommitted writes.
     pub uncommitted: u64,
-    /// Whether a snapshot is arriving in its records, so that it cannot take a checkpoint.
+    /// Whether the group is receiving a snapshot into its records, and so cannot take a checkpoint.
     pub is_receiving: bool,
 }
 
@@ -39,37 +41,38 @@ pub struct StateSize {
 pub struct Space {
     /// The file system's size.
     pub total_bytes: u64,
-    /// Its free space.
+    /// The file system's free space.
     pub free_bytes: u64,
-    /// The segments and checkpoints.
+    /// The size of the segments and checkpoints.
     pub used_bytes: u64,
-    /// The reserve, as far as those may use it.
+    /// The part of the reserve that segments and checkpoints may use.
     pub reserved_bytes: u64,
-    /// By how much the data may still grow.
+    /// How much the data may still grow.
     pub growth_bytes: u64,
-    /// Whether that is not at all, or no more than is [to come](StateSize::to_come). The host should then take only writes
-    /// that delete.
+    /// Whether the data may not grow, or only by what is [to come](StateSize::to_come). The host should then accept
+    /// only writes that delete.
     pub is_full: bool,
-    /// The host should delay all writes while those that it has taken and not yet flushed come to this much.
+    /// The host should delay all writes while its unflushed writes add up to this many bytes.
     pub credit_bytes: u64,
-    /// The most that other hosts should have on its way here, since they hear late that there is no more room.
+    /// The most bytes that other hosts should have in flight to this host, since they learn late that the disk is full.
     pub in_flight_bytes: u64,
     /// The groups that should begin a checkpoint now, in this order.
     pub checkpoints_due: Vec<Group>,
-    /// The groups that should give up the snapshot that they are receiving.
+    /// The groups that should abandon the snapshot that they are receiving.
     pub snapshots_to_abandon: Vec<Group>,
 }
 
-/// What the log itself should do until the next review.
+/// The limits that the log applies to itself until the next review.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     /// The size at which a segment is full.
     pub(crate) segment_bytes: u64,
-    /// Whether to delete old files at once, and to close a full segment without waiting for another write.
+    /// Whether space is short: delete old files instead of recycling them, and seal a full segment without waiting for
+    /// a write.
     pub(crate) is_trimming: bool,
-    /// An old checkpoint that is larger is not worth recycling.
+    /// A larger obsolete checkpoint is deleted instead of recycled.
     pub(crate) max_recycled_checkpoint: u64,
-    /// The size to give the reserve, if that should change.
+    /// The new size of the reserve, if the size should change.
     pub(crate) new_reserve: Option<u64>,
 }
 
@@ -80,18 +83,18 @@ impl Limits {
     }
 }
 
-/// One group, as the log and the host know it.
+/// One group's use of the disk.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct GroupUse {
     pub(crate) group: Group,
     pub(crate) size: StateSize,
-    /// The size of its checkpoint.
+    /// The size of the current checkpoint.
     pub(crate) checkpoint: u64,
-    /// Its first record since then.
+    /// The position of the first record after that checkpoint.
     pub(crate) first_record: Option<Position>,
-    /// How much has been written of its next checkpoint, if that has begun.
+    /// How much of the next checkpoint has been written, if one has begun.
     pub(crate) written: Option<u64>,
-    /// Whether it could begin one.
+    /// Whether the group is able to begin a checkpoint.
     pub(crate) may_begin: bool,
 }
 
@@ -100,7 +103,8 @@ impl GroupUse {
         self.size.data + self.size.uncommitted
     }
 
-    /// What a checkpoint would free by being smaller than the last. The slack keeps a low guess from causing a loop.
+    /// How much smaller a new checkpoint would be than the current one. An eighth is added to the estimate, so that an
+    /// underestimate cannot cause endless checkpoints.
     fn shrinkage(&self) -> u64 {
         self.checkpoint.saturating_sub(self.next_checkpoint() + self.next_checkpoint() / 8)
     }
@@ -111,18 +115,18 @@ fn needed<'a>(groups: impl Iterator<Item = &'a GroupUse> + Clone) -> u64 {
     growth + groups.map(|it| it.size.data.min(it.checkpoint)).max().unwrap_or(0)
 }
 
-/// The figures of one review.
+/// The figures of one space review. The module comment defines `headroom`, `spare` and `garbage`.
 pub(crate) struct Review<'a> {
     groups: &'a [GroupUse],
     measured: Measurement,
     segment: u64,
     is_idle: bool,
-    /// The size of all the data, and of the largest group's.
+    /// The total size of all groups' data. `largest` is the size of the largest group's.
     data: u64,
     largest: u64,
-    /// The free and the reserved space, and what unfinished checkpoints have taken.
+    /// The free space, plus the reserve, plus the space that unfinished checkpoints have used.
     room: u64,
-    /// Covers the writes that are on their way when the host is told to refuse them.
+    /// Space for the writes that are already in flight when the host is told to refuse writes.
     margin: u64,
     headroom: u64,
     spare: u64,
@@ -152,14 +156,14 @@ impl<'a> Review<'a> {
         }
     }
 
-    /// The budget for the log, given what the options allow.
+    /// The log's size budget. `usual` gives the budget that the options allow for a total checkpoint size.
     pub(crate) fn log_budget(&self, usual: impl FnOnce(u64) -> u64) -> u64 {
         let checkpoints = self.groups.iter().map(|it| it.checkpoint.min(it.size.data)).sum();
         usual(checkpoints).min((self.headroom / 3).max(self.least_garbage()))
     }
 
-    /// `paced` are the groups that are due by the log's budget. `can_delete` says that some files need no further
-    /// checkpoint to go.
+    /// `paced` lists the groups that are due by the log's budget. `can_delete` means that some files can be deleted
+    /// with no further checkpoint.
     pub(crate) fn decide(&self, paced: Vec<Group>, can_delete: bool) -> (Space, Limits) {
         let (is_stuck, limits) = (self.is_stuck(), self.limits());
         let is_deleting = can_delete && limits.is_trimming;
@@ -169,7 +173,8 @@ impl<'a> Review<'a> {
         let low_water = (self.headroom / 4).min(self.margin / 2);
         let credit_bytes = match self.spare.saturating_sub(low_water) {
             0 if is_freeing => 0,
-            // A byte of new data takes one in the log and one in the next checkpoint, and a review may be a flush late.
+            // A quarter, because each new byte is stored in both the log and the next checkpoint, and a review may lag
+            // by one flush.
             spare => (spare / 4).min(self.most_credit()).max(self.least_garbage()),
         };
         let growth_bytes = if is_stuck && !is_deleting { 0 } else { self.growth() };
@@ -188,7 +193,7 @@ impl<'a> Review<'a> {
         (space, limits)
     }
 
-    /// Whether there will be no [growth](Self::growth) left once all that is to come has arrived.
+    /// Whether no [growth](Self::growth) will be left once every replica has caught up.
     fn is_full_once_caught_up(&self) -> bool {
         let sizes = self.groups.iter().map(|it| it.size.data.saturating_add(it.size.to_come));
         let (data, largest) = (sizes.clone().fold(0, u64::saturating_add), sizes.max().unwrap_or(0));
@@ -196,19 +201,20 @@ impl<'a> Review<'a> {
         ours.saturating_sub(data).saturating_sub(largest).saturating_sub(largest) <= self.margin
     }
 
-    /// Supposes that the groups go on growing in proportion.
+    /// How much the data may grow, assuming that all groups grow in proportion.
     fn growth(&self) -> u64 {
         let left = self.headroom.saturating_sub(self.largest + self.margin);
         (u128::from(left) * u128::from(self.data + 1)).div_ceil(u128::from(self.data + 1 + 2 * self.largest)) as u64
     }
 
-    /// Another program may take all the free space at any moment. What has been acknowledged by then should fit in the
-    /// reserve, and leave room for deletes. A node with little data reserves less than a burst needs, and takes the risk.
+    /// The cap on unflushed writes. Another program may take all the free space at any moment, and the writes
+    /// acknowledged by then should fit in the reserve, with room left for deletes. A node with little data has a
+    /// reserve too small for a burst, and accepts that risk.
     fn most_credit(&self) -> u64 {
         (self.measured.reserved / 2).max(2 * self.segment)
     }
 
-    /// Less than this is not worth a checkpoint, however full the disk.
+    /// Less garbage than this is not worth a checkpoint, however full the disk is.
     fn least_garbage(&self) -> u64 {
         (self.segment / 64).max(1)
     }
@@ -217,7 +223,7 @@ impl<'a> Review<'a> {
         self.garbage > (self.headroom / denominator * numerator).max(self.least_garbage())
     }
 
-    /// How far the files may outgrow the data when there is no reason for them to.
+    /// How much larger than the data the files may be before an idle node compacts them.
     fn tolerance(&self) -> u64 {
         self.data / 2 + self.segment / 4
     }
@@ -226,14 +232,14 @@ impl<'a> Review<'a> {
         self.is_idle && self.measured.used > self.data + self.tolerance()
     }
 
-    /// The groups whose checkpoints would free space by themselves, smallest first.
+    /// The groups whose new checkpoint would be smaller than the current one, smallest first.
     fn shrunken(&self) -> Vec<&GroupUse> {
         let mut shrunken: Vec<_> = self.groups.iter().filter(|it| it.shrinkage() > 0).collect();
         shrunken.sort_by_key(|it| it.size.data);
         shrunken
     }
 
-    /// Whether there is too little room to free the log until some data are deleted.
+    /// Whether there is too little space for the checkpoints that would free the log, until some data are deleted.
     fn is_stuck(&self) -> bool {
         let room = self
             .shrunken()
@@ -255,7 +261,8 @@ impl<'a> Review<'a> {
         extra.extend(dirty.iter().filter(|it| wants_all && it.shrinkage() == 0));
         extra.retain(|it| it.may_begin && it.written.is_none());
 
-        // Old files are deleted only after the whole list, so it should be short, and must fit beside the log's credit.
+        // Keep the list short, because old files are deleted only after all of it is done. The checkpoints must also
+        // fit in the space that write credit leaves.
         let under_way = self.groups.iter().filter(|it| it.written.is_some()).map(|it| it.size.data);
         let (mut total, mut due) = (under_way.sum::<u64>(), Vec::new());
         let paced = dirty.into_iter().filter(|it| it.may_begin && paced.contains(&it.group));
@@ -270,7 +277,7 @@ impl<'a> Review<'a> {
         due
     }
 
-    /// Snapshots that do not fit together arrive one at a time. The one that is furthest along goes on the longest.
+    /// When space is short, only the snapshot that is furthest along continues. When space is nearly gone, none does.
     fn snapshots_to_abandon(&self, low_water: u64) -> Vec<Group> {
         let mut receiving: Vec<_> = self.groups.iter().filter(|it| it.size.is_receiving).collect();
         receiving.sort_by_key(|it| std::cmp::Reverse(it.size.data));
@@ -287,7 +294,7 @@ impl<'a> Review<'a> {
         if self.is_idle_and_wasteful() {
             segment_bytes = segment_bytes.min(self.segment / 16);
         }
-        // Beyond what checkpoints need, the reserve has room for the deletes that come before them.
+        // Besides the space that checkpoints need, reserve space for the deletes that must be logged first.
         let for_deletes = (self.segment / 4 + self.measured.used / 2).min(2 * self.segment).min(self.margin);
         let written = self.room - self.measured.capacity.free - self.measured.reserved;
         let wanted = needed(self.groups.iter()).saturating_sub(written) + for_deletes;

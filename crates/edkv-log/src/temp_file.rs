@@ -1,4 +1,4 @@
-//! Writing a file under a temporary name, so that a crash never leaves half of one.
+//! Atomic file creation: write under a temporary name, then rename, so that a crash never leaves a partial file.
 
 use std::io;
 
@@ -6,11 +6,12 @@ use crate::disk::{Disk, File};
 use crate::name::Name;
 use crate::recycled::RecycledFiles;
 
-/// A file that appears under its name whole, or not at all.
+/// A file being written under a temporary name.
 pub(crate) struct TempFile(String);
 
 impl TempFile {
-    /// Starts the file under a name that recovery takes for garbage, over one of the `recycled` files if there is any.
+    /// Creates the file under a temporary name, which the next start would delete. Reuses a `recycled` file if there is
+    /// one.
     pub(crate) fn create(
         disk: &dyn Disk,
         name: Name,
@@ -21,14 +22,14 @@ impl TempFile {
         Ok((temp_file, file))
     }
 
-    /// Gives the file its real name, durably.
+    /// Syncs the file, renames it to its final name, and syncs the directory.
     pub(crate) fn publish(self, disk: &dyn Disk, file: &dyn File) -> io::Result<()> {
         file.sync()?;
         disk.rename(&self.temporary_name(), &self.0)?;
         disk.sync()
     }
 
-    /// Deletes whatever a failed attempt at `name` has left.
+    /// Deletes the temporary file that a failed attempt to create `name` has left.
     pub(crate) fn discard(disk: &dyn Disk, name: Name) {
         let _ = disk.remove(&TempFile(name.to_string()).temporary_name());
     }

@@ -1,7 +1,8 @@
-//! A disk in memory that is as unkind as POSIX allows, and the same on every run.
+//! A deterministic in-memory disk that injects the worst failures that POSIX allows.
 //!
-//! It keeps two views of everything: what a process sees, and what is durable. A sync carries changes from the first
-//! to the second. A power loss carries over a random part of them, and forgets the rest.
+//! The disk keeps two views of all names and bytes: what a process sees, and what is durable. A sync copies changes
+//! from the first view to the second. A power loss copies a random subset of the unsynced changes, and discards the
+//! rest.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -13,10 +14,11 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{Capacity, Disk, File, Lock};
 
-/// A power loss tears an unsynced write into at most this many pieces, each of which survives or not.
+/// A power loss tears an unsynced write into at most this many pieces, and each piece survives or is lost
+/// independently.
 const MAX_TORN_PIECES: usize = 4;
 
-/// A simulated directory. Clones share it; [`MemDisk::copy`] makes another.
+/// A simulated directory. Clones share the directory; [`MemDisk::copy`] makes an independent one.
 #[derive(Clone, Default)]
 pub struct MemDisk(Arc<Mutex<State>>);
 
@@ -27,7 +29,7 @@ struct State {
     names: BTreeMap<String, InodeId>,
     durable_names: BTreeMap<String, InodeId>,
     unsynced_names: Vec<NameChange>,
-    /// Counts crashes. Files and locks die with the process that took them.
+    /// Incremented by each crash, which invalidates the open files and the lock of the previous process.
     process: u64,
     locked: bool,
     steps_left: Option<u64>,
@@ -44,7 +46,7 @@ struct Inode {
     unsynced: Vec<Range<usize>>,
 }
 
-/// A creation, a deletion, or both at once: a renaming.
+/// A file creation, a deletion, or both at once (a rename).
 #[derive(Clone)]
 struct NameChange {
     remove: Option<String>,
@@ -57,7 +59,7 @@ impl MemDisk {
         MemDisk::default()
     }
 
-    /// The process dies. Its lock and open files go, but what it wrote stays, synced or not.
+    /// Simulates a process crash. The lock and the open files are released. All writes remain visible, synced or not.
     pub fn crash(&self) {
         let mut state = self.0.lock();
         state.process += 1;
@@ -65,7 +67,7 @@ impl MemDisk {
         state.steps_left = None;
     }
 
-    /// The machine dies. `seed` picks which unsynced names, and which pieces of unsynced writes, survive.
+    /// Simulates a power loss. `seed` picks which unsynced names, and which pieces of unsynced writes, survive.
     pub fn power_loss(&self, seed: u64) {
         self.crash();
         let mut rng = Rng::with_seed(seed);
@@ -78,31 +80,33 @@ impl MemDisk {
         state.inodes.values_mut().for_each(|inode| inode.lose_power(&mut rng));
     }
 
-    /// A separate, healthy disk with what a process would now read from this one, all of it durable: a backup.
+    /// Simulates a backup: returns a separate, healthy disk that durably holds what a process would now read from this
+    /// disk.
     pub fn copy(&self) -> MemDisk {
         let copy = MemDisk::new();
         self.files().iter().for_each(|(name, bytes)| copy.put_file(name, bytes.clone()));
         copy
     }
 
-    /// Lets `steps` more calls that change the disk succeed, and fails all later ones until the next crash or power
-    /// loss. This stops a process at a chosen point inside a call to the log.
+    /// Lets `steps` more modifying calls succeed, and fails all later ones until the next crash or power loss. Tests
+    /// use this to stop a process at a chosen point inside a call to the log.
     pub fn fail_after(&self, steps: u64) {
         self.0.lock().steps_left = Some(steps);
     }
 
-    /// Cuts short any write that would take the files' total past `bytes`. `None` lifts the limit.
+    /// Limits the total size of the files. A write that would pass `bytes` is partial, and fails. `None` removes the
+    /// limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity = bytes;
     }
 
-    /// Makes files fail to sync, as they do on Linux: the bytes stay readable, but no later sync will save them.
-    /// The error is that of a full disk, which is the one that tempts a caller to try again.
+    /// Makes file syncs fail as they do on Linux: the bytes stay readable, but no later sync makes them durable. The
+    /// error is "disk full", because that is the error that a caller is most likely to retry by mistake.
     pub fn set_failing_flushes(&self, failing: bool) {
         self.0.lock().failing_flushes = failing;
     }
 
-    /// Flips one bit, picked by `seed`, in one file. Returns the file's name, or `None` if all are empty.
+    /// Flips one bit, picked by `seed`, in one file. Returns the file's name, or `None` if all files are empty.
     pub fn flip_bit(&self, seed: u64) -> Option<String> {
         let mut rng = Rng::with_seed(seed);
         let state = &mut *self.0.lock();
@@ -120,7 +124,7 @@ impl MemDisk {
         state.names.iter().map(|(name, id)| (name.clone(), state.inodes[id].bytes.clone())).collect()
     }
 
-    /// Makes or replaces a file from outside, and syncs the directory: for damage of any shape.
+    /// Creates or replaces a file durably, bypassing the log. Tests use this to inject arbitrary damage.
     pub fn put_file(&self, name: &str, bytes: Vec<u8>) {
         let mut state = self.0.lock();
         state.add(name, Inode { durable: bytes.clone(), bytes, unsynced: Vec::new() });
@@ -132,7 +136,7 @@ impl MemDisk {
         self.0.lock().used()
     }
 
-    /// Begins a call that changes the disk.
+    /// Begins a modifying call, and counts the call against [`MemDisk::fail_after`].
     fn step(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.0.lock();
         if let Some(steps) = &mut state.steps_left {

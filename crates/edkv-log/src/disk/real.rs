@@ -1,4 +1,4 @@
-//! A directory of the machine's own file system.
+//! [`Disk`] on the real file system.
 
 use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io;
@@ -10,22 +10,22 @@ use rustix::fs::{Mode, OFlags};
 
 use super::{Capacity, Disk, File, Lock};
 
-/// What `statfs` calls tmpfs and ramfs.
+/// The `statfs` type numbers of tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
-/// A real directory. Its errors say what was being done, and to which path.
+/// A real directory. Error messages name the operation and the path.
 ///
-/// If another directory takes its place, as when a volume is mounted late, everything fails. That one's files have the
-/// same names, and would be replaced and deleted.
+/// If another directory appears at the same path, as when a volume is mounted late, every operation fails. That
+/// directory's files have the same names, and would otherwise be overwritten and deleted.
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
-    /// Held open, so that no other directory can be given its inode.
+    /// Held open, so that the inode number cannot be reused for another directory.
     directory: fs::File,
 }
 
 impl RealDisk {
-    /// Uses the directory at `path`, making it and its parents durably if they are missing.
+    /// Opens the directory at `path`. Creates the directory and its parents, durably, if they are missing.
     pub fn create(path: impl AsRef<Path>) -> io::Result<RealDisk> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|directory| !directory.exists()).count();
@@ -34,7 +34,7 @@ impl RealDisk {
         RealDisk::existing(path)
     }
 
-    /// Uses the directory at `path`, which must be there already.
+    /// Opens the directory at `path`, which must exist.
     pub fn existing(path: impl AsRef<Path>) -> io::Result<RealDisk> {
         let path = path.as_ref();
         let path = path.canonicalize().map_err(context("find", path))?;
@@ -46,7 +46,7 @@ impl RealDisk {
         &self.path
     }
 
-    /// The same, unless it no longer leads to the same directory.
+    /// The directory's path. Fails if the path now leads to a different directory.
     fn checked_path(&self) -> io::Result<&Path> {
         let (ours, found) =
             (self.directory.metadata()?, fs::metadata(&self.path).map_err(context("find", &self.path))?);
@@ -65,7 +65,7 @@ impl RealDisk {
 }
 
 impl Disk for RealDisk {
-    /// Locks the directory itself, since a lock file could be deleted from under its holder.
+    /// Locks the directory itself, because a lock file could be deleted while locked.
     fn lock(&self) -> io::Result<Option<Lock>> {
         let directory = fs::File::open(self.checked_path()?).map_err(context("open", &self.path))?;
         match directory.try_lock() {
@@ -119,12 +119,12 @@ impl Disk for RealDisk {
     }
 }
 
-/// Opens or makes a file that is in memory, and that no other user can have made or can change.
+/// Opens or creates a file on tmpfs that no other user can have created or can modify.
 ///
-/// Anybody may create names in a place such as `/dev/shm`. So neither the directory nor the file may be a symbolic
-/// link, and each is checked through its descriptor, which nobody can swap afterwards.
+/// Any user may create names in a directory such as `/dev/shm`. So neither the directory nor the file may be a symbolic
+/// link, and each is checked through its open descriptor, which cannot be swapped after the check.
 pub(crate) fn open_in_memory(directory: &Path, name: &str) -> io::Result<Box<dyn File>> {
-    // With a slash at its end, a path would be followed even if it named a link.
+    // Strip any trailing slash, which would make `open` follow a symbolic link despite `NOFOLLOW`.
     let directory: PathBuf = directory.components().collect();
     DirBuilder::new().recursive(true).mode(0o700).create(&directory).map_err(context("create", &directory))?;
     let flags = OFlags::NOFOLLOW | OFlags::CLOEXEC;
@@ -138,7 +138,7 @@ pub(crate) fn open_in_memory(directory: &Path, name: &str) -> io::Result<Box<dyn
     Ok(Box::new(RealFile { file: require_own(file, &path)?, path }))
 }
 
-/// Refuses what another user owns or may write, and a file that also has another name.
+/// Rejects a file or directory that another user owns or may write, and a file with more than one hard link.
 fn require_own(opened: rustix::io::Result<OwnedFd>, path: &Path) -> io::Result<fs::File> {
     let problem = match opened.map(fs::File::from) {
         Err(_) if path.is_symlink() => "is a symbolic link",
@@ -171,7 +171,7 @@ impl File for RealFile {
         self.file.write_all_at(bytes, offset).map_err(context("write", &self.path))
     }
 
-    /// The C library writes zeros where the file system has no better way.
+    /// `posix_fallocate` falls back on writing zeros if the file system cannot allocate directly.
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
         let outcome =
             if length == 0 { Ok(()) } else { nix::fcntl::posix_fallocate(&self.file, offset as _, length as _) };

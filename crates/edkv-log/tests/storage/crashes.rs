@@ -1,4 +1,4 @@
-//! No crash, wherever it falls, loses a flush, invents a record, or is taken for damage.
+//! A crash at any point never loses a flush, invents a record, or is mistaken for damage.
 
 use edkv_log::{Batch, Error};
 use proptest::prelude::*;
@@ -8,7 +8,7 @@ use crate::fixture::{Fixture, Step, replay, script};
 #[derive(Clone, Copy, Debug)]
 enum Crash {
     Process,
-    /// No machine does this, but the freshness marker must never be ahead of what is durable.
+    /// Impossible on a real machine, but checks that the freshness marker is never ahead of the durable log.
     PowerKeepingMarker(u64),
     Reboot(u64),
 }
@@ -44,7 +44,7 @@ fn assert_recovers(fixture: &mut Fixture, has_marker: bool) {
         assert_eq!(recovered.incarnation == before, has_marker, "{}", recovered.finding);
     }
 
-    // What a start has shown must be durable, and fit to build on.
+    // Whatever a start has recovered must be durable, and safe to append to.
     fixture.adopt(&recovered);
     fixture.disk.power_loss(recovered.incarnation);
     fixture.steps(&[Step::Restart, Step::Record(7, 9), Step::Flush, Step::Maintenance, Step::Restart]);

@@ -1,4 +1,4 @@
-//! Damage is never served, and never passes for a healthy disk.
+//! Damaged data are never replayed, and a damaged disk is never reported as healthy.
 
 use edkv_log::{Disk, MemDisk, inspect};
 use proptest::prelude::*;

@@ -1,7 +1,7 @@
-//! A stand-in for a node: it drives a log on a simulated disk, and remembers what the log should hold.
+//! A stand-in for a node: drives a log on a simulated disk, and tracks what the log should hold.
 //!
-//! A group's state is a list of items. A record adds one, and a checkpoint has a chunk for each, so a replay must give
-//! the same list whichever checkpoints took effect.
+//! A group's state is a list of items. A record adds one item, and a checkpoint has one chunk for each item, so a
+//! replay must give the same list whichever checkpoints took effect.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,17 +54,17 @@ pub(crate) struct Fixture {
     pub(crate) disk: MemDisk,
     pub(crate) tmpfs: MemDisk,
     log: Option<Log>,
-    /// Of the last start that succeeded.
+    /// The incarnation of the last start that succeeded.
     pub(crate) incarnation: Option<u64>,
-    /// What the log has confirmed.
+    /// The state that the log has confirmed as flushed.
     pub(crate) flushed: State,
-    /// That, and the batch that it has not.
+    /// `flushed`, plus the batch not yet flushed.
     pub(crate) written: State,
-    /// Every item that each group has had, in one list for each time that it began afresh.
+    /// Every item that each group has had. A group starts a new list each time that it is forgotten.
     lives: Vec<(Group, Vec<Vec<u8>>)>,
     batch: Batch,
     under_way: Vec<(Group, u64, Vec<Vec<u8>>)>,
-    /// Goes back to zero at each start, as a node's would.
+    /// Reset to zero at each start, as on a real node.
     last_id: u64,
     last_entropy: u64,
     last_item: u64,
@@ -83,7 +83,7 @@ impl Fixture {
         script.iter().try_for_each(|&step| self.step(step))
     }
 
-    /// Opens the log, but leaves what the fixture expects of it as it is, so that a test can compare the two.
+    /// Opens the log without updating the fixture's expected state, so that a test can compare the two.
     pub(crate) fn open(&mut self) -> Result<Recovered> {
         self.log = None;
         self.last_entropy += 1;
@@ -93,7 +93,7 @@ impl Fixture {
         Ok(recovered)
     }
 
-    /// Goes on from what a start found.
+    /// Takes the recovered state as the expected state.
     pub(crate) fn adopt(&mut self, recovered: &Recovered) {
         self.incarnation = Some(recovered.incarnation);
         self.flushed = replay(recovered);
@@ -118,7 +118,7 @@ impl Fixture {
         self.log.as_mut().unwrap()
     }
 
-    /// Whether each group's state is one that it once had.
+    /// Whether each group's state in `state` is one that the group really had at some time.
     pub(crate) fn once_had(&self, state: &State) -> bool {
         state.iter().all(|(group, items)| self.lives.iter().any(|(of, life)| of == group && life.starts_with(items)))
     }

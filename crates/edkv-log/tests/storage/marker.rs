@@ -1,4 +1,4 @@
-//! An old disk never keeps its incarnation, and only a loss that is known is called one.
+//! An old copy of a disk never keeps its incarnation, and a loss is reported only when there is evidence of one.
 
 use std::mem::{swap, take};
 
@@ -96,7 +96,7 @@ fn restarts_on_one_host_never_make_it_forget_another_and_the_owner_file_stays_sm
     let mut fixture = Fixture::after(&[]);
     let first_host = take(&mut fixture.tmpfs);
     for start in 0..3000 {
-        // Every other start dies just before it reaches the freshness marker.
+        // Every second start crashes just before updating the freshness marker.
         fixture.tmpfs.fail_after(if start % 2 == 0 { 3 } else { 0 });
         assert_eq!(fixture.open().is_ok(), start % 2 == 0);
     }
@@ -117,7 +117,7 @@ fn a_copy_that_ran_elsewhere_is_a_loss_to_the_marker_of_any_flush_that_it_missed
         let first_host = take(&mut fixture.tmpfs);
         fixture.disk = copy;
         assert_eq!(verdict(&mut fixture), UNVERIFIED);
-        // Its log grows longer than the one that the first host saw.
+        // The copy's log grows longer than the log that the first host saw.
         (0..20).for_each(|_| fixture.put());
         assert_eq!(verdict(&mut fixture), CURRENT);
         fixture.tmpfs = first_host;

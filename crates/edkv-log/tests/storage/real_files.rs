@@ -39,7 +39,7 @@ impl Machine {
     }
 }
 
-/// Adds one to a byte of a file that is a single file header, and puts its checksum right.
+/// Adds one to a byte of a file that holds only a file header, and recomputes the checksum.
 fn forge(path: &Path, at: usize) -> Vec<u8> {
     let mut bytes = fs::read(path).unwrap();
     bytes[at] += 1;

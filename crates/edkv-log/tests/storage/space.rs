@@ -1,4 +1,4 @@
-//! A host that obeys the review of the space never runs out of it, whoever else fills the disk.
+//! A host that follows `Log::review_space` never runs out of space, even if another program fills the disk.
 
 use std::sync::Arc;
 
@@ -75,7 +75,7 @@ impl Host {
         assert_eq!(self.space.checkpoints_due, [], "checkpoints go on for ever");
     }
 
-    /// Returns whether the write was taken. The background work is mostly late, unless writes are paused.
+    /// Returns whether the write was accepted. Background work is usually run late, unless writes are paused.
     fn write(&mut self, write: Write) -> bool {
         self.review(false);
         for round in 0.. {
@@ -116,7 +116,7 @@ impl Host {
         self.log = log;
     }
 
-    /// Another program takes all that is free.
+    /// Simulates another program that takes all the free space.
     fn take_free_space(&self) {
         self.disk.set_capacity(Some(self.disk.used()));
     }
@@ -204,7 +204,7 @@ fn a_segment_that_one_frame_has_filled_is_freed_too() {
         host.log.write([&batch]).unwrap();
         host.settle(false);
     }
-    // No checkpoint is left to do, so no frame will come by itself to close the segment.
+    // No checkpoint is left to take, so no ordinary write will seal the segment.
     host.checkpoint(0);
     host.settle(true);
     assert!(host.space.used_bytes < SEGMENT / 4, "{:?}", host.space);
