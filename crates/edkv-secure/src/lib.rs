@@ -1,8 +1,8 @@
-//! What nodes and clients share to keep strangers out.
+//! Passwords and TLS, for nodes and clients.
 //!
-//! A client has [`Credentials`]: a [`Password`], and a [`Connector`] that checks a node's certificate. A node answers
-//! with an [`Acceptor`]. Between nodes, each end has both, as [`PeerTls`]. Whichever way a connection began, it ends up
-//! as a [`Stream`], and the code that uses it need not know whether it is encrypted.
+//! A client has [`Credentials`]: a [`Password`], and a [`Connector`] that verifies a node's certificate. A node accepts
+//! TLS with an [`Acceptor`]. Between nodes, each end has both a connector and an acceptor, as [`PeerTls`]. Every
+//! connection becomes a [`Stream`], so other code need not know whether the connection is encrypted.
 
 mod password;
 mod peer;
@@ -19,17 +19,18 @@ pub use peer::{PeerTls, peer_name};
 pub use stream::Stream;
 pub use tls::{Acceptor, Authorities, Connector, Identity};
 
-/// What a client needs to be let in. The default suits a cluster that is open to all.
+/// What a client needs to connect. The default suits a cluster with no password and no TLS.
 #[derive(Clone, Debug, Default)]
 pub struct Credentials {
-    /// The password for data, or the one for administration.
+    /// The data password or the admin password.
     pub password: Option<Password>,
-    /// Whose certificates to trust, if the nodes speak TLS.
+    /// The certificate authorities to trust, if the nodes use TLS.
     pub tls: Option<Connector>,
 }
 
 impl Credentials {
-    /// Dials `route` to reach the node whose `host:port` is `address`. Its certificate must name that host.
+    /// Dials `route` to reach the node whose advertised `host:port` is `address`. The node's certificate must name that
+    /// host.
     pub async fn dial(&self, address: &str, route: &str) -> io::Result<Stream> {
         let tcp = TcpStream::connect(route).await?;
         tcp.set_nodelay(true)?;
@@ -44,7 +45,7 @@ fn host_of(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
-/// A password, certificate or key cannot be used. The message never quotes what a file holds.
+/// A password, certificate or key file cannot be used. The message never quotes the file's contents.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {path}: {problem}")]
 pub struct Error {

@@ -8,7 +8,7 @@ use subtle::ConstantTimeEq;
 
 use crate::{Error, read};
 
-/// A secret. It has no `Display`, and its `Debug` shows nothing.
+/// A password. There is no `Display`, and `Debug` hides the value.
 #[derive(Clone)]
 pub struct Password(Vec<u8>);
 
@@ -18,7 +18,7 @@ impl Password {
         Self(secret.into())
     }
 
-    /// One for each line of the file at `path` that is not blank. Never none.
+    /// Loads one password from each non-blank line of the file at `path`. Fails if there are none.
     pub fn load_all(path: &Path) -> Result<Vec<Self>, Error> {
         let text = read(path)?;
         let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
@@ -31,7 +31,8 @@ impl Password {
         &self.0
     }
 
-    /// Compares digests in constant time, so the time tells neither how much of a guess is right nor if its length is.
+    /// Compares digests in constant time, so the timing reveals neither the password's length nor how much of a guess
+    /// is right.
     pub fn matches(&self, guess: &[u8]) -> bool {
         digest(&SHA256, &self.0).as_ref().ct_eq(digest(&SHA256, guess).as_ref()).into()
     }

@@ -1,5 +1,5 @@
-//! Mutual TLS between nodes. A certificate shows not only that its holder belongs to the cluster, but which node it is.
-//! Otherwise one stolen key could vote as a majority.
+//! Mutual TLS between nodes. A certificate identifies one node, not just the cluster. Otherwise one stolen key could
+//! vote as a majority of the nodes.
 
 use std::io;
 
@@ -11,12 +11,12 @@ use crate::{Acceptor, Authorities, Connector, Error, Identity, Stream};
 
 const SUFFIX: &str = ".edkv";
 
-/// The DNS name that a node's certificate must be for. Nobody looks it up, so the node's address is free to change.
+/// The DNS name that a node's certificate must carry. The name is never resolved, so the node's address may change.
 pub fn peer_name(cluster: &str, node: &str) -> String {
     format!("{node}.{cluster}{SUFFIX}")
 }
 
-/// One node's means of dialling its peers, and of answering them.
+/// One node's TLS configuration for dialling its peers and for accepting their connections.
 #[derive(Clone)]
 pub struct PeerTls {
     cluster: String,
@@ -25,7 +25,7 @@ pub struct PeerTls {
 }
 
 impl PeerTls {
-    /// Fails unless its peers would accept `identity` as that of `node` today.
+    /// Fails unless peers would accept `identity` for `node` at the current time.
     pub fn new(node: &str, identity: &Identity, authorities: &Authorities) -> Result<Self, Error> {
         let (own, chain) = identity.key.cert.split_first().expect("an identity has a certificate");
         let refused = |why: String| Error::new(&identity.path, format!("other nodes would refuse it: {why}"));
@@ -39,17 +39,17 @@ impl PeerTls {
         })
     }
 
-    /// The cluster that its certificate is for. A node that is joining has no other way to know.
+    /// The cluster named in this node's certificate. A joining node has no other way to learn the cluster's name.
     pub fn cluster(&self) -> &str {
         &self.cluster
     }
 
-    /// Shakes hands with a listener, which must prove that it is `node`.
+    /// Performs the handshake as the client. The server must prove that it is `node`.
     pub async fn connect(&self, node: &str, tcp: TcpStream) -> io::Result<Stream> {
         self.connector.connect(&peer_name(&self.cluster, node), tcp).await
     }
 
-    /// Shakes hands with a caller, which must prove that it is `node`.
+    /// Performs the handshake as the server. The client must prove that it is `node`.
     pub async fn accept(&self, node: &str, tcp: TcpStream) -> io::Result<Stream> {
         let stream = self.acceptor.accept(tcp).await?;
         let Stream::Tls(tls) = &stream else { unreachable!("an acceptor encrypts") };
@@ -62,7 +62,7 @@ impl PeerTls {
     }
 }
 
-/// The clusters in which `certificate` says that its holder is `node`. A wildcard stands for no node.
+/// The clusters in which `certificate` identifies its holder as `node`. A wildcard name matches no node.
 fn clusters_of(certificate: &CertificateDer, node: &str) -> Vec<String> {
     let Ok(parsed) = EndEntityCert::try_from(certificate) else { return Vec::new() };
     let cluster = |name: &str| Some(name.strip_prefix(node)?.strip_prefix('.')?.strip_suffix(SUFFIX)?.to_owned());

@@ -9,9 +9,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-/// A TCP connection, with or without TLS. Without, it adds one branch to each read and write.
+/// A TCP connection, with or without TLS. Without TLS, the overhead is one branch on each read and write.
 ///
-/// TLS may keep back the end of what it was given, so every write must be followed by a flush.
+/// TLS may buffer the end of a write, so every write must be followed by a flush.
 pub enum Stream {
     /// Not encrypted.
     Plain(TcpStream),
@@ -20,7 +20,7 @@ pub enum Stream {
 }
 
 impl Stream {
-    /// The socket, for its options.
+    /// The socket, for setting options.
     pub fn socket(&self) -> &TcpStream {
         match self {
             Self::Plain(tcp) => tcp,
@@ -28,9 +28,9 @@ impl Stream {
         }
     }
 
-    /// Makes the current thread's event loop the one that watches the socket, in place of the one that opened it.
+    /// Moves the socket from the tokio runtime that opened it to the current thread's runtime.
     pub fn move_here(&mut self) -> io::Result<()> {
-        // tokio ties a descriptor to its loop for good, so the socket gets another descriptor.
+        // tokio binds a descriptor to one runtime permanently, so duplicate the descriptor.
         let here = TcpStream::from_std(self.socket().as_fd().try_clone_to_owned()?.into())?;
         match self {
             Self::Plain(tcp) => *tcp = here,

@@ -1,7 +1,7 @@
-//! Keeping an event loop awake for a moment after its work, in case more is about to come.
+//! Busy polling: keeping an event loop awake briefly after its work, in case more work arrives.
 //!
-//! For as long as one of its tasks is ready to run, tokio only glances at its sockets. So a task that does nothing but
-//! yield turns the loop's sleep into polling.
+//! While any task is ready to run, tokio polls its sockets without blocking. So a task that only yields turns the
+//! loop's sleep into polling.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -10,16 +10,17 @@ use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 
-/// Spends processor time to spare a thread the delay of being woken.
+/// Spends processor time to avoid a thread's wake-up latency.
 pub struct BusyPoll {
     limit: Duration,
-    /// When the last work ended, for as long as the loop is polling.
+    /// When the last work ended, or `None` if the loop is not polling.
     since: Cell<Option<Instant>>,
     begun: Notify,
 }
 
 impl BusyPoll {
-    /// Lets the current event loop, which must run local tasks, poll for up to `limit` at a time.
+    /// Enables busy polling, for up to `limit` at a time, on the current event loop. The loop must support
+    /// `spawn_local`.
     pub fn start(limit: Duration) -> Rc<Self> {
         let busy_poll = Rc::new(Self { limit, since: Cell::new(None), begun: Notify::new() });
         spawn_local(busy_poll.clone().keep_awake());
@@ -57,7 +58,7 @@ mod tests {
 
     const HOUR: Duration = Duration::from_secs(3600);
 
-    /// Whether an event loop goes to sleep within `wait` of `prepare`.
+    /// Whether an event loop goes to sleep within `wait` after `prepare` has run.
     fn sleeps(limit: Duration, prepare: impl FnOnce(&BusyPoll), wait: Duration) -> bool {
         let asleep = Arc::new(Notify::new());
         let tell = asleep.clone();

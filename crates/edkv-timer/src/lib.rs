@@ -1,7 +1,7 @@
-//! Microseconds for event loops: a [`Timer`] that wakes one on time, and a [`BusyPoll`] that keeps one from sleeping.
+//! Microsecond timing for event loops: a precise [`Timer`], and a [`BusyPoll`] that keeps a loop from sleeping.
 //!
-//! An event loop's own timers round up to a millisecond, which is the whole of a put's budget. A [`Timer`] is the
-//! kernel's `timerfd`. It has no slack, any thread can set it, and the loop can wait for it beside its sockets: mio
+//! An event loop's own timers round up to a millisecond, which is a put's whole latency budget. A [`Timer`] is a Linux
+//! `timerfd`. It has no timer slack, any thread can set it, and an event loop can wait for it along with sockets: mio
 //! through the file descriptor, and tokio through an [`Alarm`].
 //!
 //! ```
@@ -31,7 +31,7 @@ use tokio::net::unix::pipe;
 
 pub use self::busy_poll::BusyPoll;
 
-/// Rings once for each time that it is set. A setting replaces the one before.
+/// A one-shot timer. Setting the timer replaces any earlier deadline.
 pub struct Timer(OwnedFd);
 
 impl Timer {
@@ -40,23 +40,23 @@ impl Timer {
         Ok(Self(time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?))
     }
 
-    /// Sets it to ring once `wait` has passed.
+    /// Sets the timer to fire after `wait`.
     pub fn fire_after(&self, wait: Duration) {
         self.set(TimerfdTimerFlags::empty(), wait);
     }
 
-    /// Sets it to ring when the machine has been up for `uptime`, suspends included.
+    /// Sets the timer to fire when the machine's uptime, including suspends, reaches `uptime`.
     pub fn fire_at(&self, uptime: Duration) {
         self.set(TimerfdTimerFlags::ABSTIME, uptime);
     }
 
-    /// The means for a task on the current tokio runtime to wait for it.
+    /// Returns a handle with which a task on the current tokio runtime can wait for the timer.
     pub fn alarm(&self) -> io::Result<Alarm> {
         pipe::Receiver::from_owned_fd_unchecked(self.0.try_clone()?).map(Alarm)
     }
 
     fn set(&self, flags: TimerfdTimerFlags, time: Duration) {
-        // To the kernel, zero means never.
+        // To the kernel, zero means "disarm".
         let it_value = time.max(Duration::from_nanos(1)).try_into().expect("its seconds fit in 63 bits");
         let once = Itimerspec { it_interval: Timespec::default(), it_value };
         time::timerfd_settime(&self.0, flags, &once).expect("the time is a valid one");
@@ -69,16 +69,17 @@ impl AsRawFd for Timer {
     }
 }
 
-/// A [`Timer`] as tokio sees it: a pipe that becomes readable when it rings.
+/// A [`Timer`] registered with tokio, as a descriptor that becomes readable when the timer fires.
 pub struct Alarm(pipe::Receiver);
 
 impl Alarm {
-    /// Forgets the last ring. Each ring is an event of its own, so this needs no system call to read the timer.
+    /// Clears the readiness left by the last firing. Readiness is edge-triggered, so no system call is needed to read
+    /// the timer.
     pub fn forget(&self) {
         let _ = self.0.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
     }
 
-    /// Waits until the timer has rung since it was last [forgotten](Self::forget).
+    /// Waits until the timer has fired since the last call to [`forget`](Self::forget).
     pub async fn fired(&self) -> io::Result<()> {
         self.0.readable().await
     }

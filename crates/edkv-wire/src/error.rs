@@ -1,4 +1,4 @@
-//! Error replies. The first word of each tells a client what it may assume, and what it may do next.
+//! Error replies. The first word of an error tells a client what it may assume, and whether it may retry.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -18,16 +18,16 @@ pub enum ErrorReply {
         /// The client address of the node to ask instead.
         address: String,
     },
-    /// Not applied: the window is full, or the leader is settling or handing over.
+    /// Not applied: the window is full, or the leader is settling a new epoch or transferring leadership.
     #[error("TRYAGAIN {0}")]
     TryAgain(Cow<'static, str>),
     /// Not applied: the node knows of no leader.
     #[error("CLUSTERDOWN {0}")]
     ClusterDown(Cow<'static, str>),
-    /// A failure erased, or may have erased, something that the command asked about.
+    /// A failover erased, or may have erased, something that the command asked about.
     #[error("LOST {} {} {} {}", .0.epoch, .0.last_index, .0.resume, .0)]
     Lost(Loss),
-    /// A sync or fate has no verdict yet. Ask again, from the same receipt.
+    /// A sync or fate has no result yet. Repeat the command with the same receipt.
     #[error("TIMEOUT {0}")]
     Timeout(Cow<'static, str>),
     /// A `DURABLE` write may or may not have survived.
@@ -36,19 +36,19 @@ pub enum ErrorReply {
     /// Bad input. Nothing changed.
     #[error("ERR {0}")]
     Err(Cow<'static, str>),
-    /// Any other error, such as `WRONGTYPE` or `OOM`, with its first word.
+    /// Any other error, such as `WRONGTYPE` or `OOM`. The text includes the first word.
     #[error("{0}")]
     Other(Cow<'static, str>),
 }
 
-/// The first cut that a sync or fate ran into.
+/// The first cut that a sync or fate found. A cut is a failover's loss of the last acknowledged writes of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The epoch that ended cut.
+    /// The epoch that lost writes.
     pub epoch: u64,
-    /// The last index of that epoch to survive.
+    /// The last surviving index of that epoch.
     pub last_index: u64,
-    /// A receipt from just after the cut, to sync from once the loss has been dealt with. That sync reports the next cut.
+    /// A receipt from just after the cut. Once the loss is handled, sync from this receipt to find any later cut.
     pub resume: Receipt,
 }
 
@@ -65,7 +65,7 @@ impl fmt::Display for Loss {
 }
 
 impl ErrorReply {
-    /// Reads an error's text. What is not understood becomes [`ErrorReply::Other`].
+    /// Parses an error's text. Unrecognised text becomes [`ErrorReply::Other`].
     pub fn parse(text: &[u8]) -> Self {
         let text = String::from_utf8_lossy(text);
         Self::parse_known(&text).unwrap_or_else(|| Self::Other(text.into_owned().into()))
@@ -91,7 +91,7 @@ impl ErrorReply {
         })
     }
 
-    /// Whether this is a refusal: the command was certainly not applied, and sending it again may succeed.
+    /// Whether this is a refusal: the command was certainly not applied, and a retry may succeed.
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Moved { .. } | Self::TryAgain(_) | Self::ClusterDown(_))
     }

@@ -1,8 +1,8 @@
-//! What clients and nodes share, free of I/O.
+//! The wire protocol that clients and nodes share. There is no I/O here.
 //!
-//! edkv speaks the Redis Cluster protocol ([`resp`]), and finds a key's shard the way Redis finds its [`slot`]. On top
-//! of that come the few things that eventual durability needs: a [`Receipt`] for every answer, an [`ErrorReply`] that
-//! says whether a command was applied, and a node's view of the cluster ([`ShardInfo`]) and of itself ([`status`]).
+//! edkv speaks the Redis Cluster protocol ([`resp`]), and hashes a key to a [`slot`] as Redis does. Each shard owns a
+//! range of slots. Eventual durability adds a [`Receipt`] for every answer, an [`ErrorReply`] that says whether a
+//! command was applied, and a node's view of the cluster ([`ShardInfo`]) and of itself ([`status`]).
 
 mod error;
 mod receipt;
@@ -22,5 +22,5 @@ pub const MAX_KEY_BYTES: usize = 64 << 10;
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 /// The longest request that a node accepts, framing included.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
-/// The longest reply that a node sends, however much memory it has.
+/// The longest reply that a node sends, however much memory the node has.
 pub const MAX_REPLY_BYTES: usize = 256 << 20;

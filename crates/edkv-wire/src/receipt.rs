@@ -5,28 +5,29 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-/// Names the point in a shard's log that an answer rests on, so that anyone can ask later whether it survived.
+/// The position in a shard's log that an answer depends on. Any client can later ask whether that position survived.
 ///
-/// As text it is `<history in hex>-<shard>-<epoch>-<index>`, which is also how serde sees it.
+/// The text form, which serde also uses, is `<history in hex>-<shard>-<epoch>-<index>`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Receipt {
-    /// Chosen at random at the shard's birth, so that a receipt means nothing to a cluster founded anew.
+    /// The shard's history id, like Redis's replication id. The id is random, so a re-created cluster confirms no old
+    /// receipt.
     pub history: u64,
     /// The shard that answered.
     pub shard: u32,
-    /// The epoch that answered.
+    /// The epoch (the leader's Raft term) in which the answer was given.
     pub epoch: u64,
     /// The last log entry that the answer depends on.
     pub index: u64,
 }
 
-/// Some text was not a receipt.
+/// The text is not a valid receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed receipt: expected <history in hex>-<shard>-<epoch>-<index>")]
 pub struct BadReceipt;
 
 const HISTORY_DIGITS: usize = 16;
-/// The history, then a dash before each of a `u32` and two `u64`s.
+/// The history id, and then a `u32` and two `u64`s, each after a dash.
 const MAX_TEXT_BYTES: usize = HISTORY_DIGITS + 11 + 21 + 21;
 
 /// A receipt's text, on the stack.
@@ -67,7 +68,7 @@ impl Receipt {
         text
     }
 
-    /// Reads the text form.
+    /// Parses the text form.
     #[inline]
     pub fn parse(text: &[u8]) -> Result<Self, BadReceipt> {
         let after_dash = |text| number::<10>(<[u8]>::strip_prefix(text, b"-").ok_or(BadReceipt)?);
@@ -79,8 +80,8 @@ impl Receipt {
     }
 }
 
-/// What each byte is worth as a digit. A history is random, so asking whether a digit is a letter would be a branch
-/// that the processor guesses wrong several times in every reply.
+/// The value of each byte as a hex digit. History ids are random, so a branch on "letter or digit" would be
+/// mispredicted several times in every reply.
 static DIGITS: [u8; 256] = {
     let (mut digits, mut byte) = ([u8::MAX; 256], 0u8);
     while byte.is_ascii() {
@@ -92,7 +93,7 @@ static DIGITS: [u8; 256] = {
     digits
 };
 
-/// The number that `text` starts with, and what follows it. Unlike `from_str_radix`, this lets no sign through.
+/// Returns the number at the start of `text`, and the rest of the text. Unlike `from_str_radix`, this rejects a sign.
 #[inline]
 fn number<const RADIX: u64>(text: &[u8]) -> Result<(u64, &[u8]), BadReceipt> {
     let digits = text.iter().map(|&byte| u64::from(DIGITS[usize::from(byte)])).take_while(|&digit| digit < RADIX);

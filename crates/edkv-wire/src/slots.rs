@@ -1,4 +1,4 @@
-//! From a key to its slot, and from a slot to its shard.
+//! Mapping a key to its slot, and a slot to its shard.
 
 use std::ops::RangeInclusive;
 
@@ -8,7 +8,7 @@ use memchr::memchr;
 /// How many slots there are. Redis Cluster fixes the number.
 pub const SLOTS: u16 = 16_384;
 
-/// The checksum takes this many bytes in one step, and any that are left over in a step each.
+/// The CRC processes this many bytes in one step, and any remainder one byte at a time.
 const STEP_BYTES: usize = 16;
 static CRC16: Crc<u16, Table<STEP_BYTES>> = Crc::<u16, Table<STEP_BYTES>>::new(&CRC_16_XMODEM);
 
@@ -17,7 +17,7 @@ static CRC16: Crc<u16, Table<STEP_BYTES>> = Crc::<u16, Table<STEP_BYTES>>::new(&
 pub fn slot(key: &[u8]) -> u16 {
     let hashed = hash_tag(key).unwrap_or(key);
     let (odd, whole_steps) = hashed.split_at(hashed.len() % STEP_BYTES);
-    // Leading zeros do not change this checksum, so they can fill up the first step.
+    // Leading zeros do not change this CRC, so pad the remainder to a whole step.
     let mut first_step = [0; STEP_BYTES];
     first_step[STEP_BYTES - odd.len()..].copy_from_slice(odd);
     let mut digest = CRC16.digest();
@@ -26,7 +26,7 @@ pub fn slot(key: &[u8]) -> u16 {
     digest.finalize() % SLOTS
 }
 
-/// What stands between the first `{` and the next `}`, if anything does.
+/// The text between the first `{` and the next `}`, unless that text is empty.
 #[inline]
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     let rest = &key[memchr(b'{', key)? + 1..];
@@ -45,7 +45,7 @@ pub fn slots_of(shard: u32, shards: u32) -> RangeInclusive<u16> {
     first_of(shard)..=first_of(shard + 1) - 1
 }
 
-/// Some key of `shard`. Commands about a whole shard, such as `ED.SYNC`, are routed by a key too.
+/// Returns a key that hashes to `shard`. Commands about a whole shard, such as `ED.SYNC`, are also routed by a key.
 ///
 /// # Panics
 ///

@@ -1,11 +1,11 @@
-//! The reply to `ED.STATUS`, which travels as one bulk string of JSON.
+//! The reply to `ED.STATUS`, which is sent as one bulk string of JSON.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// What a node says about itself.
+/// A node's report on itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeStatus {
@@ -17,55 +17,56 @@ pub struct NodeStatus {
     pub node: String,
     /// The node's zone.
     pub zone: String,
-    /// Whether each of its replicas is verified and caught up, and its disk works, so that it is safe to restart another node.
+    /// Whether all the node's replicas are verified and caught up, and its disk works, so that another node can safely
+    /// be restarted.
     pub ready: bool,
-    /// Whether it has been told to give up its replicas.
+    /// Whether the node is being drained of its replicas.
     pub draining: bool,
-    /// The memory that its keys take.
+    /// The memory used by the node's keys.
     pub memory_bytes: u64,
     /// `max_memory`, or its default.
     pub max_memory_bytes: u64,
-    /// What else takes memory.
+    /// The breakdown of the node's memory.
     pub memory: MemoryStatus,
     /// The size of the log that a restart would replay.
     pub log_bytes: u64,
     /// The size of the checkpoints that a restart would load.
     pub checkpoint_bytes: u64,
-    /// How far its wall clock is ahead of the majority of its shards' replicas. Negative if it is behind.
+    /// How far the node's wall clock is ahead of the majority of its shards' replicas. Negative if the clock is behind.
     pub clock_skew_ms: i64,
-    /// The space on its disk.
+    /// The node's disk space.
     pub disk: DiskStatus,
-    /// The flushes of its log.
+    /// The log's flushes.
     pub flushes: Timings,
-    /// The syncs that it has answered, and their waits.
+    /// The syncs that the node has answered, and their latency.
     pub syncs: Timings,
-    /// The replicas that it holds.
+    /// The node's replicas of shards.
     pub replicas: Vec<ReplicaStatus>,
-    /// Its replica of the meta group, which keeps the placement, if it has one.
+    /// The node's replica of the meta group, which stores the placement, if the node has one.
     pub meta_group: Option<ReplicaStatus>,
-    /// The version of the latest durable placement that it has heard of.
+    /// The version of the latest durable placement that the node knows.
     pub placement_version: u64,
-    /// That of a placement which its replica of the meta group holds, and does not know to be durable.
+    /// The version of a placement that the node's replica of the meta group holds, but does not know to be durable.
     pub unconfirmed_version: Option<u64>,
     /// How many replicas the cluster keeps of each shard.
     pub copies: usize,
-    /// What is wrong with the node as a whole, and what an operator can do about it.
+    /// Problems of the node as a whole, each with advice for an operator.
     pub problems: Vec<String>,
-    /// If it leads the meta group: each node that is silent, or that repair has drained.
+    /// If the node leads the meta group: each node that is silent, or that automatic repair has drained.
     pub repairs: Vec<RepairStatus>,
 }
 
-/// What repair is doing about one node.
+/// What automatic repair is doing about one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RepairStatus {
     /// The node's id.
     pub node: String,
-    /// Whether repair has taken it for dead, and has not yet given it work again.
+    /// Whether repair has declared the node dead, and has not yet returned the node to service.
     pub is_dead: bool,
-    /// Whether time alone will not get its replicas rebuilt.
+    /// Whether the node's replicas cannot be rebuilt just by waiting.
     pub is_blocked: bool,
-    /// How many replicas are still placed on it.
+    /// How many replicas are still placed on the node.
     pub replicas_left: u64,
     /// What repair is doing or why it waits, and what an operator can do.
     pub text: String,
@@ -75,21 +76,21 @@ pub struct RepairStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct MemoryStatus {
-    /// The bound on the process: `max_memory`, or more if that is very small.
+    /// The limit on the process's memory: `max_memory`, or more if `max_memory` is very small.
     pub max_process_bytes: u64,
-    /// What the kernel says that the process holds.
+    /// The process's resident size, according to the kernel.
     pub resident_bytes: u64,
-    /// What the allocator has handed out.
+    /// The memory currently allocated.
     pub heap_bytes: u64,
-    /// The most that the keys may take.
+    /// The most memory that the keys may use.
     pub max_key_bytes: u64,
-    /// What clients' connections hold.
+    /// The memory used by client connections.
     pub client_bytes: u64,
-    /// The windows of the shards that it leads, with their undo records.
+    /// The memory used by the windows of the shards that the node leads, including undo records.
     pub window_bytes: u64,
-    /// The entries that it keeps for followers that lag.
+    /// The memory used by log entries kept for lagging followers.
     pub retained_bytes: u64,
-    /// How many connections it has closed for want of memory.
+    /// How many connections the node has closed for lack of memory.
     pub clients_dropped: u64,
 }
 
@@ -99,30 +100,31 @@ pub struct MemoryStatus {
 pub struct DiskStatus {
     /// The file system's size.
     pub total_bytes: u64,
-    /// Its free space.
+    /// The file system's free space.
     pub free_bytes: u64,
-    /// What the node's log and checkpoints take.
+    /// The size of the node's log and checkpoints.
     pub used_bytes: u64,
-    /// What the node holds in reserve besides.
+    /// The additional space that the node holds in reserve.
     pub reserved_bytes: u64,
-    /// By how much the node's data may still grow.
+    /// How much the node's data may still grow.
     pub growth_bytes: u64,
-    /// Whether that is not at all, or too little to catch up, so that the node's shards take only writes that delete.
+    /// Whether the data may not grow, or too little for the replicas to catch up. The node's shards then accept only
+    /// writes that delete.
     pub is_full: bool,
 }
 
 impl DiskStatus {
-    /// What to tell an operator when it [is full](Self::is_full).
+    /// The advice for an operator when the disk [is full](Self::is_full).
     pub const ADVICE: &str = "the disk is too full for more data, so this node's shards take only writes that delete: \
                               delete keys, free some of the disk, or drain the node";
 }
 
-/// How often something has happened since the node started, and how long it took in all.
+/// The count and the total duration of some event since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timings {
-    /// How often.
+    /// The number of events.
     pub count: u64,
-    /// How long, in microseconds.
+    /// The total duration, in microseconds.
     pub micros: u64,
 }
 
@@ -132,87 +134,89 @@ pub struct Timings {
 pub struct ReplicaStatus {
     /// The shard's number.
     pub shard: u32,
-    /// Its part in the shard's group.
+    /// The replica's Raft role.
     pub role: Role,
-    /// Its current term.
+    /// The current Raft term.
     pub term: u64,
-    /// The latest epoch that it knows of, or 0.
+    /// The latest epoch that the replica knows of, or 0.
     pub epoch: u64,
-    /// The id of the node that it takes for the leader.
+    /// The id of the node that the replica believes to be the leader.
     pub leader: Option<String>,
-    /// Whether it answers clients at this moment.
+    /// Whether the replica is answering clients now.
     pub serving: bool,
-    /// Whether its disk is known to be current, so that it counts towards a majority.
+    /// Whether the replica's disk is known to be current, so that the replica counts towards a majority.
     pub verified: bool,
-    /// Whether its disk is known to have lost data, which it may not have got back.
+    /// Whether the replica's disk is known to have lost data that may not have been restored yet.
     pub has_lost_data: bool,
-    /// The ids of the nodes that make up its quorums, as far as it knows.
+    /// The ids of the voters, in the replica's view of the membership.
     pub voters: Vec<String>,
-    /// Its history, as in a receipt, once it knows of a commit.
+    /// The history id, as in a receipt, once the replica knows of a commit.
     pub history: Option<String>,
-    /// The generation of the recovery that began that history, if one did. It is the history's first term.
+    /// The generation of the forced recovery that began the history, if one did. This is also the history's first term.
     pub recovery_generation: Option<u64>,
-    /// It accepts no further recovery of this generation or an earlier one.
+    /// The replica accepts no further recovery of this generation or an earlier one.
     pub fence_generation: u64,
-    /// Whether it has promised itself to a recovery's history, which has not reached it yet.
+    /// Whether a recovery has fenced the replica, and the new history has not reached the replica yet.
     pub fenced: bool,
-    /// Whether it holds a recovery's history, which has too few voters to serve yet.
+    /// Whether the replica holds a recovery's new history, which has too few voters to serve yet.
     pub recovering: bool,
-    /// The term of the last entry in its log.
+    /// The term of the last log entry.
     pub last_term: u64,
-    /// The index of that entry.
+    /// The index of the last log entry.
     pub last_index: u64,
-    /// The index of the last entry that it knows to be durable.
+    /// The index of the last entry known to be durable.
     pub commit_index: u64,
-    /// How many keys it holds.
+    /// How many keys the replica holds.
     pub keys: u64,
     /// How many entries are speculative.
     pub window_entries: u64,
-    /// The size of those entries.
+    /// The size of the speculative entries.
     pub window_bytes: u64,
-    /// The age of the oldest of them.
+    /// The age of the oldest speculative entry.
     pub window_age_ms: u64,
-    /// How near those three are to the window's bounds: the greatest of them, in percent.
+    /// How full the window is: the greatest of entries, bytes and age, as a percentage of its bound.
     pub window_percent: u64,
-    /// How many times a write has met a full window here since the node started.
+    /// How many times a write has found the window full since the node started.
     pub backpressure: u64,
-    /// How many times flow control has made a write wait.
+    /// How many times flow control has delayed a write.
     pub throttled: u64,
-    /// If it leads: the size of the tail at which heavy writers wait. It is 0 while flow control sets no limit.
+    /// On a leader: the size of the speculative tail at which heavy writers are delayed, or 0 if flow control sets no
+    /// limit.
     pub flow_limit_bytes: u64,
-    /// If it leads: for how long its entries lately queued, on the way to the follower with the longest queue.
+    /// On a leader: the recent queueing delay of entries sent to the follower with the longest queue.
     pub queue_micros: u64,
-    /// If it leads: for each follower, how many durable entries that one has yet to flush.
+    /// On a leader: for each follower, how many durable entries the follower has not flushed yet.
     pub lags: BTreeMap<String, u64>,
-    /// Whether this is the replica that should lead.
+    /// Whether this replica is the shard's preferred leader.
     pub is_home: bool,
-    /// Whether it has found that half or more of the shard's disks have lost data.
+    /// Whether the replica has found that half or more of the shard's disks have lost data.
     pub suspects_data_loss: bool,
-    /// How many of the shard's epochs have ended cut.
+    /// How many of the shard's epochs have ended cut (lost acknowledged writes).
     pub cuts: u64,
-    /// How many times since the node started a dead leader's death notice has let it stand for election within the lease.
+    /// How many times since the node started a leader's death notice has let the replica campaign before the lease
+    /// expired.
     pub death_notices_used: u64,
-    /// If something is wrong: what it is, and what an operator can do about it.
+    /// A description of any problem, with advice for an operator.
     pub problem: Option<String>,
 }
 
 impl ReplicaStatus {
-    /// Whether it leads in the place of the replica that should.
+    /// Whether the replica leads although another replica is the preferred leader.
     pub fn is_away_from_home(&self) -> bool {
         self.role == Role::Leader && !self.is_home
     }
 }
 
-/// A replica's part in its group.
+/// A replica's Raft role.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// It takes entries from a leader, or waits for one.
+    /// Accepts entries from a leader, or waits for a leader.
     #[default]
     Follower,
-    /// It is asking for votes or pre-votes.
+    /// Asks for votes or pre-votes.
     Candidate,
-    /// It won its term.
+    /// Won the election for the current term.
     Leader,
 }
 

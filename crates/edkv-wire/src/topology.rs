@@ -1,4 +1,4 @@
-//! The replies to `ED.SHARDS` and `ED.NODES`: who leads what, and where to find them.
+//! The replies to `ED.SHARDS` and `ED.NODES`: each shard's leader and replicas, and each node's address.
 
 use std::ops::RangeInclusive;
 
@@ -11,15 +11,15 @@ use crate::resp::{Reply, Writer};
 pub struct ShardInfo {
     /// The shard's number.
     pub shard: u32,
-    /// The slots that it owns.
+    /// The slots that the shard owns.
     pub slots: RangeInclusive<u16>,
-    /// Its latest known epoch, or 0. Of two rows for one shard, that of the higher epoch is the newer.
+    /// The latest known epoch, or 0. Of two rows for one shard, the row with the higher epoch is newer.
     pub epoch: u64,
-    /// The id of the node that leads it.
+    /// The id of the leader's node.
     pub leader: Option<String>,
-    /// The zone that its leadership returns to.
+    /// The zone that the shard is preferably led from.
     pub home_zone: String,
-    /// The ids of the nodes that hold its replicas.
+    /// The ids of the nodes that hold the shard's replicas.
     pub replicas: Vec<String>,
 }
 
@@ -54,14 +54,14 @@ impl ShardInfo {
     }
 }
 
-/// One row of `ED.NODES`, which gives a meaning to the ids in `ED.SHARDS`.
+/// One row of `ED.NODES`, which resolves the node ids in `ED.SHARDS`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     /// The node's id.
     pub id: String,
-    /// Its zone.
+    /// The node's zone.
     pub zone: String,
-    /// Its client address, spelt as in `MOVED`.
+    /// The node's client address, in the same form as in `MOVED`.
     pub address: String,
 }
 

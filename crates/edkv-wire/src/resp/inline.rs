@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::ProtocolError;
 
-/// Appends each word of `line` to `words` with its quoting undone, and notes in `spans` where it went.
+/// Appends each word of `line`, unquoted, to `words`, and appends the word's range there to `spans`.
 pub(super) fn split(mut line: &[u8], words: &mut Vec<u8>, spans: &mut Vec<Range<u32>>) -> Result<(), ProtocolError> {
     loop {
         line = line.trim_ascii_start();
@@ -28,7 +28,7 @@ fn word<'a>(line: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u8]> {
     rest.first().is_none_or(u8::is_ascii_whitespace).then_some(rest)
 }
 
-/// Copies up to the closing `quote`, and returns what follows it.
+/// Copies text up to the closing `quote`, and returns the text after the quote.
 fn quoted<'a>(quote: u8, mut text: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u8]> {
     loop {
         let (byte, rest) = match text {
@@ -43,7 +43,7 @@ fn quoted<'a>(quote: u8, mut text: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u
     }
 }
 
-/// The byte that the text after a backslash stands for, and what follows it.
+/// Decodes the escape after a backslash. Returns the byte, and the rest of the text.
 fn unescape(text: &[u8]) -> Option<(u8, &[u8])> {
     let hex = |digit: &u8| char::from(*digit).to_digit(16);
     if let [b'x', high, low, rest @ ..] = text

@@ -1,8 +1,8 @@
 //! RESP, the Redis wire format, in versions 2 and 3.
 //!
-//! A node reads with a [`RequestParser`] and answers through a [`Writer`]. A client does the opposite: it sends what
-//! [`encode_request`] makes, and reads either a whole [`Reply`] or, without allocating, one [`Token`] at a time.
-//! Both parsers face strangers, so neither trusts a length that it has not checked.
+//! A node reads with a [`RequestParser`] and replies through a [`Writer`]. A client sends with [`encode_request`], and
+//! reads either a whole [`Reply`] or, without allocating, one [`Token`] at a time. Both parsers take untrusted input,
+//! so both check every length before using it.
 
 mod inline;
 mod reply;
@@ -13,15 +13,16 @@ pub use reply::{Reply, Token, Tokens};
 pub use request::{Args, Limits, Request, RequestParser};
 pub use writer::{Allowance, Overflow, Protocol, Writer, encode_request};
 
-/// The stream is not RESP, or exceeds a limit. There is no finding the next message after this: close the connection.
+/// The stream is not RESP, or exceeds a limit. The next message cannot be located after this error, so close the
+/// connection.
 ///
-/// The texts are those of Redis. A node sends them after `ERR `.
+/// The messages match those of Redis. A node prefixes them with `ERR `.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProtocolError {
     /// An array's length is not a number, or is too large.
     #[error("Protocol error: invalid multibulk length")]
     ArrayLength,
-    /// A string's length is not a number, is too large, or is not where the string ends.
+    /// A string's length is not a number, is too large, or does not match the string.
     #[error("Protocol error: invalid bulk length")]
     BulkLength,
     /// A request holds something other than strings.
@@ -30,31 +31,31 @@ pub enum ProtocolError {
     /// An inline request is longer than [`Limits::inline_bytes`].
     #[error("Protocol error: too big inline request")]
     InlineTooBig,
-    /// An inline request leaves a quote open, or goes on straight after one.
+    /// An inline request has an unclosed quote, or no space after a closing quote.
     #[error("Protocol error: unbalanced quotes in request")]
     UnbalancedQuotes,
-    /// A request is longer than [`Limits::request_bytes`], which is given.
+    /// A request is longer than [`Limits::request_bytes`]. The field is that limit.
     #[error("Protocol error: invalid bulk length: a request may take at most {0} bytes")]
     RequestTooBig(u32),
-    /// A reply is of no known type, or does not look like one of its type.
+    /// A reply has an unknown type, or is malformed for its type.
     #[error("Protocol error: malformed reply")]
     MalformedReply,
-    /// A reply nests deeper than any that a node sends.
+    /// A reply is nested more deeply than any reply that a node sends.
     #[error("Protocol error: reply nested too deeply")]
     TooDeep,
 }
 
-/// Why parsing stopped short of a whole message.
+/// Why parsing stopped before the end of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
-    /// More bytes may complete it.
+    /// More bytes may complete the message.
     Incomplete,
-    /// No bytes can.
+    /// The message is invalid, whatever follows.
     Invalid(ProtocolError),
 }
 
 impl Stop {
-    /// The form in which a read loop wants a parser's result: `None` until the message is whole.
+    /// Converts a parser's result for a read loop: an incomplete message becomes `None`.
     #[inline]
     pub fn wait_if_incomplete<T>(parsed: Result<T, Self>) -> Result<Option<T>, ProtocolError> {
         match parsed {
@@ -71,10 +72,10 @@ impl From<ProtocolError> for Stop {
     }
 }
 
-/// No `i64` has more digits, and as many always fit a `u64`.
+/// The most digits in an `i64`. Any number with this many digits fits in a `u64`.
 const MAX_DIGITS: usize = 19;
 
-/// Reads the number that starts at `at` and ends its line. Returns it, and where the next line starts.
+/// Parses the number that runs from `at` to the end of the line. Returns the number, and the offset of the next line.
 #[inline(always)]
 fn number_line(input: &[u8], at: usize, invalid: ProtocolError) -> Result<(i64, usize), Stop> {
     let negative = input.get(at) == Some(&b'-');
@@ -92,7 +93,7 @@ fn number_line(input: &[u8], at: usize, invalid: ProtocolError) -> Result<(i64, 
     Ok((number.ok_or(invalid)?, line_end(input, end, invalid)?))
 }
 
-/// Expects a line to end at `at`. Returns where the next one starts.
+/// Expects CRLF at `at`. Returns the offset of the next line.
 #[inline(always)]
 fn line_end(input: &[u8], at: usize, invalid: ProtocolError) -> Result<usize, Stop> {
     match input.get(at..at + 2) {

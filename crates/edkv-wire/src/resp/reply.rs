@@ -1,4 +1,4 @@
-//! The client's side: reading replies, in either version of RESP.
+//! Parsing replies, in either version of RESP. Used by clients.
 
 use memchr::memchr;
 
@@ -18,11 +18,11 @@ pub enum Token<'a> {
     Error(&'a [u8]),
     /// An integer, or a RESP3 boolean.
     Int(i64),
-    /// A string. RESP3's verbatim text and its real and big numbers come this way too, as they do in RESP2.
+    /// A string. RESP3's verbatim strings, doubles and big numbers also map to this token, matching their RESP2 form.
     Bulk(&'a [u8]),
     /// Any kind of nil.
     Nil,
-    /// The next so many replies form an array, a set, or a map's keys and values in turn.
+    /// The next so many replies form an array, a set, or a map's alternating keys and values.
     Array(usize),
 }
 
@@ -72,7 +72,7 @@ impl<'a> Tokens<'a> {
         self.reply_within(MAX_DEPTH)
     }
 
-    /// Moves past the next whole reply.
+    /// Skips the next whole reply.
     #[inline]
     pub fn skip_reply(&mut self) -> Result<(), Stop> {
         let mut missing = 1u64;
@@ -94,7 +94,7 @@ impl<'a> Tokens<'a> {
             Token::Nil => Reply::Nil,
             Token::Array(len) => {
                 let depth = depth.checked_sub(1).ok_or(ProtocolError::TooDeep)?;
-                // Collecting into a `Result` grows with what has arrived, not with what was announced.
+                // Collecting into a `Result` allocates for the items that have arrived, not for the announced length.
                 Reply::Array((0..len).map(|_| self.reply_within(depth)).collect::<Result<_, _>>()?)
             }
         })
@@ -134,7 +134,7 @@ impl<'a> Tokens<'a> {
     }
 }
 
-/// A whole reply. It reads the same in both versions of RESP: see [`Token`].
+/// A whole reply. Both versions of RESP parse to the same value: see [`Token`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     /// A status line.
@@ -147,12 +147,12 @@ pub enum Reply {
     Bulk(Vec<u8>),
     /// Any kind of nil.
     Nil,
-    /// An array, a set, or a map's keys and values in turn.
+    /// An array, a set, or a map's alternating keys and values.
     Array(Vec<Reply>),
 }
 
 impl Reply {
-    /// The reply that `input` starts with, and its length in bytes; or `None` until all of it has arrived.
+    /// Returns the reply at the start of `input` and its length in bytes, or `None` if the reply is incomplete.
     pub fn parse(input: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError> {
         let mut tokens = Tokens::new(input);
         Ok(Stop::wait_if_incomplete(tokens.reply())?.map(|reply| (reply, tokens.position())))

@@ -1,4 +1,4 @@
-//! The node's side: cutting a stream of bytes into requests.
+//! Parsing a stream of bytes into requests. Used by nodes.
 
 use std::ops::{Index, Range};
 
@@ -7,11 +7,11 @@ use memchr::memchr;
 use super::{ProtocolError, Stop, inline, line_end, number_line};
 use crate::MAX_REQUEST_BYTES;
 
-/// The parser keeps room for this many arguments, and gives back what a rare longer request took.
+/// The parser keeps capacity for this many arguments, and frees the excess after a longer request.
 const ARGS_KEPT: usize = 1024;
 
-/// What one request may cost. The sizes of keys and values are the store's to check, since it can refuse one command
-/// and carry on.
+/// The limits on one request. The store checks the sizes of keys and values, because the store can reject one command
+/// without closing the connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The most bytes, framing included.
@@ -33,7 +33,7 @@ impl Default for Limits {
 pub struct Request<'a> {
     /// The command's name and then its arguments. A blank line or an empty array has none, and gets no reply.
     pub args: Args<'a>,
-    /// The request as it arrived: drop this many bytes from the buffer before parsing again.
+    /// The request's raw bytes. Drop this many bytes from the buffer before parsing again.
     pub wire: &'a [u8],
 }
 
@@ -45,13 +45,13 @@ pub struct Args<'a> {
 }
 
 impl<'a> Args<'a> {
-    /// How many there are.
+    /// The number of arguments.
     #[inline]
     pub fn len(self) -> usize {
         self.spans.len()
     }
 
-    /// Whether there are none.
+    /// Whether there are no arguments.
     #[inline]
     pub fn is_empty(self) -> bool {
         self.spans.is_empty()
@@ -63,13 +63,13 @@ impl<'a> Args<'a> {
         self.spans.get(position).map(|span| self.cut(span))
     }
 
-    /// All but the first `count`.
+    /// All arguments but the first `count`.
     #[inline]
     pub fn skip(self, count: usize) -> Self {
         Self { spans: self.spans.get(count..).unwrap_or_default(), ..self }
     }
 
-    /// Each in turn.
+    /// Iterates over the arguments.
     #[inline]
     pub fn iter(self) -> impl ExactSizeIterator<Item = &'a [u8]> + DoubleEndedIterator + Clone {
         self.spans.iter().map(move |span| self.cut(span))
@@ -92,7 +92,7 @@ impl Index<usize> for Args<'_> {
 
 /// Parses one connection's requests, without copying or allocating.
 ///
-/// It remembers how far it got in a request that is still arriving, so a large one is scanned only once.
+/// The parser keeps its position in a request that is still arriving, so a large request is scanned only once.
 #[derive(Debug, Default)]
 pub struct RequestParser {
     limits: Limits,
@@ -100,21 +100,22 @@ pub struct RequestParser {
     parsed: usize,
     /// How many arguments the current array announced.
     announced: usize,
-    /// Where the arguments are: in the input, or in `unquoted` for an inline request.
+    /// The byte range of each argument: in the input, or in `unquoted` for an inline request.
     spans: Vec<Range<u32>>,
     unquoted: Vec<u8>,
 }
 
 impl RequestParser {
-    /// A parser that refuses whatever exceeds `limits`.
+    /// A parser that rejects requests that exceed `limits`.
     pub fn new(limits: Limits) -> Self {
         Self { limits, ..Self::default() }
     }
 
-    /// Parses the request that `input` starts with.
+    /// Parses the request at the start of `input`.
     ///
-    /// After `None`, call again with the same bytes and more; they may have moved in memory. After a request, the
-    /// parser has forgotten it: pass what follows it, or pass it again to put it off until later.
+    /// After `None`, call again with the same bytes followed by more; the bytes may have moved in memory. After a
+    /// complete request, the parser keeps no position: pass the bytes that follow the request, or pass the same request
+    /// again to retry it later.
     #[inline]
     pub fn parse<'a>(&'a mut self, input: &'a [u8]) -> Result<Option<Request<'a>>, ProtocolError> {
         let Some(&first) = input.first() else { return Ok(None) };
@@ -128,7 +129,7 @@ impl RequestParser {
         Ok(Some(Request { args: Args { bytes, spans: &self.spans }, wire }))
     }
 
-    /// The bytes of memory that it takes.
+    /// The heap memory that the parser holds, in bytes.
     #[inline]
     pub fn memory(&self) -> usize {
         self.spans.capacity() * size_of::<Range<u32>>() + self.unquoted.capacity()
@@ -140,7 +141,7 @@ impl RequestParser {
         self.parsed == 0
     }
 
-    /// Gives back its memory, unless a request is still arriving.
+    /// Frees the parser's memory, unless a request is partly parsed.
     pub fn shrink(&mut self) {
         if self.is_between_requests() {
             *self = Self::new(self.limits);
@@ -171,7 +172,7 @@ impl RequestParser {
         }
         let (len, start) = number_line(input, self.parsed + 1, ProtocolError::BulkLength)?;
         let end = start as u64 + u64::try_from(len).map_err(|_| ProtocolError::BulkLength)?;
-        // Refused on its announced length, before any of it has to be buffered.
+        // Reject on the announced length, before any of the argument has to be buffered.
         if end + 2 > self.limits.request_bytes.into() {
             return Err(ProtocolError::RequestTooBig(self.limits.request_bytes).into());
         }

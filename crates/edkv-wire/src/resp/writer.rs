@@ -8,29 +8,29 @@ use crate::{MAX_REPLY_BYTES, Receipt};
 
 /// A writer grows to this size without asking its [`Allowance`].
 const FREE_BYTES: usize = 16 << 10;
-/// No line that holds a number is longer.
+/// The longest line that holds a number.
 const NUMBER_LINE_BYTES: usize = 23;
-/// Few other lines are longer.
+/// Enough for most status and error lines.
 const USUAL_LINE_BYTES: usize = 128;
 
-/// Whom a [`Writer`] asks before it takes more memory.
+/// The memory budget that a [`Writer`] asks before it grows.
 pub trait Allowance: Debug + Send + Sync {
     /// Whether the writer may take `bytes` more.
     fn grant(&self, bytes: usize) -> bool;
 }
 
-/// Why a [`Writer`] left something out. The text is an error reply.
+/// Why a [`Writer`] dropped some output. The `Display` text is an error reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Overflow {
-    /// It would have held more than [`MAX_REPLY_BYTES`].
+    /// The buffer would have exceeded [`MAX_REPLY_BYTES`].
     #[error("ERR the reply exceeds maximum allowed size ({MAX_REPLY_BYTES} bytes)")]
     TooLong,
-    /// Its [`Allowance`] refused.
+    /// The writer's [`Allowance`] refused more memory.
     #[error("OOM the node has no memory for a reply of this size")]
     NoMemory,
 }
 
-/// The version of RESP that a connection speaks. It is 2 until `HELLO 3`.
+/// The version of RESP that a connection uses: 2 until the client sends `HELLO 3`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
     /// Maps and sets are sent as arrays, and there are two kinds of nil.
@@ -40,15 +40,15 @@ pub enum Protocol {
     Resp3,
 }
 
-/// A buffer of replies. Callers say what they mean, and it picks the encoding that the connection speaks.
+/// A buffer of replies, encoded in the connection's version of RESP.
 ///
-/// It leaves out what it has no room for, so look at [`Self::overflow`] before sending what it holds.
+/// The writer drops output that does not fit, so check [`Self::overflow`] before sending the buffer.
 #[derive(Clone, Debug, Default)]
 pub struct Writer {
     bytes: Vec<u8>,
     protocol: Protocol,
     allowance: Option<Arc<dyn Allowance>>,
-    /// Where something was first left out, and why.
+    /// The offset at which output was first dropped, and the reason.
     overflow: Option<(usize, Overflow)>,
 }
 
@@ -58,7 +58,7 @@ impl Writer {
         Self { protocol, ..Self::default() }
     }
 
-    /// An empty buffer that grows only as far as `allowance` lets it.
+    /// An empty buffer that grows only as far as `allowance` permits.
     pub fn within(allowance: Arc<dyn Allowance>) -> Self {
         Self { allowance: Some(allowance), ..Self::default() }
     }
@@ -68,25 +68,25 @@ impl Writer {
         Self { protocol: self.protocol, allowance: self.allowance.clone(), ..Self::default() }
     }
 
-    /// Why something has been left out, if it has. [`Self::truncate`] can go back to before that.
+    /// Why output was dropped, if any was. A [`Self::truncate`] to before that point clears the overflow.
     #[inline]
     pub fn overflow(&self) -> Option<Overflow> {
         self.overflow.map(|(_, why)| why)
     }
 
-    /// The bytes of memory that it takes.
+    /// The heap memory that the writer holds, in bytes.
     #[inline]
     pub fn memory(&self) -> usize {
         self.bytes.capacity()
     }
 
-    /// Adds what `other` holds, or failed to hold.
+    /// Appends `other`'s bytes, and inherits any overflow of `other`.
     pub fn append(&mut self, other: &Self) {
         self.overflow = self.overflow.or(other.overflow().map(|why| (self.len(), why)));
         self.raw(&other.bytes);
     }
 
-    /// Moves what was written since the length was `len` to a [sibling](Self::sibling).
+    /// Moves the bytes from offset `len` on to a new [sibling](Self::sibling).
     pub fn split_off(&mut self, len: usize) -> Self {
         let mut rest = self.sibling();
         rest.raw(&self.bytes[len..]);
@@ -95,7 +95,7 @@ impl Writer {
         rest
     }
 
-    /// Drops the first `count` bytes, and gives back all the memory that the rest does not need.
+    /// Drops the first `count` bytes, and frees all unused capacity.
     pub fn drop_front(&mut self, count: usize) {
         self.bytes = self.bytes[count..].to_vec();
     }
@@ -185,7 +185,7 @@ impl Writer {
         self.header(kind, len);
     }
 
-    /// Bytes that are already RESP.
+    /// Bytes that are already encoded as RESP.
     #[inline]
     pub fn raw(&mut self, encoded: &[u8]) {
         if self.make_room(encoded.len()) {
@@ -205,26 +205,26 @@ impl Writer {
         self.bytes.is_empty()
     }
 
-    /// Takes back everything written since the length was `len`.
+    /// Drops the bytes from offset `len` on.
     #[inline]
     pub fn truncate(&mut self, len: usize) {
         self.bytes.truncate(len);
         self.overflow.take_if(|(at, _)| *at >= len);
     }
 
-    /// Takes back everything, and keeps the memory.
+    /// Drops all the bytes, and keeps the capacity.
     #[inline]
     pub fn clear(&mut self) {
         self.truncate(0);
     }
 
-    /// What is written.
+    /// The encoded bytes.
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes
     }
 
-    /// What is written, without a copy.
+    /// The encoded bytes, without a copy.
     pub fn into_bytes(self) -> Vec<u8> {
         self.bytes
     }
@@ -248,7 +248,7 @@ impl Writer {
         more <= self.bytes.capacity() - self.bytes.len() || self.grow(more)
     }
 
-    /// Grows by half at least. Beyond a large string it leaves room for the short replies that usually follow.
+    /// Grows the buffer by at least half, with room after a large string for the short replies that usually follow.
     #[cold]
     fn grow(&mut self, more: usize) -> bool {
         let (len, capacity) = (self.bytes.len(), self.bytes.capacity());
@@ -272,7 +272,8 @@ impl Writer {
         }
     }
 
-    /// Errors quote what clients sent, so a line break in one must not be able to forge a reply.
+    /// Writes a status or error line. Line breaks become spaces: errors quote client input, which must not be able to
+    /// forge a reply.
     fn line(&mut self, kind: u8, text: impl Display) {
         if !self.make_room(USUAL_LINE_BYTES) {
             return;
@@ -301,7 +302,7 @@ fn bulk(out: &mut Vec<u8>, kind: u8, bytes: &[u8]) {
     out.extend_from_slice(b"\r\n");
 }
 
-/// Nearly all lengths are short, and a copy of a fixed size is much cheaper than a call to `memcpy`.
+/// Nearly all lengths have one or two digits, and a fixed-size copy is much cheaper than a call to `memcpy`.
 #[inline]
 fn length_line(out: &mut Vec<u8>, kind: u8, len: usize) {
     let digit = |value: usize| b'0' + value as u8;
