@@ -1,4 +1,4 @@
-//! `edkv bench`: measures a cluster under Kestrel's traffic.
+//! `edkv bench`: measures a cluster under Kestrel's workload.
 
 use std::fs;
 use std::path::PathBuf;
@@ -25,16 +25,16 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Tool {
-    /// Run at rising rates, edkv also with durable puts, and plot latency against load
+    /// Run at rising rates (edkv both with and without durable puts), and plot latency against load
     Sweep {
         #[command(flatten)]
         options: Box<Options>,
         #[command(flatten)]
         sweep: Sweep,
     },
-    /// Add up the JSON reports of the parts of one run
+    /// Merge the JSON reports of the parts of one run
     Merge {
-        /// What each part printed with --json
+        /// The files that hold each part's --json output
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
@@ -47,7 +47,7 @@ enum Tool {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
-    /// Be one node of the null server, a bare server that only answers
+    /// Run one node of the null server, which replies to every request and stores nothing
     #[command(alias = "floor")]
     NullServer(NullServer),
 }

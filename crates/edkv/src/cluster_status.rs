@@ -1,4 +1,4 @@
-//! Asking every node about itself, and working out from the answers how each shard stands.
+//! Collecting every node's `ED.STATUS`, and deriving each shard's state from the replies.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,21 +13,21 @@ use tokio::task::JoinSet;
 
 use crate::text::{gather, group_names};
 
-/// How many nodes are asked at once: well within the usual limit of 1,024 open files.
+/// The most nodes that are asked at once. Well below the usual limit of 1,024 open files.
 pub(crate) const MAX_ASKING: usize = 128;
-/// A node that takes longer than this to describe itself counts as down.
+/// A node that takes longer than this to answer counts as down.
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(2);
-/// NTP keeps clocks far closer than this. The alert `EdkvClockSkew` has the same bound.
+/// Clock skew above this is reported. NTP keeps clocks far closer. The alert `EdkvClockSkew` uses the same bound.
 const NOTABLE_SKEW_MS: u64 = 1000;
-/// An order that is still not durable at this age is waiting for more than a flush.
+/// An admin operation that is not durable at this age is reported as pending, since a flush takes far less time.
 const PENDING_AFTER_MS: u64 = 1000;
 
-/// What the nodes said, each at a slightly different moment.
+/// The nodes' replies, each from a slightly different moment.
 pub(crate) struct ClusterStatus {
     pub(crate) nodes: Vec<Node>,
-    /// The number of shards, which is also the meta group's number as a group.
+    /// The number of shards, which is also the meta group's group number.
     pub(crate) shards: u32,
-    /// For each group, the places in `nodes` of those that have a replica of it.
+    /// For each group, the indexes in `nodes` of the nodes that hold a replica.
     holders: Vec<Vec<usize>>,
 }
 
@@ -36,13 +36,13 @@ pub(crate) struct Node {
     #[serde(flatten)]
     pub(crate) info: NodeInfo,
     pub(crate) status: Option<NodeStatus>,
-    /// Why there is no status, if nothing answered.
+    /// Why there is no status, if nothing answered at the node's address.
     pub(crate) error: Option<String>,
-    /// Why there is none, if some other node answered: which one, and what to do about it.
+    /// Why there is no status, if a different node answered at the address: which node, and advice for the operator.
     pub(crate) impostor: Option<String>,
 }
 
-/// One replica that answered.
+/// One replica on a node that answered.
 #[derive(Clone, Copy)]
 pub(crate) struct Replica<'a> {
     pub(crate) node: &'a NodeInfo,
@@ -108,39 +108,40 @@ impl ClusterStatus {
         })
     }
 
-    /// The replica that serves. Two may have said so, and then the later epoch is the one to believe.
+    /// The replica that serves the group. If two claim to, the one with the later epoch is returned.
     pub(crate) fn leader(&self, group: u32) -> Option<Replica<'_>> {
         self.replicas(group).filter(|replica| replica.state.serving).max_by_key(|replica| replica.state.epoch)
     }
 
     fn quorum_status(&self, group: u32) -> QuorumStatus {
-        // A node that waits to join has lost whatever it held.
+        // A node that is waiting to join has lost all the data that it held.
         let lost = ReplicaStatus { has_lost_data: true, ..ReplicaStatus::default() };
         let waiting = self.nodes.iter().filter(|node| node.status.as_ref().is_some_and(|it| it.cluster_id.is_none()));
         let replicas = self.replicas(group).map(|replica| (replica.node.id.as_str(), replica.state));
         QuorumStatus::of(&replicas.chain(waiting.map(|node| (node.info.id.as_str(), &lost))).collect::<Vec<_>>())
     }
 
-    /// The groups that a recovery has reached, and has neither finished nor been cancelled for.
+    /// The groups with a recovery that has begun, and has neither finished nor been cancelled.
     pub(crate) fn pending_recoveries(&self) -> Vec<u32> {
         (0..=self.shards).filter(|&group| self.replicas(group).any(|replica| is_pending(replica.state))).collect()
     }
 
-    /// Whether the meta group holds a change that is not known to be durable, and is not about to be.
+    /// Whether the meta group holds a change that is not known to be durable, and is not about to become durable.
     pub(crate) fn has_pending_admin_op(&self) -> bool {
         let statuses = || self.nodes.iter().filter_map(|node| node.status.as_ref());
         statuses().filter_map(|it| it.unconfirmed_version).max() > statuses().map(|it| it.placement_version).max()
             && self.leader(self.shards).is_none_or(|leader| leader.state.window_age_ms > PENDING_AFTER_MS)
     }
 
-    /// What a replica says is wrong, unless it has not seen that disks are lost, and would say to start running nodes.
+    /// The problem that a replica reports. Omitted if disks are lost and the replica does not know that, because its
+    /// advice would be to start nodes that are already running.
     fn remark(&self, replica: &ReplicaStatus) -> Option<String> {
         let is_misled =
             || !replica.suspects_data_loss && matches!(self.quorum_status(replica.shard), QuorumStatus::DisksLost);
         replica.problem.clone().filter(|_| !is_misled())
     }
 
-    /// All that is wrong, and what to do about it.
+    /// Every problem found, each with advice for the operator.
     pub(crate) fn problems(&self) -> Vec<String> {
         let unserved = (0..self.shards).filter(|&shard| self.leader(shard).is_none());
         let advised = unserved.map(|shard| (shard, advice(self.quorum_status(shard))));
@@ -194,7 +195,7 @@ impl ClusterStatus {
         problems
     }
 
-    /// What the meta group's leader says about repair.
+    /// The state of automatic repair, according to the meta group's leader.
     pub(crate) fn repairs(&self) -> &[RepairStatus] {
         let leader = self.leader(self.shards).and_then(|it| self.nodes.iter().find(|node| node.info.id == it.node.id));
         leader.and_then(|node| node.status.as_ref()).map_or(&[], |status| &status.repairs)
@@ -205,7 +206,7 @@ impl ClusterStatus {
     }
 }
 
-/// For a group that nobody serves.
+/// Advice for a group that no replica serves.
 fn advice(quorum_status: QuorumStatus) -> String {
     match quorum_status {
         QuorumStatus::Led | QuorumStatus::Lapsing => {
@@ -234,7 +235,7 @@ fn advice(quorum_status: QuorumStatus) -> String {
 }
 
 impl Node {
-    /// Its replicas of shards.
+    /// The node's replicas of shards, without the meta group.
     pub(crate) fn replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.status.iter().flat_map(|status| &status.replicas)
     }
@@ -275,7 +276,7 @@ impl Node {
         })
     }
 
-    /// Drops a status that is of another node, or of another cluster than the one with this id.
+    /// Discards the status if it came from a different node, or from a cluster other than `cluster_id`.
     fn disregard_unless_of(&mut self, cluster_id: &str) {
         self.impostor = self.status.as_ref().and_then(|status| match status.cluster_id.as_deref() {
             Some(other) if other != cluster_id => Some(format!(

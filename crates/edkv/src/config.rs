@@ -1,4 +1,4 @@
-//! `edkv config`: the cluster's settings, which are kept in the placement.
+//! `edkv config`: shows or changes the cluster's settings, which are stored in the placement.
 
 use std::process::ExitCode;
 
@@ -19,11 +19,11 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Change one setting on every node, with no restart
+    /// Change one setting on every node, without a restart
     Set {
-        /// A name that `edkv config` lists, such as window.age
+        /// A setting that `edkv config` lists, such as window.age
         name: String,
-        /// Its new value, as in the cluster file, such as 100ms or 4GiB
+        /// The new value, written as in the cluster file, such as 100ms or 4GiB
         value: String,
         #[command(flatten)]
         remote: Remote,
@@ -41,7 +41,7 @@ pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
             Some((name, value)) => {
                 let before = cluster.fetch().await?.0.settings;
                 cluster.submit(&AdminOp::Set { name: name.clone(), value: value.clone() }).await?;
-                // Once the operation is durable, nothing may fail: a command that reports failure has had no effect.
+                // Nothing may fail once the operation is durable: a reported failure must mean that nothing changed.
                 let after = before.with(&name, &value).unwrap_or(before);
                 after.list().into_iter().filter(|(listed, _)| *listed == name).collect()
             }

@@ -1,23 +1,23 @@
-//! Room for a process's sockets and files, made before it needs any.
+//! Raising the limit on open files, and growing the descriptor table in advance.
 //!
-//! Linux doubles a process's table of descriptors whenever it is full. Once there are threads, each doubling waits for
-//! every core to let go of the old table, and for those tens of milliseconds any thread that opens something stands
-//! still. With one thread it is free.
+//! Linux doubles a process's descriptor table whenever the table is full. In a process with several threads, each
+//! doubling waits for every core to stop using the old table, and blocks any thread that opens a descriptor for tens of
+//! milliseconds. While the process has one thread, growing the table costs nothing.
 
 use std::io;
 
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-/// The table is grown to hold this many, which takes 128 KiB of the kernel's memory. It can still grow further.
+/// The table is grown to this many descriptors, which takes 128 KiB of kernel memory. The table can still grow further.
 const EXPECTED: u64 = 16_384;
 
-/// Lifts the usual limit of 1,024 as far as it may go, and grows the table. Call it before starting any thread.
+/// Raises the soft limit on open files to the hard limit, and grows the table. Call this before starting any thread.
 pub(crate) fn make_room() -> io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let highest = maximum.unwrap_or(EXPECTED).min(EXPECTED) - 1;
-    // The table stays as it is when the descriptor is closed again.
+    // The table keeps its size after the descriptor is closed.
     drop(fcntl_dupfd_cloexec(io::stderr(), highest as i32)?);
     Ok(())
 }

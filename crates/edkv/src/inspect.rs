@@ -1,4 +1,4 @@
-//! `edkv inspect`: what a stopped node's data directory holds.
+//! `edkv inspect`: shows the contents of a stopped node's data directory.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -14,12 +14,12 @@ use crate::text::{print, table};
 #[derive(clap::Args)]
 #[command(after_help = "Nothing in the directory is changed. The exit code is 1 if any of it is damaged.")]
 pub(crate) struct Args {
-    /// The data directory. If its node is running, files that come and go may look like damage
+    /// The data directory. If the node is running, files that change during the scan may look like damage
     data: PathBuf,
-    /// Also write all that each shard holds, durable or not, to this new directory, as a backup
+    /// Also export every shard's keys, durable or not, as a backup in this new directory
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,
-    /// Print one JSON object, which lists the files too
+    /// Print one JSON object, which also lists the files
     #[arg(long)]
     json: bool,
 }

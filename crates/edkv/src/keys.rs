@@ -11,12 +11,12 @@ use serde_json::{Value, json};
 
 use crate::remote::{Exit, Remote, Report, line};
 
-/// The flags of `get` and `del`, and most of those of `put`.
+/// The flags of `get` and `del`, which `put` shares.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The key
     key: OsString,
-    /// Answer only once a majority has it on disk, so that no failover can erase it
+    /// Answer only once the result is on a majority of the disks, so that no failover can erase it
     #[arg(long)]
     durable: bool,
     #[command(flatten)]
@@ -39,7 +39,7 @@ pub(crate) fn put(PutArgs { common: args, value, ttl }: PutArgs) -> anyhow::Resu
     let mut value = value.into_encoded_bytes();
     if value == b"-" {
         value.clear();
-        // One byte too many is enough to have it refused, rather than stored cut short.
+        // Read one byte over the limit, so that an oversized value is rejected and not silently truncated.
         std::io::stdin().take(MAX_VALUE_BYTES as u64 + 1).read_to_end(&mut value)?;
     }
     args.remote.run(async |client| {
@@ -60,7 +60,7 @@ pub(crate) fn get(args: Args) -> anyhow::Result<ExitCode> {
             Ok(text) => json!({ "value": text }),
             Err(_) => json!({ "value_hex": value.iter().map(|byte| format!("{byte:02x}")).collect::<String>() }),
         };
-        // A pipe gets exactly the bytes that were stored.
+        // A pipe gets exactly the stored bytes, with no newline added.
         let newline: &[u8] = if std::io::stdout().is_terminal() { b"\n" } else { b"" };
         Ok(args.report(&answer, Exit::Done, [value, newline].concat(), "Read", json))
     })

@@ -41,9 +41,9 @@ struct Cli {
 enum Command {
     /// Run one node of a cluster
     Serve(Box<serve::Args>),
-    /// Make a new cluster of the nodes in a cluster file, empty or from a backup
+    /// Create a cluster from the nodes in a cluster file, empty or from a backup
     Init(init::Args),
-    /// Run a whole cluster on this machine, or break the one that is running
+    /// Run a whole cluster on this machine, or inject faults into the running one
     #[cfg(feature = "testing")]
     Dev(dev::Args),
     /// Measure a cluster under a steady load, checking every answer
@@ -52,50 +52,50 @@ enum Command {
     /// Inject faults under load, and check what the clients saw against each promise
     #[cfg(feature = "testing")]
     Torture(torture::Args),
-    /// Store a value, and print its receipt
+    /// Store a value, and print the receipt
     #[command(alias = "set")]
     Put(keys::PutArgs),
     /// Print a value
     Get(keys::Args),
     /// Delete a key, and print the receipt
     Del(keys::Args),
-    /// Make everything on a shard permanent, or learn that something was lost
+    /// Wait until a shard's acknowledged writes are durable, or report a loss
     Sync(receipts::SyncArgs),
-    /// Tell whether one receipt is durable or lost
+    /// Report whether one receipt is durable or lost
     Fate(receipts::FateArgs),
-    /// Show the nodes and shards, and what is wrong with any
+    /// Show the nodes, the shards and any problems
     Status(status::Args),
     /// Watch the shards and nodes, live
     Top(top::Args),
     /// Add, drain, remove or replace nodes, while the cluster serves
     #[command(subcommand)]
     Node(node::Command),
-    /// Give shards another home zone, while the cluster serves
+    /// Change the zone that shards are led from, while the cluster serves
     Home(node::HomeArgs),
     /// Show the cluster's settings, or change one while the cluster serves
     Config(config::Args),
     /// Copy every shard's durable state to a directory, while the cluster serves
     Backup(recovery::backup::Args),
-    /// Force shards that have lost their quorum for good to go on. This may lose synced puts
+    /// Force shards that have permanently lost their quorum back into service. This may lose synced puts
     Recover(recovery::recover::Args),
-    /// Show what a stopped node's data directory holds
+    /// Show the contents of a stopped node's data directory
     Inspect(inspect::Args),
-    /// Print a script that completes these commands in a shell
+    /// Print a shell completion script
     Completions {
         /// The shell
         shell: clap_complete::Shell,
     },
-    /// Carry part of the network of a large `edkv dev`, which starts this itself
+    /// Relay part of the network of a large `edkv dev`. Started by `edkv dev`
     #[command(hide = true)]
     #[cfg(feature = "testing")]
     Relay,
-    /// Tell the other nodes if the `edkv serve` that started this dies
+    /// Notify the other nodes if the parent process dies. Started by `edkv serve`
     #[command(hide = true)]
     Watchdog(serve::WatchdogArgs),
 }
 
 fn main() -> ExitCode {
-    // Data, backups and whatever else any subcommand writes are for their owner alone.
+    // Make data, backups and all other files that any subcommand writes private to their owner.
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     if let Err(error) = descriptors::make_room() {
         eprintln!("warning: cannot make room for many open files: {error}");

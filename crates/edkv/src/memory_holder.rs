@@ -1,10 +1,11 @@
-//! A process that shares the node's memory, so that the node can die quickly.
+//! A helper process that shares the node's memory, so that a crash of the node is detected quickly.
 //!
-//! Linux frees a dying process's memory before it closes the sockets or reports the death, and that takes about 150 ms for
-//! each GiB. Until then no client gets an error and the watchdog has no proof. But memory is freed only by the last process
-//! to use it. So the *holder* shares it, waits for the node's files to be closed, and then exits and frees it.
+//! Linux frees a dying process's memory before closing its sockets or reporting its exit, which takes about 150 ms for
+//! each GiB. Until then, clients get no error and the watchdog cannot confirm the crash. But memory is freed only when
+//! the last process that uses it exits. So the *holder* shares the node's memory, waits until the node's files are
+//! closed, and then exits, freeing the memory.
 //!
-//! No promise rests on this. If the holder dies first, or with the node, the node's death is reported later.
+//! Safety does not depend on the holder. If the holder dies before or with the node, the crash is only reported later.
 
 use std::ffi::{c_int, c_void};
 use std::io;
@@ -13,7 +14,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 
 const STACK_BYTES: usize = 64 << 10;
 
-/// Starts the holder. It gets copies of the open files and the signal handlers, so call this before the node has any.
+/// Starts the holder. The holder inherits open files and signal handlers, so call this before the node has any.
 #[expect(unsafe_code, reason = "no safe interface starts a process that shares memory")]
 pub(crate) fn start() -> io::Result<()> {
     let (reader, writer) = io::pipe()?;
@@ -23,12 +24,13 @@ pub(crate) fn start() -> io::Result<()> {
     if unsafe { libc::clone(hold, stack.cast(), libc::CLONE_VM | libc::SIGCHLD, ends.cast()) } < 0 {
         return Err(io::Error::last_os_error());
     }
-    // Only the node's end closes it.
+    // Keep the write end open until the node exits.
     forget(writer);
     Ok(())
 }
 
-/// This runs with the thread-local variables of the node's first thread, so it must not allocate, lock or panic.
+/// The holder's body. It shares the thread-local variables of the node's first thread, so it must not allocate, lock or
+/// panic.
 #[expect(unsafe_code, reason = "its argument and its files come from the other side of `clone`")]
 extern "C" fn hold(ends: *mut c_void) -> c_int {
     // SAFETY: `start` passes the two ends of a pipe, and this process has copies of its own.
@@ -38,7 +40,7 @@ extern "C" fn hold(ends: *mut c_void) -> c_int {
     };
     drop(writer);
     _ = rustix::thread::set_name(c"edkv-holder");
-    // In a group of its own, it is spared any signal that is meant for the node's.
+    // Use a separate process group, so that signals sent to the node's group miss the holder.
     _ = rustix::process::setpgid(None, None);
     _ = rustix::io::retry_on_intr(|| rustix::io::read(reader, &mut [0; 1]));
     0

@@ -11,10 +11,11 @@ use crate::remote::{Exit, Remote, Report, describe_cut, line};
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("from").required(true))]
 pub(crate) struct SyncArgs {
-    /// Sync this receipt's shard, covering everything there since the receipt's epoch began
+    /// Sync this receipt's shard. The sync covers every write to the shard since the receipt's epoch began
     #[arg(group = "from", value_parser = receipt)]
     receipt: Option<Receipt>,
-    /// Without a receipt: sync this key's shard from its birth. That fails if it has ever had a cut
+    /// Instead of a receipt: sync this key's shard from the start of its history. Fails if the shard has ever lost a
+    /// write in a failover
     #[arg(long, group = "from")]
     key: Option<OsString>,
     #[command(flatten)]
@@ -30,7 +31,7 @@ pub(crate) struct FateArgs {
     remote: Remote,
 }
 
-/// A mistyped receipt must never pass for a key: that would sync some other shard, and succeed.
+/// Parses a receipt. A mistyped receipt must never be treated as a key, which would successfully sync the wrong shard.
 fn receipt(text: &str) -> Result<Receipt, String> {
     text.parse().map_err(|error| format!("{error}, as put, get and del print it"))
 }

@@ -1,4 +1,5 @@
-//! The flags for passwords and certificates. No flag takes a secret itself, because anybody can read a command line.
+//! The flags for passwords and certificates. No flag takes a secret directly, because any local user can read a command
+//! line.
 
 use std::env;
 use std::os::unix::ffi::OsStringExt;
@@ -12,14 +13,13 @@ use edkv_server::Security;
 const PASSWORD: &str = "EDKV_PASSWORD";
 const ADMIN_PASSWORD: &str = "EDKV_ADMIN_PASSWORD";
 
-/// What a subcommand needs to get into a cluster.
+/// The flags with which a subcommand authenticates to a cluster.
 #[derive(clap::Args)]
 pub(crate) struct CredentialFlags {
-    /// A file whose first line is the password: the one for administration, if the command needs that [default:
-    /// $EDKV_PASSWORD]
+    /// A file whose first line is the password. Admin commands need the admin password [default: $EDKV_PASSWORD]
     #[arg(long, global = true, env = "EDKV_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
-    /// Speak TLS, and trust the authorities in this PEM file
+    /// Use TLS, and trust the certificate authorities in this PEM file
     #[arg(long, global = true, env = "EDKV_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
 }
@@ -34,25 +34,25 @@ impl CredentialFlags {
     }
 }
 
-/// What a node needs to keep strangers out.
+/// A node's flags for passwords and TLS.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
 pub(crate) struct SecurityFlags {
-    /// The passwords for reading and writing keys, one on each line [default: $EDKV_PASSWORD]
+    /// A file of passwords for reading and writing keys, one on each line [default: $EDKV_PASSWORD]
     #[arg(long, env = "EDKV_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
-    /// The passwords for administration [default: $EDKV_ADMIN_PASSWORD]
+    /// A file of admin passwords, one on each line [default: $EDKV_ADMIN_PASSWORD]
     #[arg(long, env = "EDKV_ADMIN_PASSWORD_FILE", value_name = "FILE")]
     admin_password_file: Option<PathBuf>,
-    /// Speak only TLS to clients, with this PEM certificate for the host of the client address
+    /// Require TLS from clients, with this PEM certificate for the host of the client address
     #[arg(long, env = "EDKV_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
-    /// Its private key
+    /// The private key for --tls-cert
     #[arg(long, env = "EDKV_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
     #[command(flatten)]
     pub(crate) peer: PeerFlags,
-    /// Listen beyond loopback even without a password or peer certificates
+    /// Allow listening on non-loopback addresses without a password or peer certificates
     #[arg(long)]
     insecure: bool,
 }
@@ -70,16 +70,16 @@ impl SecurityFlags {
     }
 }
 
-/// Those of a node's that its watchdog needs too.
+/// The flags for mutual TLS between nodes, which the watchdog also takes.
 #[derive(clap::Args)]
 pub(crate) struct PeerFlags {
-    /// Speak only mutual TLS to other nodes, with this PEM certificate for the name NODE.CLUSTER.edkv
+    /// Require mutual TLS between nodes, with this PEM certificate for the name NODE.CLUSTER.edkv
     #[arg(long, env = "EDKV_PEER_CERT", value_name = "FILE", requires = "peer_key")]
     peer_cert: Option<PathBuf>,
-    /// Its private key
+    /// The private key for --peer-cert
     #[arg(long, env = "EDKV_PEER_KEY", value_name = "FILE", requires = "peer_ca")]
     peer_key: Option<PathBuf>,
-    /// The authorities that sign the certificates of this cluster's nodes
+    /// The certificate authorities that sign the certificates of this cluster's nodes
     #[arg(long, env = "EDKV_PEER_CA", value_name = "FILE", requires = "peer_cert")]
     peer_ca: Option<PathBuf>,
 }
@@ -92,7 +92,7 @@ impl PeerFlags {
         Ok(Some(PeerTls::new(node, &identity, &Authorities::load(ca)?)?))
     }
 
-    /// Gives `command` these flags, and no password.
+    /// Passes these flags to `command`, and removes the passwords from its environment.
     pub(crate) fn pass_to(&self, command: &mut Command) {
         let flags = [("--peer-cert", &self.peer_cert), ("--peer-key", &self.peer_key), ("--peer-ca", &self.peer_ca)];
         for (flag, path) in flags {
@@ -107,12 +107,12 @@ fn identity(certificate: &Option<PathBuf>, key: &Option<PathBuf>) -> Result<Opti
     Ok(paths.map(|(certificate, key)| Identity::load(certificate, key)).transpose()?)
 }
 
-/// Those in `file`, or else the one in the environment's `variable`.
+/// Loads the passwords in `file`, or else the single password in the environment `variable`.
 fn passwords(file: Option<&Path>, variable: &str) -> Result<Vec<Password>> {
     match (file, env::var_os(variable)) {
         (Some(file), _) => Ok(Password::load_all(file)?),
         (None, Some(secret)) => {
-            // A script that failed to fetch the secret must not leave a node open.
+            // A script that failed to fetch the secret must not start a node with no password.
             ensure!(!secret.is_empty(), "{variable} is set, but empty");
             Ok(vec![Password::new(secret.into_vec())])
         }

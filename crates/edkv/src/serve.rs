@@ -1,4 +1,4 @@
-//! `edkv serve`: one node of a cluster.
+//! `edkv serve`: runs one node of a cluster.
 
 use std::io::IsTerminal;
 use std::num::NonZeroUsize;
@@ -16,10 +16,11 @@ use crate::secrets::{PeerFlags, SecurityFlags};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The cluster file, which says where to listen and where to find the other nodes
+    /// The cluster file, which lists the addresses of this node and the others
     #[arg(long, value_name = "FILE", required_unless_present = "join")]
     cluster: Option<PathBuf>,
-    /// Instead of a cluster file: the peer address of a running node. Give several, with commas, in case one is down
+    /// Instead of a cluster file: the peer address of a running node. Give several, separated by commas, in case one is
+    /// down
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "cluster")]
     join: Vec<String>,
     /// The id of this node, in the cluster file or as given to `edkv node add`
@@ -28,27 +29,27 @@ pub(crate) struct Args {
     /// Where to keep the log and the checkpoints
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// A directory in memory (tmpfs) that only this user can write. It must outlive this process but not the machine
-    /// [default: /dev/shm/edkv-UID]
+    /// A tmpfs directory for the freshness marker, writable only by this user. It must survive a restart of the node,
+    /// but not a reboot [default: /dev/shm/edkv-UID]
     #[arg(long, value_name = "DIR")]
     runtime_dir: Option<PathBuf>,
-    /// Listen for clients here, and not on the cluster file's address
+    /// Listen for clients on this address, instead of the address in the cluster file
     #[arg(long, value_name = "HOST:PORT")]
     listen_client: Option<String>,
-    /// Listen for other nodes here
+    /// Listen for other nodes on this address
     #[arg(long, value_name = "HOST:PORT")]
     listen_peer: Option<String>,
-    /// Serve /health, /ready and /metrics here
+    /// Serve /health, /ready and /metrics on this address
     #[arg(long, value_name = "HOST:PORT")]
     listen_http: Option<String>,
-    /// The most threads that serve clients. Only as many work as the load needs [default: three for every four cores]
+    /// The most threads that serve clients. Only as many run as the load needs [default: three for every four cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// How long a thread polls before it sleeps: for a lock, or under heavy traffic for the next request. It buys latency
-    /// with CPU [default: 200us, or 0s with fewer than four cores]
+    /// How long a thread polls before sleeping, when waiting for a lock or, under heavy traffic, for the next request.
+    /// Trades CPU for latency [default: 200us, or 0s with fewer than four cores]
     #[arg(long, value_name = "TIME", env = "EDKV_BUSY_POLL", value_parser = edkv_cluster::parse_duration)]
     busy_poll: Option<Duration>,
-    /// Start no watchdog, the small second process that tells the other nodes at once if this one dies
+    /// Do not start the watchdog, a small child process that tells the other nodes immediately if this node dies
     #[arg(long, env = "EDKV_NO_WATCHDOG")]
     no_watchdog: bool,
     #[command(flatten)]
@@ -67,7 +68,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
     log.with_ansi(std::io::stderr().is_terminal()).init();
 
-    // A panic means that the node has contradicted itself. None of its threads may answer anybody after that.
+    // A panic means that an invariant is broken, so abort: no thread may answer a request after that.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);

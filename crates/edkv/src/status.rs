@@ -1,4 +1,4 @@
-//! `edkv status`: a [`ClusterStatus`] of the cluster, in words and tables.
+//! `edkv status`: prints a [`ClusterStatus`] as text and tables.
 
 use std::process::ExitCode;
 
@@ -13,7 +13,7 @@ use crate::text::table;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// List every shard too
+    /// Also list every shard
     #[arg(long)]
     shards: bool,
     #[command(flatten)]
@@ -26,7 +26,7 @@ struct Shard {
     home_zone: String,
     at_home: bool,
     replicas: Vec<String>,
-    /// The node that says that it serves the shard, and its replica.
+    /// The node that reports serving the shard. `state` is the status of that node's replica.
     leader: Option<String>,
     state: Option<ReplicaStatus>,
 }
@@ -67,7 +67,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Shard {
-    /// Whether each node that should hold it does. One that has not heard of a move to it says that it is ready.
+    /// Whether every node that should hold a replica holds one. Readiness is not enough: a node that has not yet heard
+    /// of a move to it still reports ready.
     fn is_whole(&self, cluster_status: &ClusterStatus) -> bool {
         self.replicas.iter().all(|id| cluster_status.replicas(self.shard).any(|replica| replica.node.id == *id))
     }

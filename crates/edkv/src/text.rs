@@ -1,4 +1,4 @@
-//! Lists of shards, tables and printing, as several subcommands need them.
+//! Shard lists, tables and printing, shared by several subcommands.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use comfy_table::{Table, presets};
 use edkv_cluster::MAX_SHARDS;
 
-/// Writes to stdout. A reader that has seen enough and gone, as `head` does, is no failure.
+/// Writes to stdout. A closed pipe, as with `| head`, is not an error.
 pub(crate) fn print(bytes: &[u8]) -> io::Result<()> {
     let mut stdout = io::stdout();
     match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
@@ -16,7 +16,7 @@ pub(crate) fn print(bytes: &[u8]) -> io::Result<()> {
     }
 }
 
-/// Reads one part of a list of shards such as `0-7,12`.
+/// Parses one item of a shard list such as `0-7,12`.
 pub(crate) fn shard_range(text: &str) -> anyhow::Result<RangeInclusive<u32>> {
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     let range = first.parse()?..=last.parse()?;
@@ -24,7 +24,7 @@ pub(crate) fn shard_range(text: &str) -> anyhow::Result<RangeInclusive<u32>> {
     Ok(range)
 }
 
-/// Shard numbers, in order, as `shards 0-3, 7`.
+/// Formats sorted shard numbers, as `shards 0-3, 7`.
 pub(crate) fn list(shards: &[u32]) -> String {
     let runs = shards.chunk_by(|one, next| one + 1 == *next).map(|run| match run {
         [first, .., last] => format!("{first}-{last}"),
@@ -33,14 +33,14 @@ pub(crate) fn list(shards: &[u32]) -> String {
     format!("shard{} {}", if shards.len() == 1 { "" } else { "s" }, runs.collect::<Vec<_>>().join(", "))
 }
 
-/// Some groups, in order, as `shards 0-3 and the meta group`.
+/// Formats sorted group numbers, as `shards 0-3 and the meta group`.
 pub(crate) fn group_names<'a>(groups: impl IntoIterator<Item = &'a u32>, meta_group: u32) -> String {
     let (shards, meta_group): (Vec<u32>, Vec<u32>) = groups.into_iter().partition(|&&group| group != meta_group);
     let parts = [(!shards.is_empty()).then(|| list(&shards)), meta_group.first().map(|_| "the meta group".into())];
     parts.into_iter().flatten().collect::<Vec<_>>().join(" and ")
 }
 
-/// Says each remark once, after the [`list`] of shards that it is about.
+/// Merges identical remarks, and prefixes each with the [`list`] of the shards that it applies to.
 pub(crate) fn gather(remarks: impl Iterator<Item = (u32, String)>) -> impl Iterator<Item = String> {
     let mut shards_by_remark = BTreeMap::<_, Vec<_>>::new();
     remarks.for_each(|(shard, remark)| shards_by_remark.entry(remark).or_default().push(shard));

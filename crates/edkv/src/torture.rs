@@ -1,4 +1,5 @@
-//! `edkv torture`: scenarios on a local cluster, or the load and the check apart for a cluster elsewhere.
+//! `edkv torture`: runs fault scenarios on a local cluster. For a remote cluster, `load` and `check` run the two halves
+//! separately.
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -21,7 +22,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use crate::secrets::CredentialFlags;
 use crate::text::shard_range;
 
-/// The exit code when a run was made, and the cluster failed it.
+/// The exit code when a run completed and the cluster failed a check.
 const FAILED: u8 = 3;
 
 #[derive(clap::Args)]
@@ -30,13 +31,13 @@ const FAILED: u8 = 3;
 pub(crate) struct Args {
     #[command(subcommand)]
     apart: Option<Apart>,
-    /// The scenarios to play on a cluster on this machine [default: all of them]
+    /// The scenarios to run on a local cluster [default: all]
     #[arg(value_name = "SCENARIO", value_parser = scenario_parser())]
     scenarios: Vec<&'static Scenario>,
-    /// Play each with so many replicas
+    /// Run each scenario with these numbers of replicas
     #[arg(long, value_delimiter = ',', default_value = "3,5", value_parser = replicas_parser())]
     replicas: Vec<usize>,
-    /// A light load and a quick pace, for a small machine. The full load wants 16 cores or more
+    /// Use a light load and short pauses, for a small machine. The full load needs 16 cores or more
     #[arg(long)]
     short: bool,
     #[command(flatten)]
@@ -44,7 +45,7 @@ pub(crate) struct Args {
     /// The program that the nodes run [default: this one]
     #[arg(long, value_name = "PATH")]
     server: Option<PathBuf>,
-    /// Where to put each run's page, and a failed run's record, disks and logs
+    /// Where to write each run's HTML report, and a failed run's record, disks and logs
     #[arg(long, value_name = "DIR", default_value = "torture-results")]
     out: PathBuf,
 }
@@ -54,14 +55,15 @@ struct Rates {
     /// Puts a second, and as many gets [default: 150000]
     #[arg(long, value_name = "RATE")]
     puts: Option<u32>,
-    /// Gets followed by a sync, a second [default: 3000]
+    /// Gets followed by a sync, per second [default: 3000]
     #[arg(long, value_name = "RATE")]
     charges: Option<u32>,
 }
 
 #[derive(clap::Subcommand)]
 enum Apart {
-    /// Load a running cluster, and record what the clients see. Its keys begin with `torture-`, and are left there
+    /// Put load on a running cluster, and record what the clients see. The keys begin with `torture-`, and are not
+    /// deleted
     Load(LoadArgs),
     /// Check a record against each promise
     Check(CheckArgs),
@@ -71,13 +73,13 @@ enum Apart {
 struct LoadArgs {
     /// The file to write the record to
     record: PathBuf,
-    /// The cluster's file
+    /// The cluster file
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
-    /// Load only these, such as 0-63, and leave the others to other machines [default: all]
+    /// Use only these shards, such as 0-63, so that other machines can load the rest [default: all]
     #[arg(long, value_name = "RANGE", value_parser = shard_range)]
     shards: Option<RangeInclusive<u32>>,
-    /// How long to go on. Ctrl-C or SIGTERM ends the load sooner; either way every key is then read back
+    /// How long to run. Ctrl-C or SIGTERM ends the load early. Every key is then read back
     #[arg(long, default_value = "60s")]
     #[arg(value_parser = edkv_cluster::parse_duration)]
     duration: Duration,
@@ -93,9 +95,10 @@ struct LoadArgs {
 
 #[derive(clap::Args)]
 struct CheckArgs {
-    /// A record that `load` or a failed scenario wrote. The page is written beside it
+    /// A record written by `load` or by a failed scenario. The HTML report is written beside the record
     record: PathBuf,
-    /// The faults that you injected, one a line: FROM UNTIL [no-majority] WORDS, with times as from `date +%s.%N`
+    /// A file of the faults that you injected, one on each line: FROM UNTIL [no-majority] WORDS, with times from `date
+    /// +%s.%N`
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
 }
@@ -142,7 +145,7 @@ fn play_all(args: &Args) -> Result<bool> {
     Ok(failed.is_empty())
 }
 
-/// The run's files are `stem`, which is the cluster's directory, and `stem` with an extension.
+/// Runs one scenario. `stem` is the cluster's directory. The report and the record are `stem` with an extension.
 fn play(args: &Args, scenario: &Scenario, replicas: usize, stem: &Path) -> Result<bool> {
     let server = args.server.clone().map_or_else(env::current_exe, Ok)?;
     let mut setup = if args.short { Setup::short(server, replicas) } else { Setup::full(server, replicas) };
@@ -167,11 +170,11 @@ fn load(args: &LoadArgs) -> Result<()> {
     let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
     let shards = args.shards.as_ref().map_or(0..file.shards, |range| *range.start()..range.end() + 1);
     ensure!(shards.end <= file.shards, "the cluster has only {} shards, which count from 0", file.shards);
-    // Better to learn of this before the load than after it.
+    // Fail now, and not after the load, if the file cannot be written.
     fs::File::create(&args.record).with_context(|| format!("cannot write {}", args.record.display()))?;
     let interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
-        // The first signal ends the load, and a second the program.
+        // The first signal ends the load, and a second signal ends the program.
         signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
         signal_hook::flag::register(signal, interrupted.clone())?;
     }

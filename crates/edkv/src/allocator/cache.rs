@@ -1,15 +1,16 @@
-//! Small blocks that were freed lately, kept for the next allocations of their size.
+//! A cache of recently freed small blocks, for later allocations of the same size class.
 //!
-//! A put allocates one record and frees another, which is old and lies anywhere in the heap. mimalloc links a freed block
-//! into a list in the block's page, so a free misses the cache on the page's header, and an allocation misses on each link
-//! in turn. Here the blocks' addresses are in arrays. A free touches no memory of the heap, and the blocks that will be
-//! handed out next can be prefetched together.
+//! A put allocates one record and frees an old one, which may be anywhere in the heap. mimalloc links a freed block
+//! into a list in the block's page, so a free takes a CPU cache miss on the page's header, and an allocation takes a
+//! miss on each link in turn. This cache keeps block addresses in arrays instead. A free then touches no heap memory,
+//! and the next blocks to be allocated can be prefetched together.
 //!
-//! Each thread has a short stack for each size. All threads share a long one, because a leader allocates a record on a
-//! client thread and frees it on a replication worker. No allocation waits for a stack: mimalloc serves instead.
+//! Each thread has a short stack for each size class. All threads also share a long stack, because a leader allocates a
+//! record on a client thread and frees the record on a replication worker. An allocation never waits for a stack's
+//! lock: it falls back on mimalloc.
 //!
-//! One cached block keeps a whole page of mimalloc's from the system. So even a thread's own stacks are behind a lock, and
-//! [`release`] can empty those of a thread that is idle or has ended.
+//! One cached block keeps a whole mimalloc page from being returned to the system. So even the per-thread stacks are
+//! behind a lock, which lets [`release`] empty the stacks of a thread that is idle or has exited.
 
 use std::cell::Cell;
 use std::ptr;
@@ -18,20 +19,20 @@ use std::sync::{Mutex, MutexGuard};
 
 use super::block_bytes;
 
-/// A larger block costs more to fill than to find.
+/// Larger blocks are not cached: filling one costs more than allocating it.
 pub(super) const MAX_BLOCK_BYTES: usize = 1024;
 const SIZES: usize = size_class(MAX_BLOCK_BYTES) + 1;
 /// How many blocks move between a thread's stack and the shared one at a time. A thread keeps up to twice as many.
 const BATCH: usize = 16;
-/// Bound each shared stack. A commit frees thousands of records at once.
+/// The bounds of each shared stack. They are large because a commit frees thousands of records at once.
 const SHARED_BLOCKS: usize = 4096;
 const SHARED_BYTES: usize = 512 << 10;
-/// How many allocations of its size before its own a block is prefetched.
+/// A block is prefetched this many allocations before it is handed out.
 const PREFETCH_AHEAD: usize = 2;
 const LINE_BYTES: usize = 64;
-/// The processor follows a longer block by itself.
+/// The most bytes of a block that are prefetched. The hardware prefetcher handles the rest.
 const PREFETCH_BYTES: usize = 320;
-/// Later threads use the stacks of earlier ones.
+/// Threads beyond this number share the stacks of earlier threads.
 const MAX_THREADS: usize = 128;
 
 static SHARED: [Mutex<Stack<SHARED_BLOCKS>>; SIZES] = [const { Mutex::new(Stack::EMPTY) }; SIZES];
@@ -40,7 +41,7 @@ static LOCAL: [Mutex<[LocalStack; SIZES]>; MAX_THREADS] = [const { Mutex::new([S
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
-    /// This thread's place in [`LOCAL`].
+    /// This thread's index in [`LOCAL`].
     static THREAD: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
@@ -74,7 +75,7 @@ impl<const CAPACITY: usize> Stack<CAPACITY> {
     }
 }
 
-/// Numbers the results of [`block_bytes`] from 0.
+/// The index, from 0, of the size class that [`block_bytes`] rounds `size` up to.
 const fn size_class(size: usize) -> usize {
     let shift = ((size - 1) | 32).ilog2() - 2;
     4 * (shift as usize - 3) + ((size - 1) >> shift)
@@ -87,14 +88,14 @@ fn local_stacks() -> Option<MutexGuard<'static, [LocalStack; SIZES]>> {
     LOCAL[thread].try_lock().ok()
 }
 
-/// A free block of `block_bytes(size)`, if there is one. `size` is at most [`MAX_BLOCK_BYTES`].
+/// Takes a cached block of `block_bytes(size)`, if there is one. `size` is at most [`MAX_BLOCK_BYTES`].
 #[inline]
 pub(super) fn take(size: usize) -> Option<*mut u8> {
     let local = &mut local_stacks()?[size_class(size)];
     if local.len == 0 {
         refill(local, size)?;
     }
-    // Most of a block was not in the processor's cache when it was freed.
+    // Most of a block's bytes were not in the CPU cache when the block was freed.
     local.len.checked_sub(1 + PREFETCH_AHEAD).inspect(|&ahead| prefetch(local.blocks[ahead], size));
     Some(ptr::with_exposed_provenance_mut(local.pop(1)?[0]))
 }
@@ -112,11 +113,11 @@ fn prefetch(block: usize, size: usize) {
     lines.for_each(|line| branches::prefetch_write_data::<u8, 0>(ptr::without_provenance(line)));
 }
 
-/// Takes over a block. Returns false, and does not, if the thread's stacks are busy.
+/// Adds a block to the cache. Returns false, leaving the block to the caller, if the thread's stacks are locked.
 ///
 /// # Safety
 ///
-/// The block must be mimalloc's, have room for `block_bytes(size)`, and be used no more.
+/// The block must come from mimalloc, have room for `block_bytes(size)`, and never be used again by the caller.
 #[inline]
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
 pub(super) unsafe fn keep(block: *mut u8, size: usize) -> bool {
@@ -138,7 +139,7 @@ fn spill(local: &mut LocalStack, size: usize) {
     }
 }
 
-/// Gives every block back to mimalloc.
+/// Returns every cached block to mimalloc.
 pub(super) fn release() {
     for mut stacks in LOCAL.iter().take(THREADS.load(Relaxed)).filter_map(|stacks| stacks.lock().ok()) {
         stacks.iter_mut().for_each(|stack| stack.free(stack.len));

@@ -1,10 +1,13 @@
-//! The memory allocator: mimalloc, behind a [`cache`] of small blocks, with a count of what has been handed out.
+//! The global allocator: mimalloc, behind a [`cache`] of small blocks, with a count of allocated bytes.
 //!
-//! Left to itself, mimalloc gives memory back to the system a second after it was freed, on whichever thread next
-//! allocates. That is usually one with a put to answer, and it can take tens of milliseconds. So a node has a thread for it.
+//! [`tune`] changes two of mimalloc's defaults:
 //!
-//! And it gives each page back to the thread that first filled it, as soon as that frees something there. But a node's
-//! threads go off duty, and nobody could then use the room in their pages. So a page goes to whoever next needs one.
+//! - mimalloc returns freed memory to the system after a second, on whichever thread next allocates. That thread
+//!   usually has a put to answer, and the return can take tens of milliseconds. So a node returns memory on a dedicated
+//!   thread.
+//! - mimalloc gives a page back to the thread that first filled the page, as soon as that thread frees a block there.
+//!   But a node parks threads when load falls, and the free space in their pages would be unusable. So a page goes to
+//!   whichever thread next needs one.
 
 mod cache;
 
@@ -26,30 +29,31 @@ struct HeapBytes(AtomicI64);
 static HEAP_BYTES: HeapBytes = HeapBytes(AtomicI64::new(0));
 
 thread_local! {
-    /// What this thread has allocated, less what it has freed, since it last told [`HEAP_BYTES`].
+    /// This thread's net allocation since it last updated [`HEAP_BYTES`].
     static UNCOUNTED: Cell<i64> = const { Cell::new(0) };
 }
 
-/// All threads share the count, so none adds less than this to it.
+/// A thread updates the shared count only in steps of this size, to avoid contention.
 const MAX_UNCOUNTED: i64 = 128 << 10;
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
-/// `mi_option_page_reclaim_on_free`, likewise.
+/// `mi_option_page_reclaim_on_free`, which the bindings do not name.
 const RECLAIM_ON_FREE: mi_option_t = 35;
 const NEVER: c_long = -1;
-/// A day. "Never" would stop [`mi_collect`] too.
+/// One day. "Never" would disable [`mi_collect`] too.
 const LONG_DELAY_MS: c_long = 24 * 60 * 60 * 1000;
 
 struct Counting;
 
-/// What mimalloc sets aside for `size` bytes. It has four sizes to each power of two, and then counts in 64 KiB.
+/// The block size that mimalloc uses for `size` bytes: four size classes for each power of two, and then steps of 64
+/// KiB.
 #[inline]
 fn block_bytes(size: usize) -> usize {
     let step = (size.next_power_of_two() / 8).clamp(8, 64 << 10);
     (size + step - 1) & !(step - 1)
 }
 
-/// Whether every block of mimalloc's is aligned enough. Its calls that take an alignment may choose a larger block.
+/// Whether any mimalloc block is aligned enough for `layout`. mimalloc's aligned calls may choose a larger block.
 #[inline]
 fn is_plain(layout: Layout) -> bool {
     layout.align() <= align_of::<usize>()
@@ -115,7 +119,7 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-/// Sets the allocator up for a node. Call this before any other thread is started.
+/// Configures the allocator for a node. Call this before any other thread is started.
 #[expect(unsafe_code, reason = "mimalloc has no safe wrapper of these")]
 pub(crate) fn tune() -> Allocator {
     // SAFETY: no other thread is reading the options.
@@ -142,7 +146,8 @@ mod tests {
         }
     }
 
-    /// The number of an option is not part of mimalloc's interface, but the defaults there and beside it tell which it is.
+    /// Option numbers are not a stable part of mimalloc's interface, so identify each by its default and its
+    /// neighbours' defaults.
     #[test]
     #[expect(unsafe_code, reason = "mimalloc has no safe wrapper of this")]
     fn the_options_are_those_that_we_mean() {
@@ -152,7 +157,7 @@ mod tests {
         assert_eq!([-1, 0, 1].map(|beside| default(super::RECLAIM_ON_FREE + beside)), [10_000, 0, 2]);
     }
 
-    /// A block that is reused for a larger size of its class, or that is handed out twice, would spoil another's bytes.
+    /// A block reused for a size that it cannot hold, or handed out twice, would corrupt another block's bytes.
     #[test]
     fn blocks_that_cross_threads_and_change_size_keep_their_bytes() {
         let (sender, receiver) = std::sync::mpsc::sync_channel::<Vec<Vec<u8>>>(4);

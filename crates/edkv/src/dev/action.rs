@@ -1,4 +1,4 @@
-//! What can be done by hand to a running `edkv dev`.
+//! The actions that a user can run against a running `edkv dev`.
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Node, Slowness};
@@ -6,50 +6,50 @@ use serde::{Deserialize, Serialize};
 
 #[derive(clap::Subcommand, Serialize, Deserialize)]
 pub(super) enum Action {
-    /// List the nodes, what they lead, and the links that are cut
+    /// List the nodes, how many shards each leads, and any partitions
     #[command(visible_alias = "status")]
     Nodes,
-    /// Name the node that leads a key's shard
+    /// Print the node that leads a key's shard
     Leader {
         /// The key
         key: String,
     },
-    /// Succeed if every node is ready and every shard serves from its home zone
+    /// Succeed if every node is ready and every shard is served from its home zone
     Ready,
-    /// Start a new node in a zone, and add it to the cluster. `edkv node` drains and removes nodes
+    /// Start a new node in a zone, and add the node to the cluster. To drain or remove a node, use `edkv node`
     Add {
         /// The zone, such as a
         zone: String,
     },
-    /// Kill nodes at once, as `kill -9` does
+    /// Kill nodes immediately, as `kill -9` does
     Kill(Places),
-    /// Send SIGTERM, so that nodes hand over and exit
+    /// Stop nodes gracefully with SIGTERM, so that they transfer leadership and exit
     Stop(Places),
     /// Start nodes that are down
     Start(Places),
-    /// Stop nodes if they run, and start them again
+    /// Stop nodes if they are running, and start them again
     Restart(Places),
     /// Freeze nodes, until `resume`
     Pause(Places),
-    /// Starve nodes of processor time and bandwidth, until `resume`
+    /// Limit nodes' processor time and bandwidth, until `resume`
     Slow(Places),
-    /// End a pause or slowness
+    /// Undo `pause` or `slow`
     Resume(Places),
-    /// Empty the disks of nodes that are down
+    /// Erase the disks of nodes that are down
     Wipe(Places),
-    /// Cut a node or zone off from its peers, until `heal`. Clients still reach it
+    /// Partition a node or zone from the other nodes, until `heal`. Clients can still connect
     Partition {
         /// A node or zone
         place: String,
-        /// Cut only the link to this node or zone
+        /// Break only the link to this node or zone
         other: Option<String>,
-        /// Lose only what the first sends to the second
+        /// Drop only the traffic from the first to the second
         #[arg(long, requires = "other")]
         one_way: bool,
     },
-    /// Mend every link that is cut
+    /// End every partition
     Heal,
-    /// End the cluster, and keep its data
+    /// Stop the cluster, and keep its data
     #[command(alias = "exit")]
     Quit,
 }
@@ -62,7 +62,7 @@ pub(super) struct Places {
 }
 
 impl Action {
-    /// Does it, and says what came of it.
+    /// Performs the action, and returns a message that describes the result.
     pub(super) fn perform(&self, cluster: &Cluster) -> Result<String> {
         let infallible = |fault: fn(&Node)| {
             move |node: &Node| {
@@ -99,7 +99,7 @@ impl Action {
 }
 
 impl Places {
-    /// Does nothing at all if one of the names is wrong.
+    /// Applies `act` to every named node. Does nothing if any name is unknown.
     fn each(&self, cluster: &Cluster, act: impl Fn(&Node) -> Result<()>) -> Result<String> {
         let nodes = self.places.iter().map(|place| nodes_in(cluster, place)).collect::<Result<Vec<_>>>()?.concat();
         let states = nodes.into_iter().map(|node| act(node).map(|()| format!("{} is {}", node.id(), node.state())));

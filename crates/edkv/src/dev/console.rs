@@ -1,6 +1,7 @@
-//! The three ways in which requests reach `edkv dev`: its prompt, its socket, and signals.
+//! The three sources of requests to `edkv dev`: the prompt, a Unix socket, and signals.
 //!
-//! Each has a thread, and all feed one queue. Over the socket go an action and then its outcome, both as JSON.
+//! Each source has a thread, and all three feed one queue. The socket carries an action and then the action's result,
+//! both as JSON.
 
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Write};
@@ -21,10 +22,10 @@ use super::action::Action;
 
 const SOCKET: &str = "dev.sock";
 
-/// A caller that connects and says nothing keeps other callers waiting for this long.
+/// The read timeout on the socket. A silent caller blocks other callers for this long.
 const CALLER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// An action, and who is waiting to hear of it.
+/// An action, and where to send its result.
 pub(super) struct Request {
     pub(super) action: Action,
     origin: Origin,
@@ -43,14 +44,14 @@ impl Request {
     pub(super) fn answer(self, outcome: Result<String>) {
         let outcome = outcome.map_err(|error| format!("{error:#}"));
         match &self.origin {
-            // A caller that has hung up no longer wants to know.
+            // A caller that has disconnected does not need the result.
             Origin::Socket(caller) => drop(serde_json::to_writer(caller, &outcome)),
             Origin::Prompt { .. } | Origin::Signal => say(outcome.unwrap_or_else(|error| format!("error: {error}"))),
         }
     }
 }
 
-/// What is typed at the prompt.
+/// A line typed at the prompt.
 #[derive(Parser)]
 #[command(multicall = true, about = None, help_template = "{subcommands}")]
 struct Typed {
@@ -58,15 +59,15 @@ struct Typed {
     action: Action,
 }
 
-/// Prints a line. Unlike `println!` it survives a closed pipe: a script may stop reading once it has seen `ready`.
+/// Prints a line. Unlike `println!`, this ignores a closed pipe, since a script may stop reading after `ready`.
 pub(super) fn say(text: String) {
     let _ = writeln!(io::stdout(), "{text}");
 }
 
-/// Starts taking requests. `announce` is called once the socket works, and before the first prompt.
+/// Starts accepting requests. `announce` is called once the socket is listening, and before the first prompt.
 pub(super) fn open(dir: &Path, announce: impl FnOnce()) -> Result<Receiver<Request>> {
     let listener = at_socket(dir, |socket| {
-        // The directory is locked, so a socket found there is a dead one.
+        // The directory is locked, so an existing socket file is stale.
         let _ = fs::remove_file(socket);
         UnixListener::bind(socket)
     })?;
@@ -79,13 +80,13 @@ pub(super) fn open(dir: &Path, announce: impl FnOnce()) -> Result<Receiver<Reque
     thread::spawn(move || read_prompt(&from_prompt));
     thread::spawn(move || {
         signals.forever().next();
-        // It fails only if we are quitting already.
+        // Sending fails only if the process is already quitting.
         let _ = requests.send(Request { action: Action::Quit, origin: Origin::Signal });
     });
     Ok(received)
 }
 
-/// Has the `edkv dev` that runs in `dir` perform `action`.
+/// Sends `action` to the `edkv dev` that runs in `dir`, and returns the result.
 pub(super) fn send(dir: &Path, action: &Action) -> Result<String> {
     let stream = at_socket(dir, |socket| UnixStream::connect(socket)).map_err(|error| {
         anyhow!("no `edkv dev` is running in {} ({error}); start one, or name its directory with --data", dir.display())
@@ -96,7 +97,8 @@ pub(super) fn send(dir: &Path, action: &Action) -> Result<String> {
     outcome.map_err(|error| anyhow!(error))
 }
 
-/// A socket's path may take only 107 bytes, so we name it through a descriptor of its directory.
+/// Calls `act` with the socket's path. A socket's path is limited to 107 bytes, so the path goes through a descriptor
+/// of `dir`.
 fn at_socket<T>(dir: &Path, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
     let dir = File::open(dir)?;
     act(&PathBuf::from(format!("/proc/self/fd/{}/{SOCKET}", dir.as_raw_fd())))
@@ -112,9 +114,9 @@ fn read_socket(listener: &UnixListener, requests: &SyncSender<Request>) {
     }
 }
 
-/// The end of the input ends only the prompt: the cluster runs on.
+/// Reads actions from standard input. At the end of the input the prompt closes, and the cluster keeps running.
 fn read_prompt(requests: &SyncSender<Request>) {
-    // Reading the terminal from the background would freeze us, and the cluster's network with us.
+    // A background process that reads the terminal is suspended, which would also freeze the cluster's network relay.
     if rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|foreground| foreground != rustix::process::getpgrp()) {
         return;
     }

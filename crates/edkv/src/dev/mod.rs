@@ -1,7 +1,7 @@
-//! `edkv dev`: a whole cluster on this machine, to try things on and to break by hand.
+//! `edkv dev`: a whole cluster on this machine, for experiments and manual fault injection.
 //!
-//! Without an [`Action`] it runs the cluster, and takes actions from its prompt and from a socket in the data
-//! directory. With one, it sends that action to the socket.
+//! Without an [`Action`], the command runs the cluster, and accepts actions from a prompt and from a socket in the data
+//! directory. With an action, the command sends the action to that socket.
 
 mod action;
 mod console;
@@ -18,13 +18,13 @@ use edkv_lab::{Cluster, Node, Options, Rtt, State, Threads};
 use self::action::Action;
 use self::console::{Request, say};
 
-/// How often we look for nodes that have ended of their own accord.
+/// How often to check for nodes that have exited by themselves.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
-/// How many nodes `add` can give each zone.
+/// How many nodes `add` can add to each zone.
 const SPARES_PER_ZONE: usize = 4;
 
-/// More nodes than this run at [low priority](Options::low_priority).
+/// A cluster with more nodes than this runs at [low priority](Options::low_priority).
 const MANY_NODES: usize = 100;
 
 /// The flags of `edkv dev`.
@@ -42,10 +42,10 @@ pub(crate) struct Args {
     /// The round trip between zones: one for all, or a range such as 4-8ms
     #[arg(long, default_value = "6ms")]
     rtt: Rtt,
-    /// How long a leader that is cut off goes on serving. A longer lease leaves time to lose a put by hand
+    /// How long a partitioned leader keeps serving. Use a longer lease to have time to lose a put by hand
     #[arg(long, value_name = "TIME", default_value = "200ms", value_parser = edkv_cluster::parse_duration)]
     lease: Duration,
-    /// The zones that shards are at home in, such as a,b [default: all]
+    /// The zones that lead shards, such as a,b [default: all]
     #[arg(long, value_delimiter = ',', value_name = "ZONES")]
     leader_zones: Vec<String>,
     /// Threads for each node [default: a share of half the cores]
@@ -99,11 +99,11 @@ fn run_cluster(args: Args) -> Result<()> {
 
 fn welcome(cluster: &Cluster) -> String {
     let Options { shards, replicas, rtt, .. } = cluster.options();
-    // After `cargo run`, no other terminal knows where this program is.
+    // Print the program's directory: after `cargo run`, the program is not on the PATH.
     let program = env::current_exe().unwrap_or_default();
     let programs = program.parent().unwrap_or(&program).display();
     let first = cluster.nodes()[0].addresses().client;
-    // One node of each zone, so that the command line still finds the cluster when any of them has been killed.
+    // List one node of each zone, so that the command line still finds the cluster after a node is killed.
     let zones = cluster.nodes().chunk_by(|one, next| one.zone() == next.zone());
     let addresses = zones.map(|zone| zone[0].addresses().client.to_string()).collect::<Vec<_>>().join(",");
     format!(
@@ -127,7 +127,7 @@ Break it from here, or from there with `edkv dev` in front:
     )
 }
 
-/// Carries out requests, and returns the one that says to quit.
+/// Performs requests until one is `quit`, and returns that request.
 fn serve_requests(cluster: &Cluster, requests: &Receiver<Request>) -> Result<Request> {
     loop {
         let alive: Vec<&Node> = cluster.members().into_iter().filter(|node| node.pid().is_some()).collect();

@@ -1,4 +1,4 @@
-//! `edkv init`: the only command that makes a cluster. [`Init`] decides each step, and this carries it out.
+//! `edkv init`, the only command that creates a cluster. [`Init`] decides each step, and this module does the I/O.
 
 pub(crate) mod nodes;
 mod source;
@@ -22,13 +22,13 @@ use crate::cluster_status::ClusterStatus;
 use crate::remote::{EXIT_CODES, Exit, Failure, Report, conclude, line};
 use crate::secrets::CredentialFlags;
 
-/// The pause before the nodes are asked again starts at the first and doubles up to the second.
+/// The initial and the maximum pause between polls of the nodes. The pause doubles each time.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
-/// How often it says what it waits for.
+/// How often to print which nodes are being waited for.
 const REPORT_EVERY: Duration = Duration::from_secs(5);
-/// Once every shard serves, how much longer it waits for every node to be ready, and every leader at home.
+/// Once every shard serves, how much longer to wait for every node to be ready and every leader to be in its home zone.
 const READY_GRACE: Duration = Duration::from_secs(5);
-/// How many nodes a message names.
+/// The most nodes that one message names.
 const MAX_NAMED: usize = 8;
 const FINISH_OR_CANCEL: &str = "The init is pending, and the cluster may or may not have been made. The same command \
     finishes it, and `edkv init --cancel` undoes it unless it was made.";
@@ -36,20 +36,20 @@ const FINISH_OR_CANCEL: &str = "The init is pending, and the cluster may or may 
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
 pub(crate) struct Args {
-    /// The cluster file. Every node that it lists must be running, with an empty data directory
+    /// The cluster file. Every node in the file must be running, with an empty data directory
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
-    /// A directory that `edkv backup` made, of a cluster with any number of shards. The new cluster starts with its keys
+    /// Restore the keys of this `edkv backup` directory into the new cluster. The number of shards may differ
     #[arg(long, value_name = "BACKUP")]
     from: Option<PathBuf>,
-    /// Undo an init that did not finish, so that its nodes are empty again
+    /// Undo an unfinished init, so that the nodes are empty again
     #[arg(long, conflicts_with = "from")]
     cancel: bool,
     /// How long to wait for the nodes, and then for every shard to serve
     #[arg(long, alias = "timeout", value_name = "DURATION", default_value = "10m")]
     #[arg(value_parser = edkv_cluster::parse_duration)]
     wait: Duration,
-    /// Print one JSON object on stdout, for failures too
+    /// Print one JSON object on stdout, even on failure
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -65,7 +65,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let backup = args.from.as_deref().map(Backup::check).transpose()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(init(&args, &file, backup.as_ref(), credentials));
-    // A name may still be being looked up.
+    // Do not wait for a DNS lookup that may still be running.
     runtime.shutdown_background();
     conclude(result, args.json)
 }
@@ -128,7 +128,7 @@ async fn init(
     }
 }
 
-/// Gives up once it has gone for `time_limit` without getting any further.
+/// Runs the steps of the init. Gives up once the waits for nodes add up to `time_limit`.
 async fn take_steps(
     init: &mut Init,
     nodes: &mut Nodes,

@@ -1,4 +1,4 @@
-//! Sending `ED.INIT` to many nodes at once, at their client addresses. They need not belong to a cluster.
+//! Sending `ED.INIT` to many nodes in parallel, at their client addresses. The nodes need not belong to a cluster yet.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,19 +12,20 @@ use edkv_wire::resp::Reply;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-/// How many nodes are asked at once, and how many connections are kept: well within the usual limit of 1,024 open files.
+/// The most nodes that are asked at once, and the most idle connections. Well below the usual limit of 1,024 open
+/// files.
 const MAX_CONNECTIONS: usize = 128;
-/// A node that takes longer than this to describe itself counts as silent.
+/// The timeout of a `Describe` request.
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Nodes {
-    /// By node, as are the others.
+    /// Keyed by node id, as are the other maps.
     addresses: BTreeMap<String, String>,
     idle: BTreeMap<String, Connection>,
-    /// Why its last request went unanswered.
+    /// Why each node's last request got no answer.
     errors: BTreeMap<String, String>,
     credentials: Credentials,
-    /// For a request that writes.
+    /// The timeout of a request that writes.
     time_limit: Duration,
 }
 
@@ -38,7 +39,8 @@ impl Nodes {
         Self { addresses: addresses.into_iter().collect(), idle, errors, credentials, time_limit }
     }
 
-    /// The replies of the nodes that answer. A refusal is an error, since asking again would not help.
+    /// Sends the requests, and returns the replies of the nodes that answer. A refusal is an error, since a retry would
+    /// not help.
     pub(crate) async fn send(&mut self, requests: Vec<(String, Request)>) -> Result<BTreeMap<String, Stage>> {
         let (mut requests, mut asking, mut replies) = (requests.into_iter(), JoinSet::new(), BTreeMap::new());
         loop {

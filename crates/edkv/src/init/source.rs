@@ -1,4 +1,4 @@
-//! The backup that a new cluster starts with.
+//! Reading the backup for `edkv init --from`.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,17 +8,17 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use edkv_server::backup::{self, Label, Reader};
 
-/// One file for each shard of one cluster.
+/// A complete backup: one file for each shard of one cluster.
 pub(super) struct Backup {
-    /// By shard.
+    /// Keyed by shard.
     files: BTreeMap<u32, PathBuf>,
     oldest: Label,
-    /// Of all its keys, in order.
+    /// The checksum of all the chunks, in order.
     pub(super) checksum: u32,
 }
 
 impl Backup {
-    /// Reads every byte, so that a damaged or incomplete backup is found before any node is touched.
+    /// Reads and verifies the whole backup, so that damage or a missing shard is found before any node is changed.
     pub(super) fn check(directory: &Path) -> Result<Self> {
         let (name, mut files, mut labels) = (directory.display(), BTreeMap::new(), Vec::new());
         for path in backup::list(directory).with_context(|| format!("cannot read the backup {name}"))? {
@@ -39,7 +39,7 @@ impl Backup {
         Ok(Self { checksum: hasher.finalize(), ..unchecked })
     }
 
-    /// Its keys, always in the same order. Stop at the first error.
+    /// The chunks of keys, always in the same order. The caller must stop at the first error.
     pub(super) fn chunks(&self) -> impl Iterator<Item = Result<Vec<u8>>> {
         self.files.values().flat_map(|path| {
             let mut file = None;

@@ -1,6 +1,7 @@
-//! `edkv node` and `edkv home`: changing a cluster while it serves.
+//! `edkv node` and `edkv home`: changing a cluster while the cluster serves.
 //!
-//! Each gives one operation, and then only watches. The cluster does the work, so interrupting the command stops nothing.
+//! Each command submits one admin operation, and then only watches the progress. The cluster does the work, so
+//! interrupting the command does not stop the operation.
 
 pub(crate) mod placement;
 mod progress;
@@ -17,11 +18,11 @@ use crate::text::shard_range;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Add a node, and move a share of its zone's replicas to it. Start it with `edkv serve --join`
+    /// Add a node, and move a share of its zone's replicas to the node. Start the node with `edkv serve --join`
     Add {
-        /// A name that no node of this cluster has ever had
+        /// An id that no node of this cluster has ever had
         id: String,
-        /// Its zone
+        /// The new node's zone
         #[arg(long)]
         zone: String,
         #[command(flatten)]
@@ -29,13 +30,13 @@ pub(crate) enum Command {
         #[command(flatten)]
         watch: Watch,
     },
-    /// Move a node's replicas to others, the leading ones first
+    /// Move a node's replicas to other nodes, leaders first
     Drain(Named),
     /// Undo a drain, or a removal that has not finished
     Undrain(Named),
-    /// Drain a node, dead or alive, and then remove it for good
+    /// Drain a node, whether running or dead, and then remove the node permanently
     Remove(Named),
-    /// Add a node in another's zone, and remove that other
+    /// Add a new node in an old node's zone, and remove the old node
     Replace {
         /// The node to remove
         old: String,
@@ -46,26 +47,26 @@ pub(crate) enum Command {
         #[command(flatten)]
         watch: Watch,
     },
-    /// Set how many moves one node may take part in at once. 0 pauses rebalancing
+    /// Set how many replica moves one node may take part in at once. 0 pauses rebalancing
     Pace {
-        /// A new cluster has 2
+        /// The number of moves. A new cluster starts with 2
         moves: u32,
         #[command(flatten)]
         remote: Remote,
     },
-    /// Watch the moves under way until all are done
+    /// Watch the current replica moves until all are done
     Progress(Watch),
 }
 
 #[derive(clap::Args)]
 pub(crate) struct Addresses {
-    /// Where clients will reach the new node
+    /// The address at which clients will reach the new node
     #[arg(long, value_name = "HOST:PORT")]
     client: String,
-    /// Where other nodes will reach it
+    /// The address at which other nodes will reach the new node
     #[arg(long, value_name = "HOST:PORT")]
     peer: String,
-    /// Where it will serve /health, /ready and /metrics
+    /// The address at which the new node will serve /health, /ready and /metrics
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
 }
@@ -80,7 +81,7 @@ pub(crate) struct Named {
 
 #[derive(clap::Args)]
 pub(crate) struct Watch {
-    /// Return at once, while the cluster goes on with the moves
+    /// Return immediately. The cluster continues the moves
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
@@ -89,7 +90,7 @@ pub(crate) struct Watch {
 
 #[derive(clap::Args)]
 pub(crate) struct HomeArgs {
-    /// The zone that the shards should be led from
+    /// The zone to lead the shards from
     zone: String,
     /// The shards, such as 0-7,12
     #[arg(long, required = true, value_delimiter = ',', value_parser = shard_range)]
@@ -105,7 +106,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Undrain(Named { id, watch }) => watch.submit(AdminOp::Undrain(id)),
         Command::Remove(Named { id, watch }) => watch.submit(AdminOp::Remove(id)),
         Command::Replace { old, new, addresses, watch } => watch.carry_out(|client| {
-            // If this order was given before, the old node may be gone already.
+            // If this operation was submitted before, the old node may already be removed.
             let Some(known) = client.nodes().into_iter().find(|node| node.id == old || node.id == new) else {
                 return Err(Failure::bad_input(&format!("there is no node {old:?}")));
             };
@@ -125,7 +126,7 @@ impl Watch {
         self.carry_out(|_| Ok(Some(op)))
     }
 
-    /// Gives the operation that `op` makes, if it makes one, and reports on the moves.
+    /// Submits the operation that `op` returns, if any, and reports on the moves.
     fn carry_out(&self, op: impl FnOnce(&Client) -> Result<Option<AdminOp>, Failure>) -> anyhow::Result<ExitCode> {
         self.remote.run(async |client| {
             let op = op(&client)?;

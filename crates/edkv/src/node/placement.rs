@@ -1,4 +1,5 @@
-//! Asking the cluster about its placement, through whichever node will answer: the one that did may be the one to go.
+//! Reading and changing the placement through any node that answers. No single node is relied on, since that node may
+//! be the one being removed.
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,13 +13,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::remote::{Exit, Failure};
 
-/// A node that takes longer than this to answer is passed over.
+/// A node that takes longer than this to answer is skipped.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// How many nodes are asked for the placement, however little patience there is. One that is silent could use it all up.
+/// The minimum number of attempts to fetch the placement, even past the deadline. One silent node could use up the
+/// whole time limit.
 const LEAST_ASKED: usize = 5;
 
-/// The latest placement that the running nodes know of, if any answers.
+/// The latest placement that the running nodes know, or `None` if no node answers.
 pub(crate) async fn latest(client: &Client, time_limit: Duration) -> Option<Placement> {
     let mut cluster = PlacementClient::new(client.clone(), time_limit);
     cluster.catch_up().await.ok()?;
@@ -28,11 +30,12 @@ pub(crate) async fn latest(client: &Client, time_limit: Duration) -> Option<Plac
 pub(crate) struct PlacementClient {
     client: Client,
     time_limit: Duration,
-    /// The client addresses of the nodes. The first is the one to ask.
+    /// The nodes' client addresses. The first is asked next.
     addresses: VecDeque<String>,
-    /// A placement older than this is not believed.
+    /// The newest placement version seen. Older placements are ignored.
     version: u64,
-    /// Whether an order of its own is in force. From then on it must not report that it has failed.
+    /// Whether an operation submitted by this client is durable. From then on, no error may be reported as a plain
+    /// failure.
     has_submitted: bool,
 }
 
@@ -42,7 +45,7 @@ impl PlacementClient {
         Self { client, time_limit, addresses, version: 0, has_submitted: false }
     }
 
-    /// Gives `op` to the meta group's leader until it is durable. Giving it twice does no harm.
+    /// Sends `op` to the meta group's leader repeatedly, until the operation is durable. Operations are idempotent.
     pub(crate) async fn submit(&mut self, op: &AdminOp) -> Result<(), Failure> {
         let (op, deadline) = (serde_json::to_string(op).expect("it is plain data"), self.deadline());
         while Instant::now() < deadline {
@@ -56,7 +59,7 @@ impl PlacementClient {
                     self.addresses.push_front(address);
                 }
                 Ok(Reply::Error(error)) if !error.is_refusal() => return Err(Error::Rejected(error).into()),
-                // `PENDING`: it has the operation, which is not durable yet.
+                // `PENDING`: the leader has accepted the operation, which is not durable yet.
                 Ok(Reply::Simple(_)) => {}
                 Ok(_) | Err(_) => self.addresses.rotate_left(1),
             }
@@ -69,8 +72,9 @@ impl PlacementClient {
         ))
     }
 
-    /// Learns how far the orders that others gave have taken the placement. Any one node may not have heard of the
-    /// last yet, and would say that all is done. But the meta group's leader has, so all its replicas are asked.
+    /// Learns the latest placement version. A single node may not have heard of the last operation yet, and would
+    /// report that all moves are done. The meta group's leader has the latest version, so ask every replica of the meta
+    /// group.
     pub(crate) async fn catch_up(&mut self) -> Result<(), Failure> {
         let (placement, _) = self.fetch().await?;
         for node in placement.holders(placement.meta_group_number()) {
@@ -81,7 +85,7 @@ impl PlacementClient {
         Ok(())
     }
 
-    /// The placement, and who leads each shard.
+    /// Fetches the placement, and the leader of each shard.
     pub(crate) async fn fetch(&mut self) -> Result<(Placement, Vec<ShardInfo>), Failure> {
         let (deadline, mut asked) = (self.deadline(), 0);
         while asked < LEAST_ASKED || Instant::now() < deadline {
@@ -90,7 +94,7 @@ impl PlacementClient {
             match self.ask(fetch).await {
                 Ok((placement, shards)) if placement.version >= self.version => {
                     self.version = placement.version;
-                    // Next time another is asked, so that one which is cut off cannot seem to hold everything up.
+                    // Ask a random node next time, so that one partitioned node cannot make progress appear stalled.
                     self.addresses = placement.nodes.iter().map(|node| node.client.clone()).collect();
                     self.addresses.rotate_left(fastrand::usize(..placement.nodes.len()));
                     return Ok((placement, shards));
@@ -111,7 +115,8 @@ impl PlacementClient {
         })
     }
 
-    /// Refuses new addresses for a node that is running at others: it would announce those again.
+    /// Rejects new addresses for a node that is still running at its old ones, because the node would announce the old
+    /// addresses again.
     pub(crate) async fn check_addresses(&mut self, wanted: &NodeEntry) -> Result<(), Failure> {
         let (placement, _) = self.fetch().await?;
         match placement.node_named(&wanted.id) {

@@ -1,4 +1,4 @@
-//! How far the cluster has got with what it was told.
+//! Reporting the progress of replica moves and leader transfers.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use super::placement::PlacementClient;
 use crate::remote::{Exit, Failure, Report, line};
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
-/// A node that was waiting to be added answers well within this time.
+/// A node that was already waiting to be added starts answering well within this time.
 const STARTING_TIME: Duration = Duration::from_secs(3);
 /// The most moves that are named in one line.
 const MAX_NAMED: usize = 3;
@@ -21,17 +21,17 @@ struct Progress {
     version: u64,
     done: bool,
     pace: u32,
-    /// Those under way included.
+    /// Includes the moves in progress.
     moves_left: usize,
-    /// Such as `shard 3 from a0 to a1`.
+    /// The moves in progress, such as `shard 3 from a0 to a1`.
     under_way: Vec<String>,
-    /// The shards that are led from a draining node, or from outside the home that they were just given.
+    /// How many shards are led from a draining node, or from outside the home zone that this command assigned.
     handovers_left: usize,
-    /// What will still be amiss when all is done.
+    /// The problems that will remain when the moves are done.
     notes: Vec<String>,
 }
 
-/// Reports on the moves: once they are done if `wait`, and otherwise as they stand.
+/// Reports on the moves: when all are done if `wait` is set, and otherwise immediately.
 pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, wait: bool) -> Result<Report, Failure> {
     let style = ProgressStyle::with_template("{bar:24} {elapsed} {wide_msg}").expect("the template is well formed");
     let (bar, mut most) = (ProgressBar::new(0).with_style(style), 0);

@@ -1,4 +1,4 @@
-//! `edkv backup`: a directory with one file for each shard, copied from followers while the cluster serves.
+//! `edkv backup`: writes a directory with one file for each shard, copied from followers while the cluster serves.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,14 +18,14 @@ use super::NodeConnection;
 use crate::cluster_status::{ClusterStatus, Replica};
 use crate::remote::{Exit, Remote, Report, line};
 
-/// How often the nodes are asked for a shard's leader, while it has none.
+/// How often to poll for a shard's leader while the shard has none.
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The directory to make. It appears only once the backup is whole
+    /// The directory to create. It appears only once the backup is complete
     directory: PathBuf,
-    /// The most to copy in a second
+    /// The most bytes to copy in a second
     #[arg(long, value_name = "SIZE", default_value = "50MiB")]
     rate: ByteSize,
     #[command(flatten)]
@@ -45,7 +45,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 }
 
 async fn back_up(args: &Args, client: Client) -> Result<Report> {
-    // Without any slash at the end, so that the draft is beside it.
+    // Strip any trailing slash, so that the temporary directory is a sibling of the target.
     let directory: PathBuf = args.directory.components().collect();
     let temp_dir = draft_of(&directory);
     ensure!(!directory.exists(), "{} exists already", directory.display());
@@ -59,7 +59,7 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
 
     let cluster_status = ClusterStatus::take(&client, args.remote.timeout).await;
     let mut backup = Backup { args, client, temp_dir: &temp_dir, cluster_status, bytes: 0 };
-    // This deletes the draft only if it is empty. Any shards that were saved may be the last copies to be had.
+    // On failure, delete the temporary directory only if it is empty. Shards already saved may be the last copies.
     let receipts = backup.save_all().await.inspect_err(|_| drop(fs::remove_dir(&temp_dir)))?;
     publish(&temp_dir, &directory)?;
     let (count, size) = (receipts.len(), HumanBytes(backup.bytes));
@@ -77,7 +77,7 @@ impl Backup<'_> {
         Ok(receipts)
     }
 
-    /// Tries each replica, the leader last, and goes on trying for as long as a failover may take.
+    /// Backs up one shard from a follower, or else from the leader. Retries until the timeout, to outlast a failover.
     async fn save(&mut self, shard: u32) -> Result<Receipt> {
         let (path, timeout) = (self.temp_dir.join(format!("shard-{shard:05}.{EXTENSION}")), self.args.remote.timeout);
         let (mut failure, mut failing_since) = (anyhow!("nobody serves it; `edkv status` says why"), None);
@@ -103,12 +103,13 @@ impl Backup<'_> {
         }
     }
 
-    /// Returns what the file is of, and its size.
+    /// Copies one replica to `path`. Returns the receipt that the backup is current to, and the backup's size.
     async fn copy(&self, source: Replica<'_>, leader: Replica<'_>, path: &Path) -> Result<(Receipt, u64)> {
         let mut connection = NodeConnection::open(&self.client, source.node, self.args.remote.timeout).await?;
         let as_of =
             Receipt::parse(connection.ask(&["ED.BACKUP", "BEGIN", &source.state.shard.to_string()]).await?.as_bytes())?;
-        // The leader answered after the backup began, so it had committed all that was synced before.
+        // The leader's status was read after the backup began, so its commit index covers everything synced before
+        // that.
         let is_same_history = leader.state.history == Some(format!("{:016x}", as_of.history));
         ensure!(is_same_history && as_of.index >= leader.state.commit_index, "{} is behind its leader", source.node.id);
 

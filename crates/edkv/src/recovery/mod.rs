@@ -11,10 +11,10 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use tokio::time::{sleep, timeout};
 
-/// The pause before a command is sent again, to a node that said to try again.
+/// The pause before resending a command after `TRYAGAIN`.
 const RETRY_PAUSE: Duration = Duration::from_millis(2);
 
-/// A connection to one node, on which any refusal or silence is an error.
+/// A connection to one node, on which `TRYAGAIN` is retried, and any other error reply or a timeout is an error.
 struct NodeConnection<'a> {
     node: &'a NodeInfo,
     connection: Connection,
@@ -27,7 +27,7 @@ impl<'a> NodeConnection<'a> {
         Ok(Self { node, connection: opened.await.with_context(|| format!("cannot reach {}", node.id))?, time_limit })
     }
 
-    /// Returns the reply, if that is a string.
+    /// Sends a command. Returns the reply if that is a bulk string, and otherwise `None`.
     async fn call(&mut self, args: &[&[u8]]) -> Result<Option<Vec<u8>>> {
         let asking = async {
             loop {
@@ -43,7 +43,7 @@ impl<'a> NodeConnection<'a> {
         answer.with_context(|| format!("{} failed at {}", args[0].escape_ascii(), self.node.id))
     }
 
-    /// Sends words, and returns a reply that must be text.
+    /// Sends a command whose reply must be text.
     async fn ask(&mut self, words: &[&str]) -> Result<String> {
         let reply = self.call(&words.iter().map(|word| word.as_bytes()).collect::<Vec<_>>()).await?;
         Ok(String::from_utf8(reply.with_context(|| format!("the reply to {} is not text", words[0]))?)?)

@@ -1,4 +1,4 @@
-//! `edkv recover`: the flags, the sockets and the words. The steps are in [`edkv_core::recovery`].
+//! `edkv recover`: the flags, the I/O and the messages. The recovery steps are in [`edkv_core::recovery`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -38,19 +38,21 @@ so that they are rebuilt. If their volumes are only unmounted, mount them instea
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Only these shards, such as 0-7,12 [default: all that have lost their quorum]. The meta group goes first if it has too
+    /// Recover only these shards, such as 0-7,12 [default: all that have lost their quorum]. If the meta group has lost
+    /// its quorum, it is recovered first
     #[arg(long, alias = "shard", value_delimiter = ',', value_parser = shard_range)]
     shards: Vec<RangeInclusive<u32>>,
-    /// Take the keys from this backup, a directory or one shard's file: for the shards named, or else for those with no copy
+    /// Restore from this backup (a directory, or one shard's file). Applies to --shards, or else to the shards with no
+    /// copy left
     #[arg(long, value_name = "BACKUP", group = "choice")]
     from: Option<PathBuf>,
-    /// Start with no keys: the shards named, or else those with no copy
+    /// Restart with no keys. Applies to --shards, or else to the shards with no copy left
     #[arg(long, group = "choice")]
     empty: bool,
-    /// Cancel a recovery that is pending, so that the old history may go on
+    /// Cancel a pending recovery, so that the old history can continue
     #[arg(long, group = "choice")]
     cancel: bool,
-    /// Go ahead without asking
+    /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
     /// How long to wait for the shards to be copied to their other nodes, and to serve
@@ -60,18 +62,19 @@ pub(crate) struct Args {
     remote: Remote,
 }
 
-/// By shard.
+/// The backup's files, keyed by shard.
 type Files = BTreeMap<u32, (PathBuf, Label)>;
 
-/// The real nodes, clock, operator and backup.
+/// The real [`Environment`]: nodes, clock, operator and backup.
 struct Shell<'a> {
     args: &'a Args,
     client: Client,
     files: Files,
     began: Instant,
-    /// By address, from the last round of requests if that was small.
+    /// Connections kept from the last round of requests, if that round was small. Keyed by address.
     connections: BTreeMap<String, Connection>,
-    /// The addresses that the operator gave, by the id of the node there. No other can change while the meta group is down.
+    /// Addresses from `--addr` that override the placement, keyed by node id. The placement cannot change while the
+    /// meta group is down.
     given: BTreeMap<String, String>,
 }
 
@@ -101,7 +104,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-/// Finds which node runs at each of `addresses` that `placement` does not have, unless it is of another cluster.
+/// Finds the id of the node at each of `addresses` that is not in `placement`. Skips nodes of other clusters.
 async fn identify(client: &Client, addresses: &[String], placement: &Placement) -> BTreeMap<String, String> {
     let mut found = BTreeMap::new();
     for address in addresses.iter().filter(|&address| placement.nodes.iter().all(|node| node.client != *address)) {
@@ -115,7 +118,7 @@ async fn identify(client: &Client, addresses: &[String], placement: &Placement) 
     found
 }
 
-/// Reads every byte, so that a damaged backup is found before any shard is touched.
+/// Reads and verifies the whole backup, so that damage is found before any shard is changed.
 fn check_backup(backup: &Path) -> Result<Files> {
     let (mut files, paths) = (Files::new(), if backup.is_dir() { backup::list(backup)? } else { vec![backup.into()] });
     ensure!(!paths.is_empty(), "there is no backup in {}", backup.display());
@@ -133,7 +136,7 @@ fn check_backup(backup: &Path) -> Result<Files> {
 }
 
 impl Shell<'_> {
-    /// Sends each node `command`, with its id and its request in `postcard`.
+    /// Sends `command` to each node in parallel. The arguments are the node's id and its request, encoded in postcard.
     async fn call_each<R>(&mut self, command: &'static str, requests: Vec<(Node, impl Serialize)>) -> Vec<Option<R>>
     where
         R: DeserializeOwned + Clone,

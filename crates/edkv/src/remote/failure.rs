@@ -1,4 +1,4 @@
-//! Errors in plain words, each with what to do next.
+//! Error messages for the user, each with advice on what to do next.
 
 use edkv_client::{Error, Loss, Lost};
 use edkv_wire::ErrorReply;
@@ -6,11 +6,11 @@ use serde_json::json;
 
 use super::{Exit, Report};
 
-/// The report of a subcommand that did not do what it was asked.
+/// The report of a subcommand that failed.
 pub(crate) struct Failure(pub(super) Report);
 
 impl Failure {
-    /// `next` is what to do about it.
+    /// `next` is the advice on what to do next.
     pub(crate) fn new(exit: Exit, message: &str, next: &str) -> Self {
         let kind = match exit {
             Exit::BadInput => "rejected",
@@ -52,14 +52,14 @@ impl From<Error> for Failure {
     }
 }
 
-/// For work of many steps, whose message says how far it got.
+/// For commands with many steps, whose error message says which steps were done.
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
         Self::new(Exit::Failed, &format!("{error:#}"), "")
     }
 }
 
-/// What to try, from what the seeds said. One that answered tells more than others that are down.
+/// Advice for a failed connection, chosen from the seeds' errors. An error from a seed that answered takes precedence.
 fn how_to_connect(why: &str) -> &'static str {
     if why.contains("NOAUTH") {
         "This cluster has a password. Give it with --password-file, or in EDKV_PASSWORD."

@@ -1,4 +1,4 @@
-//! What the subcommands that talk to a running cluster share: their flags, their output and their exit codes.
+//! The flags, output and exit codes shared by the subcommands that talk to a running cluster.
 
 mod failure;
 
@@ -37,36 +37,36 @@ pub(crate) enum Exit {
     Degraded = 7,
 }
 
-/// How to reach the cluster, and how to report.
+/// The flags for connecting to the cluster and for the output format.
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
 pub(crate) struct Remote {
-    /// The client address of any node. Give several, with commas, in case one is down
+    /// The client address of any node. Give several, separated by commas, in case one is down
     #[arg(long, env = "EDKV_ADDR", value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:7000")]
     #[arg(value_parser = address)]
     pub(crate) addr: Vec<String>,
-    /// How long to wait for a leader or a verdict
+    /// How long to wait for a leader, or for the result of a sync or fate
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = edkv_cluster::parse_duration)]
     pub(crate) timeout: Duration,
-    /// Print one JSON object on stdout, for failures too
+    /// Print one JSON object on stdout, even on failure
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     credentials: CredentialFlags,
 }
 
-/// A subcommand's result, for people and for programs.
+/// A subcommand's result, as text and as JSON.
 pub(crate) struct Report {
     pub(crate) exit: Exit,
     /// For stdout: only what a script would want to capture.
     pub(crate) text: Vec<u8>,
-    /// For stderr: what it means, and what to do next.
+    /// For stderr: an explanation, and advice on what to do next.
     pub(crate) advice: String,
     pub(crate) json: Value,
 }
 
 impl Remote {
-    /// Connects, does `work`, and prints its report.
+    /// Connects, runs `work`, and prints the report.
     pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {
         let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -94,7 +94,7 @@ fn address(text: &str) -> Result<String, &'static str> {
     has_port.then(|| text.to_owned()).ok_or("it needs a port, as in 127.0.0.1:7000")
 }
 
-/// `text` and a newline, as [`Report::text`] wants it.
+/// Returns `text` and a newline as bytes, for [`Report::text`].
 pub(crate) fn line(text: impl ToString) -> Vec<u8> {
     (text.to_string() + "\n").into_bytes()
 }

@@ -1,4 +1,4 @@
-//! What `edkv top` shows. Nodes report totals, so a rate is the difference between two cluster statuses.
+//! The figures that `edkv top` shows. Nodes report totals, so a rate is the difference between two polls.
 
 use std::time::Duration;
 
@@ -18,13 +18,13 @@ pub(super) struct Figures {
 pub(super) struct ShardFigures {
     pub(super) shard: u32,
     pub(super) leader: Option<String>,
-    /// Its leader's, or all zero.
+    /// The leader's status, or all zeros if there is no leader.
     pub(super) state: ReplicaStatus,
     /// Writes a second.
     pub(super) writes: f64,
-    /// Writes a second that met a full window.
+    /// Writes a second that found the window full.
     pub(super) backpressure: f64,
-    /// Writes a second that flow control held.
+    /// Writes a second that flow control delayed.
     pub(super) throttled: f64,
 }
 
@@ -34,13 +34,13 @@ pub(super) struct NodeFigures {
     pub(super) state: &'static str,
     pub(super) is_ready: bool,
     pub(super) leads: usize,
-    /// All zero, if it is down.
+    /// All zeros if the node is down.
     pub(super) status: NodeStatus,
     pub(super) flushes: Rate,
     pub(super) syncs: Rate,
 }
 
-/// How often something happened between two cluster statuses, and how long it took on average.
+/// The rate and the mean duration of some event between two polls.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Rate {
     pub(super) per_second: f64,
@@ -48,7 +48,7 @@ pub(super) struct Rate {
 }
 
 impl Figures {
-    /// `earlier` is the cluster status before `now`, and how long before it was taken.
+    /// `earlier` is the previous poll, with the time between that poll and `now`.
     pub(super) fn between(earlier: Option<(Duration, &ClusterStatus)>, now: &ClusterStatus) -> Self {
         let (seconds, earlier) =
             earlier.map_or((1.0, now), |(span, cluster_status)| (span.as_secs_f64(), cluster_status));
@@ -95,7 +95,7 @@ impl ShardFigures {
         self.state.lags.iter().map(|(id, &lag)| (id, lag)).filter(|&(_, lag)| lag > 0).max_by_key(|&(_, lag)| lag)
     }
 
-    /// Orders shards from the most troubled to the least, and only by what lasts, so that rows do not jump about.
+    /// Sorts unhealthy shards first. Only slowly changing conditions are used, so that rows do not jump about.
     pub(super) fn sort_key(&self) -> impl Ord + use<> {
         (
             self.leader.is_some(),
@@ -126,7 +126,7 @@ impl NodeFigures {
 }
 
 impl Rate {
-    /// A node that has restarted counts from zero again, and has no rate until the next cluster status.
+    /// A restarted node counts from zero again, and so shows a rate of zero until the next poll.
     fn between(then: Timings, now: Timings, seconds: f64) -> Self {
         let (count, micros) = (now.count.saturating_sub(then.count), now.micros.saturating_sub(then.micros));
         Self { per_second: count as f64 / seconds, mean_ms: micros as f64 / 1e3 / count.max(1) as f64 }

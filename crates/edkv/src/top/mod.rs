@@ -1,5 +1,5 @@
-//! `edkv top`: the cluster, live. It cluster statuses the nodes again and again, and shows the [`figures`] of the last two
-//! cluster statuses in a [`view`].
+//! `edkv top`: a live view of the cluster. Polls the nodes, computes [`figures`] from the last two polls, and draws
+//! them in a [`view`].
 
 mod figures;
 mod view;
@@ -19,12 +19,12 @@ use self::view::View;
 use crate::cluster_status::ClusterStatus;
 use crate::remote::{Exit, Remote, Report};
 
-/// How long the screen may take to notice new figures.
+/// The longest time between redraws.
 const FRAME: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// How often to ask the nodes
+    /// How often to poll the nodes
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = edkv_cluster::parse_duration)]
     every: Duration,
     #[command(flatten)]
@@ -34,7 +34,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     ensure!(io::stdout().is_terminal(), "`edkv top` needs a terminal; for a script, use `edkv status --json`");
     args.remote.run(async |client| {
-        // The screen has a thread of its own, so that it answers keys while a node is slow to answer us.
+        // The screen has its own thread, so that key presses are handled while a node is slow to answer.
         let (publisher, updates) = mpsc::sync_channel(1);
         let screen = tokio::task::spawn_blocking(move || ratatui::run(|terminal| show(terminal, &updates)));
         let shown = tokio::select! {
@@ -51,7 +51,7 @@ async fn watch(client: &Client, args: &Args, publisher: &mpsc::SyncSender<Figure
     loop {
         let (began, cluster_status) = (Instant::now(), ClusterStatus::take(client, args.remote.timeout).await);
         let earlier = last.as_ref().map(|(then, cluster_status)| (began - *then, cluster_status));
-        // If the screen has yet to take the last figures, it can do without these.
+        // If the screen has not taken the previous figures yet, drop these.
         let _ = publisher.try_send(Figures::between(earlier, &cluster_status));
         last = Some((began, cluster_status));
         tokio::time::sleep(args.every.saturating_sub(began.elapsed())).await;

@@ -1,4 +1,4 @@
-//! The screen: a summary, the recent rate of writes, a table of shards or of nodes, and what is wrong.
+//! The screen: a summary, a chart of the write rate, a table of shards or of nodes, and any problems.
 
 use std::collections::VecDeque;
 
@@ -13,7 +13,7 @@ use ratatui::widgets::{Block, Borders, Paragraph, Row, Sparkline, Table, Wrap};
 
 use super::figures::{Figures, NodeFigures, ShardFigures};
 
-/// How many cluster statuses the chart remembers: more than any terminal is wide.
+/// How many samples the chart keeps: more than any terminal is wide.
 const MAX_SAMPLES: usize = 512;
 const MAX_PROBLEM_LINES: usize = 6;
 const PAGE: usize = 20;
@@ -189,7 +189,7 @@ mod tests {
     use super::*;
     use crate::cluster_status::{ClusterStatus, Node};
 
-    /// Node b0 serves shard 0 in the place of a0, which is down, and nobody serves shard 1.
+    /// Node b0 serves shard 0 instead of a0, which is down. No node serves shard 1.
     fn cluster_status(seconds: u64) -> ClusterStatus {
         let replica = ReplicaStatus {
             role: Role::Leader,
