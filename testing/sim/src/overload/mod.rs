@@ -1,18 +1,19 @@
-//! Overload: the node's shards and flow control, on machines whose links are limited in bytes and packets.
+//! Overload: the node's shards and flow control, on machines with limited links, disks and processors.
 //!
 //! The other targets look for broken promises in small groups. This one measures how a large cluster shares what is
-//! scarce, in simulated time. It has no processor: work takes no time, and only links and disks are ever busy.
+//! scarce, in simulated time.
 
 mod clients;
 mod network;
 mod node;
 mod outcome;
+mod processor;
 mod scenarios;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ed_raft::{Index, Time};
+use ed_raft::{Index, NodeId, Time};
 use fastrand::Rng;
 
 use self::clients::Client;
@@ -34,6 +35,9 @@ enum Event {
     Arrived(Packet),
     /// It has passed that machine's queue.
     Delivered(Packet),
+    /// Its node's processor has read it.
+    Read(Packet),
+    RoundDue(usize),
     Round(usize),
     Flushed(usize),
     Tick(usize),
@@ -117,7 +121,13 @@ impl World {
         let (now, io) = (self.io.event_queue.now, &mut self.io);
         match event {
             Event::Arrived(packet) => io.network.arrive(packet, &mut io.event_queue),
-            Event::Delivered(packet) => {
+            // Clients and control messages have threads of their own.
+            Event::Delivered(packet @ Packet { route: Route { from, to, is_control: false }, .. })
+                if from.max(to) < self.nodes.len() =>
+            {
+                return self.queue_work(to, packet.bytes, Event::Read(packet));
+            }
+            Event::Delivered(packet) | Event::Read(packet) => {
                 let (Route { from, to, .. }, frames) = (packet.route, io.network.deliver(&packet));
                 let Some(client) = to.checked_sub(self.nodes.len()) else {
                     self.nodes[to].receive(from, frames, io);
@@ -125,8 +135,13 @@ impl World {
                 };
                 frames.iter().for_each(|frame| self.clients[client].hear(now, &io.plan, from, frame, &mut io.outcome));
             }
+            Event::RoundDue(node) if self.nodes[node].round_at == now => {
+                return self.queue_work(node, 0, Event::Round(node));
+            }
+            Event::RoundDue(_) => {}
             Event::Round(node) => {
-                return (self.nodes[node].round_at == now).then(|| self.nodes[node].round(io)).and(Some(node));
+                self.nodes[node].round(io);
+                return Some(node);
             }
             Event::Flushed(node) => {
                 self.nodes[node].flushed(now);
@@ -139,6 +154,16 @@ impl World {
             Event::Change(zone, change) => self.change(zone, change),
             Event::Sample => self.sample(),
         }
+        None
+    }
+
+    /// Handles `event` once a node's processor has got through so many more `bytes`.
+    fn queue_work(&mut self, node: usize, bytes: u64, event: Event) -> Option<usize> {
+        if self.nodes[node].processor.queue.rate.is_none() {
+            return self.handle(event);
+        }
+        let done_at = self.nodes[node].processor.work(self.io.event_queue.now, bytes);
+        self.io.event_queue.plan(done_at, event);
         None
     }
 
@@ -158,6 +183,14 @@ impl World {
             }),
             Change::Sending(rate) => machine.sending.rate = Some(rate),
             Change::Receiving(rate) => machine.receiving.rate = Some(rate),
+            Change::Processor(rate, stolen) => nodes.for_each(|node| {
+                let processor = &mut self.nodes[node].processor;
+                (processor.queue.rate, processor.stolen) = (Some(rate), stolen);
+            }),
+            Change::Home => {
+                let shards = self.nodes.iter_mut().flat_map(|node| node.shards.values_mut());
+                shards.for_each(|(shard, _)| shard.set_home(NodeId(nodes.start as u32)));
+            }
             Change::FlushTime(latency) => nodes.for_each(|node| self.nodes[node].disk.latency = latency),
             Change::Hiccup(length) => {
                 for queue in [&mut machine.sending, &mut machine.receiving] {
@@ -172,6 +205,9 @@ impl World {
         let Io { plan, event_queue, network, outcome, .. } = &mut self.io;
         let queues = network.machines.iter().map(|it| it.sending.empty_at.max(it.receiving.empty_at) - event_queue.now);
         outcome.longest_queue = queues.fold(outcome.longest_queue, Duration::max);
+        let mut replicas = self.nodes.iter().flat_map(|node| node.shards.values());
+        let is_ready = replicas.all(|(shard, _)| shard.replica().is_ready(event_queue.now));
+        outcome.ready = (outcome.ready.0 + u64::from(is_ready), outcome.ready.1 + 1);
         for shard in 0..plan.shards {
             let (nodes, replica) = (plan.replicas(shard), |node: &usize| self.nodes[*node].shards[&shard].0.replica());
             let latest = nodes.iter().map(replica).max_by_key(|it| (it.leading(), it.committed_meta().last()));

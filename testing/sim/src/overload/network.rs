@@ -66,7 +66,7 @@ struct Connection {
 /// The bytes of a connection up to `end`.
 pub(super) struct Packet {
     pub(super) route: Route,
-    bytes: u64,
+    pub(super) bytes: u64,
     end: u64,
 }
 
@@ -82,7 +82,7 @@ pub(super) struct Network {
 
 impl Queue {
     /// When a packet that joins the queue at `now` leaves it.
-    fn pass(&mut self, now: Time, bytes: u64) -> Time {
+    pub(super) fn pass(&mut self, now: Time, bytes: u64) -> Time {
         let nanos =
             |rate: Rate| ((bytes + HEADER_BYTES) * 1_000_000_000 / rate.bytes).max(1_000_000_000 / rate.packets);
         self.empty_at = self.empty_at.max(now) + Duration::from_nanos(self.rate.map_or(0, nanos));

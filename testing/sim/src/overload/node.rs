@@ -1,4 +1,4 @@
-//! A node with one replication thread, whose work takes no time, and a disk that keeps nothing.
+//! A node with one replication thread, and a disk that keeps nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
 use edkv_core::flow::tuning::{LONGEST_THROTTLE, MAX_TRANSFERS};
-use edkv_core::flow::{Limits, Load, Rounds, WriteRate};
+use edkv_core::flow::{Limits, Rounds, WriteRate};
 use edkv_core::replica::{
-    Awaited, DurabilityQuery, FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, Start, Throttled, Wait,
-    create_replicas,
+    Awaited, DurabilityQuery, FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, SnapshotChunk, Start,
+    Throttled, Wait, create_replicas,
 };
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
 use edkv_wire::resp::Writer;
 
 use super::clients::{CALL_BYTES, Call, Kind};
 use super::network::{Frame, Route};
+use super::processor::Processor;
 use super::scenarios::Plan;
 use super::{Event, Io};
 
@@ -33,6 +34,7 @@ pub(super) struct Node {
     limits: Limits,
     rounds: Rounds,
     pub(super) round_at: Time,
+    pub(super) processor: Processor,
     pub(super) disk: Disk,
     sessions: BTreeMap<usize, Session>,
     waiting: Vec<Waiter>,
@@ -116,6 +118,7 @@ impl Node {
             limits,
             rounds,
             round_at: Time::NEVER,
+            processor: Processor::default(),
             disk,
             sessions,
             waiting,
@@ -225,7 +228,7 @@ impl Node {
     /// Collects from every shard that is due.
     pub(super) fn round(&mut self, io: &mut Io) {
         let (now, mut output) = (io.event_queue.now, Output::default());
-        let load = Load::new(Duration::ZERO, self.disk.last_flush.0, self.disk.last_flush.1);
+        let load = self.processor.load(now, self.disk.last_flush);
         let mut transfers = self.shards.values().filter(|(shard, _)| shard.is_transferring()).count();
         for (&number, (shard, due)) in self.shards.iter_mut().filter(|(_, (_, due))| *due <= now) {
             let may_transfer = transfers < MAX_TRANSFERS;
@@ -272,7 +275,7 @@ impl Node {
         let due = self.shards.values().map(|&(_, due)| due.max(now)).fold(Time::NEVER, Time::min);
         if due < self.round_at {
             self.round_at = due;
-            io.event_queue.plan(due, Event::Round(self.number));
+            io.event_queue.plan(due, Event::RoundDue(self.number));
         }
     }
 }
@@ -281,6 +284,8 @@ fn send(from: usize, to: NodeId, shard: u32, peer_message: PeerMessage, io: &mut
     let (route, config) = (Route { from, to: to.0 as usize, is_control: peer_message.is_control() }, Config::default());
     let mut bytes =
         FRAME_BYTES + postcard::experimental::serialized_size(&peer_message).expect("it can be encoded") as u64;
+    io.outcome.snapshots +=
+        u64::from(matches!(peer_message, PeerMessage::SnapshotChunk { chunk: SnapshotChunk::End(_), .. }));
     // The probes of one lease share their padding.
     if peer_message.is_health_probe() && io.padded_until.get(&route).is_none_or(|&until| io.event_queue.now >= until) {
         io.padded_until.insert(route, io.event_queue.now + config.lease);

@@ -22,6 +22,10 @@ pub struct Outcome {
     pub longest_queue: Duration,
     /// How long after a zone's return a replica was last behind, or `None` if one was at the end.
     pub catch_up: Option<Duration>,
+    /// How many snapshots were sent to their end.
+    pub snapshots: u64,
+    /// In how many samples every replica was ready, and how many samples there were.
+    pub(super) ready: (u64, u64),
     /// The latencies of the quiet client's puts and of all syncs, in order of length.
     pub(super) latencies: [Vec<Duration>; 2],
     /// The sums of the uncommitted tails that were sampled, in entries and in age, and how many they were.
@@ -104,6 +108,11 @@ impl Outcome {
         self.shards.iter().map(|it| 100 * it.carried / equal_part.min(it.offered).max(1)).min().unwrap_or(0)
     }
 
+    /// The part of the time for which every replica was ready, as `edkv status` would find it.
+    pub fn ready_percent(&self) -> u64 {
+        100 * self.ready.0 / self.ready.1.max(1)
+    }
+
     /// A percentile of the latency of the quiet client's puts.
     pub fn put_latency(&self, percent: usize) -> Duration {
         percentile(&self.latencies[0], percent)
@@ -149,7 +158,11 @@ impl fmt::Display for Outcome {
         )?;
         let (put, median, sync) = (self.put_latency(99), self.sync_latency(50), self.sync_latency(99));
         writeln!(f, "quiet      put p99 {put:.1?}, sync p50 {median:.1?}, p99 {sync:.1?}")?;
-        writeln!(f, "replicas   {elections} elections, catch-up {catch_up}")?;
+        let (snapshots, ready) = (self.snapshots, self.ready_percent());
+        writeln!(
+            f,
+            "replicas   {elections} elections, catch-up {catch_up}, {snapshots} snapshots, all ready {ready}%"
+        )?;
         writeln!(f, "network    longest queue {:.1?}", self.longest_queue)?;
         writeln!(
             f,

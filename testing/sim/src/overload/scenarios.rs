@@ -40,6 +40,12 @@ pub enum Scenario {
     OverloadBarelyEnds,
     /// One client floods a leader whose followers' links are narrow, beside a quiet client.
     Flood,
+    /// A follower that was away for 1.5 s returns to a flood that fills every node's core. Its own is a fifth slower.
+    BusyCores,
+    /// The same, but other programs take half of each core, so no node counts as busy.
+    SharedCores,
+    /// The shards' home changes, while both followers' links are far too narrow for values of 1 MiB.
+    NarrowHandover,
     /// Each node takes 300 puts a second.
     Trickle,
     /// Nothing goes wrong, under the load that three nodes are sized for.
@@ -62,6 +68,10 @@ pub(super) enum Change {
     Wipe,
     Sending(Rate),
     Receiving(Rate),
+    /// What each of its nodes' processors gets through, and the part of a core that other programs take.
+    Processor(Rate, f32),
+    /// It becomes the home of every shard.
+    Home,
     FlushTime(Duration),
     /// Its links and disks stand still for so long.
     Hiccup(Duration),
@@ -123,6 +133,20 @@ impl Plan {
             clients_back_off: true,
             changes,
             measured,
+        }
+    }
+
+    /// Three nodes lead six shards, under more puts than their cores take. The slowest node is away for 1.5 s.
+    fn full_cores(stolen: f32) -> Self {
+        let core = |zone, speed| (0, zone, Change::Processor(Rate { packets: 50_000, ..megabytes(speed) }, stolen));
+        let changes =
+            vec![core(0, 100), core(1, 100), core(2, 80), (2000, 2, Change::Isolate), (3500, 2, Change::Return)];
+        Self {
+            home_zones: 3,
+            shards: 6,
+            keys: 2500,
+            value_bytes: 4000,
+            ..Self::one_leader(60_000, (3500, 13_500), changes)
         }
     }
 
@@ -205,6 +229,12 @@ impl Scenario {
             Self::Flood => {
                 let clients = [vec![loud(100_000)], quiet(1_000, 3_000)].concat();
                 Plan { clients, ..Plan::one_leader(0, (3000, 6000), narrow(0, 20)) }
+            }
+            Self::BusyCores => Plan::full_cores(0.0),
+            Self::SharedCores => Plan::full_cores(0.5),
+            Self::NarrowHandover => {
+                let plan = Plan::one_leader(0, (4000, 14_000), [narrow(2000, 4), vec![(4000, 2, Home)]].concat());
+                Plan { shards: 2, keys: 8, value_bytes: 1 << 20, clients: vec![loud(30)], ..plan }
             }
             Self::Trickle => {
                 let clients = quiet(900, 18);
