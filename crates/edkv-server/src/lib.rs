@@ -32,10 +32,9 @@ mod state;
 mod storage;
 mod threads;
 
-pub use lifecycle::inspect::{Inspection, inspect};
-pub use lifecycle::startup::Origin;
-pub use lifecycle::{Error, MAX_WORKERS, Options, serve};
+pub use lifecycle::{Error, Inspection, Options, Origin, inspect, serve};
 pub use memory::Allocator;
 pub use net::security::Security;
 pub use peer::run_watchdog;
+pub use state::MAX_WORKERS;
 pub use storage::backup;

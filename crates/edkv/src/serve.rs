@@ -88,6 +88,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let options = edkv_server::Options {
         origin,
         allocator,
+        cores,
         security: args.security.load(&args.node)?,
         node: args.node,
         data: args.data,

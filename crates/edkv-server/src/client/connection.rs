@@ -15,13 +15,12 @@ use socket2::SockRef;
 use tokio::io::AsyncWrite;
 
 use super::load::count_running;
-use crate::client::pacing::{Pacer, Permit};
+use super::pacing::{Pacer, Permit};
 use crate::clock;
-use crate::commands::Session;
+use crate::commands::{self, Session};
 use crate::memory::Account;
 use crate::net::buffer::ReadBuffer;
 use crate::observe::audit::Who;
-use crate::state::node::Node;
 
 /// The most requests' worth that one connection runs before it lets the others on its thread run.
 pub(crate) const READ_BYTES: usize = 32 << 10;
@@ -31,8 +30,9 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 
 /// Serves one client until it goes away. `input` holds what it sent at the door.
-pub(crate) async fn serve_one(
-    node: Arc<Node>,
+pub(crate) async fn serve(
+    context: &'static commands::Context,
+    pacer: &Pacer,
     stream: Stream,
     input: ReadBuffer,
     account: Arc<Account>,
@@ -43,8 +43,8 @@ pub(crate) async fn serve_one(
     sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
 
     let who = Who::at(stream.socket().peer_addr()?);
-    let session = Session::new(&node, who, account.clone());
-    let pacer = &node.pacer;
+    let session = Session::new(context, who, account.clone());
+
     let mut connection =
         Connection { stream, input, session, account, pacer, queued: None, thread: None, at_end: false };
     while poll_fn(|cx| connection.poll_within_budget(cx)).await? == Next::Yield {
@@ -56,7 +56,7 @@ pub(crate) async fn serve_one(
 struct Connection<'a> {
     stream: Stream,
     input: ReadBuffer,
-    session: Session<'a>,
+    session: Session,
     account: Arc<Account>,
     pacer: &'a Pacer,
     /// Its place in the queue for a turn.

@@ -1,9 +1,13 @@
 //! The client port, and the threads that serve its connections.
 
-pub(crate) mod acceptor;
-pub(crate) mod authenticate;
-pub(crate) mod balancer;
-pub(crate) mod connection;
-pub(crate) mod load;
-pub(crate) mod pacing;
-pub(crate) mod pool;
+mod acceptor;
+mod authenticate;
+mod balancer;
+mod connection;
+mod load;
+mod pacing;
+mod pool;
+
+pub(crate) use self::acceptor::accept_clients;
+pub(crate) use self::authenticate::authenticate;
+pub(crate) use self::pool::ClientPool;

@@ -45,7 +45,7 @@ impl ClientPool {
             let pool = pool.clone();
             loops[number].serve(connections, move || {
                 let thread = Rc::new(Thread::new(pool, number, BusyPoll::start(busy_poll)));
-                move |connection| thread.clone().serve_one(connection)
+                move |connection| thread.clone().serve(connection)
             });
         }
         pool
@@ -87,7 +87,7 @@ impl Thread {
     }
 
     /// Gives a connection its stints, until it ends or goes to another thread.
-    async fn serve_one(self: Rc<Self>, mut connection: Connection) -> io::Result<()> {
+    async fn serve(self: Rc<Self>, mut connection: Connection) -> io::Result<()> {
         let mut previous = Instant::now();
         let mut meter = Meter::new(previous);
         let moved_to = poll_fn(|cx| {

@@ -6,7 +6,7 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::Protocol;
 
 use super::server::REDIS_VERSION;
-use super::table::{Action, Command, Run};
+use super::table::{self, Command, Method};
 use super::{Args, Session, Stop};
 use crate::net::security::{Rights, Security};
 use crate::observe::audit::{self, Topic, Who};
@@ -91,24 +91,19 @@ impl Login {
     }
 }
 
-impl Session<'_> {
+impl Session {
     #[inline]
-    pub(super) fn permit(&self, command: Command) -> Result<Command, Stop> {
-        match command.action {
-            Action::Local(_) | Action::Steer(_) => Ok(command),
-            Action::Admin(_) if self.login.rights.admin => Ok(command),
-            Action::Admin(_) => {
-                audit::record(Topic::Forbidden(command.name), self.login.who, "");
-                Err(refusal("NOPERM this command needs the password for administration").into())
-            }
-            _ if self.login.rights.data => Ok(command),
-            _ => Err(no_access_to_keys()),
+    pub(super) fn check_rights(&self, command: &'static Command) -> Result<&'static Command, Stop> {
+        if command.has(table::ADMIN) && !self.login.rights.admin {
+            audit::record(Topic::Forbidden(command.name), self.login.who, "");
+            return Err(refusal("NOPERM this command needs the password for administration").into());
         }
+        if command.has(table::DATA) && !self.login.rights.data { Err(no_access_to_keys()) } else { Ok(command) }
     }
 
     /// Runs an administrative command, and enters it in the audit log. Its arguments may hold keys and values, so the
     /// line has only its name, and whatever it has chosen to tell [`Self::audit`].
-    pub(super) fn administer(&mut self, name: &'static str, run: Run, args: Args) -> Result<(), Stop> {
+    pub(super) fn administer(&mut self, name: &'static str, run: Method, args: Args) -> Result<(), Stop> {
         let outcome = run(self, args);
         let (who, detail) = (self.login.who, std::mem::take(&mut self.audit_detail));
         match &outcome {
@@ -165,8 +160,8 @@ impl Session<'_> {
     /// A node that has no password takes any, so that clients can be given theirs before the nodes ask for it.
     fn log_in(&mut self, args: Args) -> Result<(), ErrorReply> {
         HelloArgs::parse(args)?;
-        if !self.node.security.unauthenticated_rights().admin {
-            self.login.attempt(&self.node.security, args).inspect_err(|_| self.is_closing = true)?;
+        if !self.context.security.unauthenticated_rights().admin {
+            self.login.attempt(&self.context.security, args).inspect_err(|_| self.is_closing = true)?;
         }
         Ok(())
     }

@@ -23,10 +23,10 @@ struct RedisShard<'p> {
     replicas: Vec<&'p Node>,
 }
 
-impl Session<'_> {
+impl Session {
     /// `ED.SHARDS [shard ...]`
     pub(super) fn list_shards(&mut self, args: Args) -> Result<(), Stop> {
-        let (placement, shards) = (self.node.placement(), self.node.shards);
+        let (placement, shards) = (self.cluster.placement(), self.cluster.shards);
         let number = |word: &&[u8]| str::from_utf8(word).ok()?.parse().ok().filter(|&shard| shard < shards);
         let asked: Option<BTreeSet<u32>> = match &args[1..] {
             [] => Some((0..shards).collect()),
@@ -35,7 +35,7 @@ impl Session<'_> {
         let asked = asked.ok_or_else(|| bad_input(format!("the shards are numbered from 0 to {}", shards - 1)))?;
         self.out().array(asked.len());
         for shard in asked {
-            let (epoch, leader) = self.node.leader_info(shard);
+            let (epoch, leader) = self.context.host.leader_info(shard);
             let row = ShardInfo {
                 shard,
                 slots: slots_of(shard, shards),
@@ -51,7 +51,7 @@ impl Session<'_> {
 
     /// `ED.NODES`
     pub(super) fn list_nodes(&mut self, _: Args) -> Result<(), Stop> {
-        let placement = self.node.placement();
+        let placement = self.cluster.placement();
         self.out().array(placement.nodes.len());
         for node in &placement.nodes {
             NodeInfo { id: node.id.clone(), zone: node.zone.clone(), address: node.client.clone() }.encode(self.out());
@@ -61,14 +61,14 @@ impl Session<'_> {
 
     /// `CLUSTER SLOTS | SHARDS | NODES | INFO | KEYSLOT key | MYID`
     pub(super) fn cluster(&mut self, args: Args) -> Result<(), Stop> {
-        let placement = self.node.placement();
+        let placement = self.cluster.placement();
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
             (b"slots", []) => self.cluster_slots(&placement),
             (b"shards", []) => self.cluster_shards(&placement),
             (b"nodes", []) => self.cluster_nodes(&placement),
             (b"info", []) => self.cluster_info(&placement),
             (b"keyslot", [key]) => self.out().int(slot(key).into()),
-            (b"myid", []) => self.replies.tail().bulk(redis_id(&self.node.me)),
+            (b"myid", []) => self.replies.tail().bulk(redis_id(&self.cluster.me)),
             _ => return Err(unknown_subcommand(args)),
         }
         Ok(())
@@ -79,21 +79,22 @@ impl Session<'_> {
     fn masters<'p>(&self, placement: &'p Placement) -> Vec<&'p Node> {
         let mut homes = placement.homes();
         let master = |shard| {
-            let leader = match self.node.redirection(shard, self.now) {
+            let leader = match self.context.host.redirection(shard, self.now) {
                 Refusal::NotLeader(Some(leader)) => Some(leader),
-                _ => self.node.leaders.of(shard).map(|last| last.leader),
+                _ => self.cluster.leaders.of(shard).map(|last| last.leader),
             };
-            let here = placement.holders(shard).find(|replica| replica.number == self.node.me.number);
+            let here = placement.holders(shard).find(|replica| replica.number == self.cluster.me.number);
             leader.and_then(|leader| placement.node(leader.0)).or(here).unwrap_or_else(|| homes.node_of(shard))
         };
-        (0..self.node.shards).map(master).collect()
+        (0..self.cluster.shards).map(master).collect()
     }
 
     /// The shards for which that is this node, and those of its replicas that know of no leader. A client may have been
     /// sent here for any of them, and an answer that left one out would look complete.
     pub(super) fn shards_mastered(&self) -> Vec<u32> {
-        let (placement, me) = (self.node.placement(), self.node.me.number);
-        let is_leaderless = |shard| placement.group(shard).is_held_by(me) && self.node.leader_info(shard).1.is_none();
+        let (placement, me) = (self.cluster.placement(), self.cluster.me.number);
+        let is_leaderless =
+            |shard| placement.group(shard).is_held_by(me) && self.context.host.leader_info(shard).1.is_none();
         let is_me = |(shard, master): (u32, &Node)| (master.number == me || is_leaderless(shard)).then_some(shard);
         (0..).zip(self.masters(&placement)).filter_map(is_me).collect()
     }
@@ -104,7 +105,7 @@ impl Session<'_> {
         let mut redis_shards = BTreeMap::new();
         for (shard, &master) in (0..).zip(&masters) {
             let empty = RedisShard { master, slots: Vec::new(), replicas: Vec::new() };
-            redis_shards.entry(master.number).or_insert(empty).slots.push(slots_of(shard, self.node.shards));
+            redis_shards.entry(master.number).or_insert(empty).slots.push(slots_of(shard, self.cluster.shards));
         }
         for node in &placement.nodes {
             if !redis_shards.contains_key(&node.number) {
@@ -118,7 +119,7 @@ impl Session<'_> {
     /// Followers serve nothing, but a client whose master has died needs someone to ask. So those that it would not
     /// know as masters are listed as replicas.
     fn cluster_slots(&mut self, placement: &Placement) {
-        let (masters, shards) = (self.masters(placement), self.node.shards);
+        let (masters, shards) = (self.masters(placement), self.cluster.shards);
         let leading: BTreeSet<_> = masters.iter().map(|master| master.number).collect();
         let out = self.out();
         out.array(masters.len());
@@ -155,7 +156,7 @@ impl Session<'_> {
 
     fn cluster_nodes(&mut self, placement: &Placement) {
         let describe = |node: &Node, role: &str, master: &str| {
-            let myself = if node.number == self.node.me.number { "myself," } else { "" };
+            let myself = if node.number == self.cluster.me.number { "myself," } else { "" };
             format!("{} {}@0 {myself}{role} {master} 0 0 1 connected", redis_id(node), node.client)
         };
         let mut text = String::new();
@@ -178,8 +179,8 @@ impl Session<'_> {
         let heartbeat = placement.settings.timing.heartbeat_interval();
         let [mut ok, mut pfail, mut fail] = [0; 3];
         for shard in 0..shards {
-            let count = match self.node.leader_info(shard) {
-                _ if self.node.availability.has_failed(shard, self.now.time, nodes, heartbeat) => &mut fail,
+            let count = match self.context.host.leader_info(shard) {
+                _ if self.cluster.availability.has_failed(shard, self.now.time, nodes, heartbeat) => &mut fail,
                 (_, None) => &mut pfail,
                 (_, Some(_)) => &mut ok,
             };

@@ -6,7 +6,7 @@ use edkv_wire::{ErrorReply, Receipt, slot};
 
 use super::{Args, Session, Stop};
 
-impl Session<'_> {
+impl Session {
     /// A plain command, such as `SET` or `GET`.
     pub(super) fn data(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
         self.execute(common_slot(spec.keys(args))?, spec.writes, |transaction, out| transaction.run(spec, args, out))

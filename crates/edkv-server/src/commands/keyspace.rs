@@ -64,7 +64,7 @@ impl Found {
     }
 }
 
-impl Session<'_> {
+impl Session {
     /// `ED.SCAN key cursor [SCAN's options]`: one step through the shard of `key`, wherever that is led.
     pub(super) fn scan_shard(&mut self, args: Args) -> Result<(), Stop> {
         let (cursor, scan) = cursor_and_options(&args[2..])?;
@@ -83,7 +83,7 @@ impl Session<'_> {
     /// If the list changes then some shard may be scanned on neither node, so the scan fails.
     pub(super) fn scan(&mut self, args: Args) -> Result<(), Stop> {
         let ((cursor, scan), shards) = (cursor_and_options(&args[1..])?, self.shards_mastered());
-        let places = u64::from(self.node.shards);
+        let places = u64::from(self.cluster.shards);
         let bytes: Vec<u8> = shards.iter().flat_map(|shard| shard.to_le_bytes()).collect();
         let digest = u64::from(crc32fast::hash(&bytes)) % ((1 << (u64::BITS - CURSOR_BITS)) / places);
         let (upper, mut within) = (cursor >> CURSOR_BITS, cursor % (1 << CURSOR_BITS));
@@ -170,7 +170,7 @@ impl Session<'_> {
         let shards = self.shards_mastered();
         shards.iter().try_for_each(|&shard| self.on_mastered(shard, true, |shard, now| shard.writable(now)))?;
         for number in shards {
-            if self.node.with_shard(number, |shard| shard.clear(self.now)) != Some(Ok(())) {
+            if self.replicas.with_shard(number, |shard| shard.clear(self.now)) != Some(Ok(())) {
                 let words = format!("shard {number} stopped taking writes; only those before it have been emptied");
                 return Err(ErrorReply::Unknown(words.into()).into());
             }
@@ -185,7 +185,7 @@ impl Session<'_> {
         writes: bool,
         visit: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
     ) -> Result<T, Stop> {
-        let slot = *slots_of(shard, self.node.shards).start();
+        let slot = *slots_of(shard, self.cluster.shards).start();
         self.on_shard(slot, writes, |shard, now, _| visit(shard, now)).map_err(|stop| match stop {
             Stop::Error(ErrorReply::Moved { .. }) => moved_away(shard),
             other => other,

@@ -10,7 +10,7 @@ use super::Session;
 /// Bounds the bytes that are parsed twice.
 const MAX_BYTES: usize = 16 << 10;
 
-impl Session<'_> {
+impl Session {
     /// Prefetches for the first few requests in `input`, and returns how many bytes those take.
     pub(super) fn look_ahead(&self, input: &[u8]) -> usize {
         let (mut parser, mut seen) = (RequestParser::default(), 0);
@@ -22,11 +22,11 @@ impl Session<'_> {
             // Nearly every command has a key there, and a wrong guess does no harm.
             let Some(key) = request.args.get(1) else { continue };
             let number = self.shard_of(slot(key));
-            underway.extend(self.node.try_with_shard(number, |shard| (number, shard.store().start_prefetch(key))));
+            underway.extend(self.replicas.try_with_shard(number, |shard| (number, shard.store().start_prefetch(key))));
         }
         while !underway.is_empty() {
             underway.retain(|(number, key)| {
-                self.node.try_with_shard(*number, |shard| shard.store().prefetch(key)) == Some(true)
+                self.replicas.try_with_shard(*number, |shard| shard.store().prefetch(key)) == Some(true)
             });
         }
         seen

@@ -23,18 +23,18 @@ pub(crate) fn init_reply(stage: Stage) -> Vec<u8> {
     postcard::to_stdvec(&stage).expect("plain data can be written to memory")
 }
 
-impl Session<'_> {
+impl Session {
     /// `ED.INIT node request`: no request changes a node that is sealed.
     pub(super) fn init(&mut self, args: Args) -> Result<(), Stop> {
-        init_request(&self.node.me.id, args)?;
-        let stage = Stage::Sealed(self.node.placement().cluster_id);
+        init_request(&self.cluster.me.id, args)?;
+        let stage = Stage::Sealed(self.cluster.placement().cluster_id);
         self.out().bulk(init_reply(stage));
         Ok(())
     }
 
     /// `ED.PLACEMENT`: the latest that this node has heard of.
     pub(super) fn show_placement(&mut self, _: Args) -> Result<(), Stop> {
-        let placement = serde_json::to_string(&*self.node.placement()).expect("a placement is plain data");
+        let placement = serde_json::to_string(&*self.cluster.placement()).expect("a placement is plain data");
         self.out().bulk(placement);
         Ok(())
     }
@@ -44,11 +44,11 @@ impl Session<'_> {
         let op: AdminOp =
             serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad operation: {error}")))?;
         self.audit(serde_json::to_string(&op).expect("an operation is plain data"));
-        match rebalance::submit_admin_op(self.node, &op) {
+        match rebalance::submit_admin_op(&self.context.host, &op) {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),
             Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),
-            Err(refusal) => return Err(self.explain_for(self.node.meta_group_number(), 0, refusal).into()),
+            Err(refusal) => return Err(self.explain_for(self.cluster.meta_group_number(), 0, refusal).into()),
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use edkv_wire::ErrorReply;
 use super::table::unknown_subcommand;
 use super::{Args, Session, Stop, bad_input, number};
 
-impl Session<'_> {
+impl Session {
     /// `ED.BACKUP BEGIN shard` replies with a receipt for the durable state. Each `ED.BACKUP NEXT` then replies with a
     /// chunk of the keys in that state, and at last with nil.
     pub(super) fn backup(&mut self, args: Args) -> Result<(), Stop> {
@@ -33,9 +33,10 @@ impl Session<'_> {
 
     /// `ED.RECOVER node request` takes one of `edkv recover`'s requests, and replies. Both are in `postcard`.
     pub(super) fn recover(&mut self, args: Args) -> Result<(), Stop> {
-        let request = postcard::from_bytes::<Request>(args[2]).ok().filter(|_| args[1] == self.node.me.id.as_bytes());
+        let request =
+            postcard::from_bytes::<Request>(args[2]).ok().filter(|_| args[1] == self.cluster.me.id.as_bytes());
         let request = request.ok_or_else(|| bad_input("that is no request for this node; use `edkv recover`"))?;
-        let reply = request.handle(self.node, self.node.saved_version.load(Ordering::Relaxed));
+        let reply = request.handle(&self.context.host, self.cluster.saved_version.load(Ordering::Relaxed));
         for (shard, action) in request.actions().filter(|_| reply.is_success()) {
             self.audit(format_args!("{action}, in group {shard}"));
             tracing::warn!(shard, "an operator has {action}");
@@ -45,7 +46,7 @@ impl Session<'_> {
     }
 
     fn on_own_replica<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Result<T, Stop> {
-        self.node
+        self.replicas
             .with_shard(shard, visit)
             .ok_or_else(|| bad_input(format!("this node has no replica of shard {shard}")))
     }

@@ -25,7 +25,7 @@ pub(super) struct Batch {
     standing: Option<Vec<(u32, Refusal)>>,
 }
 
-impl Session<'_> {
+impl Session {
     /// Notes that more input has arrived, which `continues` a request that was cut short, or not.
     pub(crate) fn begin_batch(&mut self, continues: bool) {
         if !continues || self.batch.began.is_some_and(|began| self.now.time - began > MAX_BATCH_AGE) {
@@ -50,7 +50,7 @@ impl Session<'_> {
     }
 
     pub(super) fn shard_of(&self, slot: u16) -> u32 {
-        shard_of(slot, self.node.shards)
+        shard_of(slot, self.cluster.shards)
     }
 
     /// Runs `visit` on the shard that owns `slot`. If that refuses, the command is held, redirected or refused.
@@ -69,8 +69,8 @@ impl Session<'_> {
         }
 
         let began = self.batch.began.unwrap_or(now.time);
-        let is_among_foreigners = || self.node.foreign_callers.hold_most_of(&self.node.placement(), number);
-        let outcome = self.node.with_shard(number, |shard| {
+        let is_among_foreigners = || self.cluster.foreign_callers.hold_most_of(&self.cluster.placement(), number);
+        let outcome = self.replicas.with_shard(number, |shard| {
             let visit = |shard: &mut Shard| visit(shard, now, self.replies.tail());
             let admitted = if writes { shard.admit(now, &mut self.write_rate, visit) } else { Ok(visit(shard)) };
             let (refusal, awaited, until) = match admitted {
@@ -106,7 +106,7 @@ impl Session<'_> {
         let shard = self.shard_of(slot);
         // A client that has said `ED.HOLD 0` looks for leaders by itself, and takes a `MOVED` to name one.
         let refusal = match refusal {
-            Refusal::NotLeader(None) if !self.block_limit.is_zero() => self.node.redirection(shard, self.now),
+            Refusal::NotLeader(None) if !self.block_limit.is_zero() => self.context.host.redirection(shard, self.now),
             other => other,
         };
         self.explain_for(shard, slot, refusal)
@@ -116,12 +116,13 @@ impl Session<'_> {
         let Refusal::NotLeader(named) = refusal else {
             return ErrorReply::TryAgain(format!("shard {shard}: {refusal}").into());
         };
-        let placement = self.node.placement();
-        let leader = named.or_else(|| self.node.leader_info(shard).1).and_then(|leader| placement.node(leader.0));
+        let placement = self.cluster.placement();
+        let leader =
+            named.or_else(|| self.context.host.leader_info(shard).1).and_then(|leader| placement.node(leader.0));
         // One of the shard's own replicas will know more than a node that has heard nothing.
-        let is_replica = placement.group(shard).is_held_by(self.node.me.number);
+        let is_replica = placement.group(shard).is_held_by(self.cluster.me.number);
         match leader.or((!is_replica).then(|| placement.home_node(shard))) {
-            Some(node) if node.number != self.node.me.number => {
+            Some(node) if node.number != self.cluster.me.number => {
                 ErrorReply::Moved { slot, address: node.client.clone() }
             }
             _ => ErrorReply::ClusterDown(format!("shard {shard} has no leader; `edkv status` says why").into()),

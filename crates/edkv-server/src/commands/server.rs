@@ -12,7 +12,7 @@ pub(super) const REDIS_VERSION: &str = "7.0.15";
 /// The longest that a client may ask for its commands to be held.
 const MAX_BLOCK_LIMIT: Duration = Duration::from_secs(60);
 
-impl Session<'_> {
+impl Session {
     /// `ED.HOLD ms`
     pub(super) fn set_block_limit(&mut self, args: Args) -> Result<(), Stop> {
         self.block_limit = Duration::from_millis(number(args[1])?).min(MAX_BLOCK_LIMIT);
@@ -21,7 +21,7 @@ impl Session<'_> {
 
     /// `ED.STATUS`
     pub(super) fn status(&mut self, _: Args) -> Result<(), Stop> {
-        let status = serde_json::to_string(&self.node.status()).expect("a status is plain data");
+        let status = serde_json::to_string(&self.context.reporter.status()).expect("a status is plain data");
         self.out().bulk(status);
         Ok(())
     }
@@ -72,7 +72,7 @@ impl Session<'_> {
 
     /// `TIME`. Clients compute deadlines from it, so it is the time by which keys expire, whatever this node's clock says.
     pub(super) fn time(&mut self, _: Args) -> Result<(), Stop> {
-        let (unix_ms, out) = (self.node.shard_time(self.now), self.out());
+        let (unix_ms, out) = (self.replicas.shard_time(self.now), self.out());
         out.array(2);
         out.bulk((unix_ms / 1000).to_string());
         out.bulk((unix_ms % 1000 * 1000).to_string());
@@ -92,7 +92,7 @@ impl Session<'_> {
             (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.accept(args),
             _ => return Err(bad_input("only CONFIG GET is supported; `edkv config set` changes a setting")),
         }
-        let limit = self.node.memory.limit().to_string();
+        let limit = self.context.memory.limit().to_string();
         let settings = [("appendonly", "yes"), ("maxmemory", &limit), ("maxmemory-policy", "noeviction"), ("save", "")];
         let is_asked =
             |name: &str| args[2..].iter().any(|asked| *asked == b"*" || asked.eq_ignore_ascii_case(name.as_bytes()));
@@ -108,8 +108,9 @@ impl Session<'_> {
 
     /// `INFO`, whatever sections are asked for.
     pub(super) fn info(&mut self, _: Args) -> Result<(), Stop> {
-        let (version, node) = (env!("CARGO_PKG_VERSION"), &self.node.me.id);
-        let (used, limit, memory) = (self.node.memory.key_bytes(), self.node.memory.limit(), self.node.memory.status());
+        let (version, node) = (env!("CARGO_PKG_VERSION"), &self.cluster.me.id);
+        let (used, limit, memory) =
+            (self.context.memory.key_bytes(), self.context.memory.limit(), self.context.memory.status());
         let MemoryStatus { resident_bytes, heap_bytes, max_key_bytes, client_bytes, clients_dropped, .. } = memory;
         let log_bytes = memory.window_bytes + memory.retained_bytes;
         let text = format!(

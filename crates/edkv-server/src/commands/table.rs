@@ -10,99 +10,127 @@ use super::{Args, Session, Stop, bad_input};
 /// The most names that `COMMAND INFO` takes: several times as many as there are commands.
 const MAX_DESCRIBED: usize = 1024;
 
-pub(super) type Run = for<'a> fn(&mut Session<'a>, Args) -> Result<(), Stop>;
-
-#[derive(Clone, Copy)]
+/// One row of the table.
 pub(super) struct Command {
     /// In lower case.
     pub(super) name: &'static str,
-    /// The number of arguments, the name included, or minus the least number.
+    /// As in Redis: the number of arguments, the name included, or minus the least number.
     arity: i32,
-    pub(super) action: Action,
+    flags: Flags,
+    pub(super) keys: Keys,
+    pub(super) handler: Handler,
 }
 
+type Flags = u8;
+const NONE: Flags = 0;
+/// Changes keys.
+const WRITE: Flags = 1;
+/// Needs the data password.
+pub(super) const DATA: Flags = 1 << 1;
+/// Needs the admin password. Each use is written to the audit log.
+pub(super) const ADMIN: Flags = 1 << 2;
+/// Refused inside `MULTI`.
+pub(super) const NO_MULTI: Flags = 1 << 3;
+/// Runs at once inside `MULTI`, and is not queued.
+pub(super) const IMMEDIATE: Flags = 1 << 4;
+
+/// As in Redis: the position of the first key, that of the last key or -1, and the step between keys.
+type Keys = [i32; 3];
+pub(super) const NO_KEYS: Keys = [0, 0, 0];
+const FIRST_KEY: Keys = [1, 1, 1];
+const ALL_KEYS: Keys = [1, -1, 1];
+
+/// Writes the reply to [`Session::out`], or returns why it has not. The number of arguments has been checked.
+pub(super) type Method = fn(&mut Session, Args) -> Result<(), Stop>;
+
+/// How a command runs. Inside `MULTI`, all but a `Method` run together under the shard lock.
 #[derive(Clone, Copy)]
-pub(super) enum Action {
-    /// One of the store's commands.
-    Data(&'static Spec),
-    /// The same, with a receipt.
-    Receipted(&'static Spec),
+pub(super) enum Handler {
+    Method(Method),
+    /// A data command of `edkv-store`.
+    Store(&'static Spec),
+    /// A data command whose reply is paired with a receipt.
+    WithReceipt(&'static Spec),
+    /// `ED.MARK`, whose reply is only a receipt.
     Mark,
-    /// Is about the whole shard of its key, and so cannot be part of a `MULTI`.
-    Routed(Run),
-    /// Has no key, and reads every shard that this node leads.
-    AllShards(Run),
-    /// Runs at once, even inside `MULTI`.
-    Steer(Run),
-    /// Has no key, and is about this node or this session.
-    Local(Run),
-    /// Has no key, and needs the password for administration. Each use is entered in the audit log.
-    Admin(Run),
 }
 
-/// The most used come first, because [`find`] searches in order.
+/// Every command. The most used come first, because [`find`] searches in order.
 static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
-    use Action::{Admin, AllShards, Local, Mark, Routed, Steer};
-    let receipted = |plain: &[u8]| Action::Receipted(lookup(plain).expect("the store has it"));
-    let own: [(&str, i32, Action); _] = [
-        ("ed.set", -3, receipted(b"set")),
-        ("ed.get", -2, receipted(b"get")),
-        ("ed.sync", -2, Routed(|session, args| session.sync(args))),
-        ("ed.del", -2, receipted(b"del")),
-        ("ed.fate", -3, Routed(|session, args| session.fate(args))),
-        ("ed.mark", 2, Mark),
-        ("ed.scan", -3, Routed(|session, args| session.scan_shard(args))),
-        ("ed.hold", 2, Local(|session, args| session.set_block_limit(args))),
-        ("ed.resume", 2, Local(|session, args| session.resume(args))),
-        ("ed.init", 3, Admin(|session, args| session.init(args))),
-        ("ed.nodes", 1, Local(|session, args| session.list_nodes(args))),
-        ("ed.place", 2, Admin(|session, args| session.place(args))),
-        ("ed.placement", 1, Local(|session, args| session.show_placement(args))),
-        ("ed.shards", -1, Local(|session, args| session.list_shards(args))),
-        ("ed.status", 1, Local(|session, args| session.status(args))),
-        ("ed.backup", -2, Admin(|session, args| session.backup(args))),
-        ("ed.recover", 3, Admin(|session, args| session.recover(args))),
-        ("multi", 1, Steer(|session, args| session.multi(args))),
-        ("exec", 1, Steer(|session, args| session.exec(args))),
-        ("discard", 1, Steer(|session, args| session.discard(args))),
-        ("watch", -2, Steer(|session, args| session.watch(args))),
-        ("quit", -1, Steer(|session, args| session.quit(args))),
-        ("unwatch", 1, Local(|session, args| session.unwatch(args))),
-        ("scan", -2, AllShards(|session, args| session.scan(args))),
-        ("keys", 2, AllShards(|session, args| session.keys(args))),
-        ("dbsize", 1, AllShards(|session, args| session.count_keys(args))),
-        ("flushall", -1, Admin(|session, args| session.flush_all(args))),
-        ("flushdb", -1, Admin(|session, args| session.flush_all(args))),
-        ("asking", 1, Local(|session, args| session.accept(args))),
-        ("auth", -2, Local(|session, args| session.auth(args))),
-        ("client", -2, Local(|session, args| session.client(args))),
-        ("cluster", -2, Local(|session, args| session.cluster(args))),
-        ("command", -1, Local(|session, args| session.command(args))),
-        ("config", -2, Local(|session, args| session.config(args))),
-        ("echo", 2, Local(|session, args| session.ping(args))),
-        ("function", -2, Local(|session, args| session.function(args))),
-        ("hello", -1, Local(|session, args| session.hello(args))),
-        ("info", -1, Local(|session, args| session.info(args))),
-        ("ping", -1, Local(|session, args| session.ping(args))),
-        ("readonly", 1, Local(|session, args| session.accept(args))),
-        ("readwrite", 1, Local(|session, args| session.accept(args))),
-        ("select", 2, Local(|session, args| session.select(args))),
-        ("time", 1, Local(|session, args| session.time(args))),
-        ("wait", -1, Local(|session, args| session.refuse_wait(args))),
-        ("waitaof", -1, Local(|session, args| session.refuse_wait(args))),
+    let hottest = [
+        with_receipt("ed.set", -3, "set"),
+        with_receipt("ed.get", -2, "get"),
+        row("ed.sync", -2, DATA | NO_MULTI, FIRST_KEY, Session::sync),
     ];
-    let mut table = own.map(|(name, arity, action)| Command { name, arity, action }).to_vec();
-    let data = |spec: &'static Spec| Command { name: spec.name, arity: spec.arity, action: Action::Data(spec) };
-    table.splice(3..3, edkv_store::COMMANDS.iter().map(data));
-    table
+    let data_commands = edkv_store::COMMANDS.iter().map(from_store);
+    let rest = [
+        with_receipt("ed.del", -2, "del"),
+        row("ed.fate", -3, DATA | NO_MULTI, FIRST_KEY, Session::fate),
+        Command { name: "ed.mark", arity: 2, flags: DATA, keys: FIRST_KEY, handler: Handler::Mark },
+        row("ed.scan", -3, DATA | NO_MULTI, FIRST_KEY, Session::scan_shard),
+        row("ed.hold", 2, NONE, NO_KEYS, Session::set_block_limit),
+        row("ed.resume", 2, NONE, NO_KEYS, Session::resume),
+        row("ed.init", 3, ADMIN | NO_MULTI, NO_KEYS, Session::init),
+        row("ed.nodes", 1, NONE, NO_KEYS, Session::list_nodes),
+        row("ed.place", 2, ADMIN | NO_MULTI, NO_KEYS, Session::place),
+        row("ed.placement", 1, NONE, NO_KEYS, Session::show_placement),
+        row("ed.shards", -1, NONE, NO_KEYS, Session::list_shards),
+        row("ed.status", 1, NONE, NO_KEYS, Session::status),
+        row("ed.backup", -2, ADMIN | NO_MULTI, NO_KEYS, Session::backup),
+        row("ed.recover", 3, ADMIN | NO_MULTI, NO_KEYS, Session::recover),
+        row("multi", 1, IMMEDIATE, NO_KEYS, Session::multi),
+        row("exec", 1, IMMEDIATE, NO_KEYS, Session::exec),
+        row("discard", 1, IMMEDIATE, NO_KEYS, Session::discard),
+        row("watch", -2, IMMEDIATE, ALL_KEYS, Session::watch),
+        row("quit", -1, IMMEDIATE, NO_KEYS, Session::quit),
+        row("unwatch", 1, NONE, NO_KEYS, Session::unwatch),
+        row("scan", -2, DATA | NO_MULTI, NO_KEYS, Session::scan),
+        row("keys", 2, DATA | NO_MULTI, NO_KEYS, Session::keys),
+        row("dbsize", 1, DATA | NO_MULTI, NO_KEYS, Session::count_keys),
+        row("flushall", -1, ADMIN | NO_MULTI, NO_KEYS, Session::flush_all),
+        row("flushdb", -1, ADMIN | NO_MULTI, NO_KEYS, Session::flush_all),
+        row("asking", 1, NONE, NO_KEYS, Session::accept),
+        row("auth", -2, NONE, NO_KEYS, Session::auth),
+        row("client", -2, NONE, NO_KEYS, Session::client),
+        row("cluster", -2, NONE, NO_KEYS, Session::cluster),
+        row("command", -1, NONE, NO_KEYS, Session::command),
+        row("config", -2, NONE, NO_KEYS, Session::config),
+        row("echo", 2, NONE, NO_KEYS, Session::ping),
+        row("function", -2, NONE, NO_KEYS, Session::function),
+        row("hello", -1, NONE, NO_KEYS, Session::hello),
+        row("info", -1, NONE, NO_KEYS, Session::info),
+        row("ping", -1, NONE, NO_KEYS, Session::ping),
+        row("readonly", 1, NONE, NO_KEYS, Session::accept),
+        row("readwrite", 1, NONE, NO_KEYS, Session::accept),
+        row("select", 2, NONE, NO_KEYS, Session::select),
+        row("time", 1, NONE, NO_KEYS, Session::time),
+        row("wait", -1, NONE, NO_KEYS, Session::refuse_wait),
+        row("waitaof", -1, NONE, NO_KEYS, Session::refuse_wait),
+    ];
+    hottest.into_iter().chain(data_commands).chain(rest).collect()
 });
 
-fn named(name: &[u8]) -> Option<Command> {
-    TABLE.iter().find(|command| command.name.as_bytes().eq_ignore_ascii_case(name)).copied()
+fn row(name: &'static str, arity: i32, flags: Flags, keys: Keys, method: Method) -> Command {
+    Command { name, arity, flags, keys, handler: Handler::Method(method) }
+}
+
+fn from_store(spec: &'static Spec) -> Command {
+    let (flags, keys) = (if spec.writes { DATA | WRITE } else { DATA }, [spec.first_key, spec.last_key, spec.key_step]);
+    Command { name: spec.name, arity: spec.arity, flags, keys, handler: Handler::Store(spec) }
+}
+
+/// The store's command `plain`, on one key and with a receipt.
+fn with_receipt(name: &'static str, arity: i32, plain: &str) -> Command {
+    let spec = lookup(plain.as_bytes()).expect("the store has that command");
+    Command { name, arity, keys: FIRST_KEY, handler: Handler::WithReceipt(spec), ..from_store(spec) }
+}
+
+fn named(name: &[u8]) -> Option<&'static Command> {
+    TABLE.iter().find(|command| command.name.as_bytes().eq_ignore_ascii_case(name))
 }
 
 /// The command that a request asks for, if it has a possible number of arguments.
-pub(super) fn find(args: Args) -> Result<Command, Stop> {
+pub(super) fn find(args: Args) -> Result<&'static Command, Stop> {
     let Some(command) = named(args[0]) else {
         return Err(bad_input(format!(
             "unknown command '{}'; docs/guide/commands.md lists edkv's commands",
@@ -121,35 +149,24 @@ pub(super) fn quoted(word: &[u8]) -> String {
 }
 
 impl Command {
-    pub(super) fn steers_transaction(&self) -> bool {
-        matches!(self.action, Action::Steer(_))
-    }
-
-    /// The positions of its first and last keys, and the step between keys.
-    fn key_positions(&self) -> [i32; 3] {
-        match self.action {
-            Action::Data(spec) => [spec.first_key, spec.last_key, spec.key_step],
-            Action::Receipted(_) | Action::Mark | Action::Routed(_) => [1, 1, 1],
-            Action::Steer(_) if self.name == "watch" => [1, -1, 1],
-            Action::Steer(_) | Action::AllShards(_) | Action::Local(_) | Action::Admin(_) => [0, 0, 0],
-        }
+    pub(super) fn has(&self, flag: Flags) -> bool {
+        self.flags & flag != 0
     }
 
     /// Only the leader can answer a read, so nothing is flagged `readonly`: clients would send that to a follower.
     fn describe(&self, out: &mut Writer) {
-        let writes = matches!(self.action, Action::Data(spec) | Action::Receipted(spec) if spec.writes);
         out.array(10);
         out.bulk(self.name);
         out.int(self.arity.into());
         out.set(1);
-        out.simple(if writes { "write" } else { "fast" });
-        self.key_positions().into_iter().for_each(|position| out.int(position.into()));
+        out.simple(if self.has(WRITE) { "write" } else { "fast" });
+        self.keys.into_iter().for_each(|position| out.int(position.into()));
         // Its categories, tips, key specifications and subcommands.
         (0..4).for_each(|_| out.array(0));
     }
 }
 
-impl Session<'_> {
+impl Session {
     /// `COMMAND [COUNT | DOCS | GETKEYS request | INFO [name ...] | LIST]`
     fn command(&mut self, args: Args) -> Result<(), Stop> {
         let out = self.out();
@@ -175,7 +192,7 @@ impl Session<'_> {
             }
             (Some(b"docs"), _) => out.map(0),
             (Some(b"getkeys"), request @ [_, ..]) => {
-                let [first, last, step] = find(request)?.key_positions();
+                let [first, last, step] = find(request)?.keys;
                 if first == 0 {
                     return Err(bad_input("The command has no key arguments"));
                 }

@@ -9,7 +9,7 @@ use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt, slot};
 
 use super::access::no_access_to_keys;
 use super::keyed::{common_slot, cross_slot, is_error, open_pair, without_durable};
-use super::table::{Action, Command};
+use super::table::{Command, Handler, NO_KEYS, NO_MULTI};
 use super::{Args, Session, Stop, bad_input};
 
 /// The most that a session may have queued, or be watching, counting a little for each argument.
@@ -38,7 +38,7 @@ pub(super) struct Transaction {
 }
 
 struct Queued {
-    command: Command,
+    command: &'static Command,
     args: Vec<Vec<u8>>,
 }
 
@@ -82,7 +82,7 @@ impl Queued {
     }
 }
 
-impl Session<'_> {
+impl Session {
     pub(super) fn multi(&mut self, _: Args) -> Result<(), Stop> {
         if self.transaction.is_open() {
             return Err(bad_input("MULTI calls can not be nested"));
@@ -128,7 +128,7 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub(super) fn enqueue(&mut self, command: Command, args: Args) -> Result<(), Stop> {
+    pub(super) fn enqueue(&mut self, command: &'static Command, args: Args) -> Result<(), Stop> {
         if let Err(stop) = self.check_for_queue(command, args) {
             self.transaction.mark_failed();
             return Err(stop);
@@ -139,31 +139,29 @@ impl Session<'_> {
         Ok(())
     }
 
-    fn check_for_queue(&mut self, command: Command, args: Args) -> Result<(), Stop> {
-        let slot = match command.action {
-            Action::Data(spec) => Some(common_slot(spec.keys(args))?),
-            Action::Receipted(spec) if !without_durable(spec, args)?.1 => Some(slot(args[1])),
-            Action::Mark => Some(slot(args[1])),
-            Action::Local(_) | Action::Steer(_) if self.transaction.keyless < MAX_KEYLESS => {
+    fn check_for_queue(&mut self, command: &'static Command, args: Args) -> Result<(), Stop> {
+        let cannot_wait =
+            || bad_input("nothing can wait or scan inside MULTI; queue ED.MARK, and sync from it after EXEC");
+        let slot = match command.handler {
+            _ if command.has(NO_MULTI) && command.keys == NO_KEYS => {
+                return Err(bad_input("a MULTI stays within one slot, and this command does not"));
+            }
+            _ if command.has(NO_MULTI) => return Err(cannot_wait()),
+            Handler::Store(spec) => Some(common_slot(spec.keys(args))?),
+            Handler::WithReceipt(spec) if without_durable(spec, args)?.1 => return Err(cannot_wait()),
+            Handler::WithReceipt(_) | Handler::Mark => Some(slot(args[1])),
+            Handler::Method(_) if self.transaction.keyless < MAX_KEYLESS => {
                 self.transaction.keyless += 1;
                 None
             }
-            Action::Local(_) | Action::Steer(_) => {
+            Handler::Method(_) => {
                 return Err(bad_input(format!("a transaction may hold {MAX_KEYLESS} commands without a key at most")));
-            }
-            Action::AllShards(_) | Action::Admin(_) => {
-                return Err(bad_input("a MULTI stays within one slot, and this command does not"));
-            }
-            Action::Receipted(_) | Action::Routed(_) => {
-                return Err(bad_input(
-                    "nothing can wait or scan inside MULTI; queue ED.MARK, and sync from it after EXEC",
-                ));
             }
         };
         // As in Redis, a client hears at once that it has the wrong node. Other refusals may be over by `EXEC`.
         if let Some(slot) = slot {
             self.last_shard = self.shard_of(slot);
-            let serving = self.node.with_shard(self.last_shard, |shard| shard.serving(self.now));
+            let serving = self.replicas.with_shard(self.last_shard, |shard| shard.serving(self.now));
             match serving {
                 None => return Err(self.explain(slot, Refusal::NotLeader(None)).into()),
                 Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => return Err(self.explain(slot, refusal).into()),
@@ -251,7 +249,8 @@ impl Session<'_> {
     pub(super) fn forget_watches(&mut self) {
         let watches = std::mem::take(&mut self.transaction.watches);
         if let Some(slot) = self.transaction.slot.filter(|_| !watches.is_empty()) {
-            self.node.with_shard(self.shard_of(slot), |shard| watches.into_iter().for_each(|w| shard.unwatch_key(w)));
+            self.replicas
+                .with_shard(self.shard_of(slot), |shard| watches.into_iter().for_each(|w| shard.unwatch_key(w)));
         }
     }
 }
@@ -260,19 +259,19 @@ impl Session<'_> {
 fn run_all<'a>(queued: &'a [Queued], keys: &mut edkv_store::Transaction, out: &mut Writer) -> Vec<(usize, Late<'a>)> {
     out.array(queued.len());
     let run = |queued: &'a Queued| {
-        let late = match queued.command.action {
-            Action::Data(spec) => {
+        let late = match queued.command.handler {
+            Handler::Store(spec) => {
                 keys.run(spec, &queued.args(), out);
                 None
             }
-            Action::Receipted(spec) => {
+            Handler::WithReceipt(spec) => {
                 open_pair(out, |out| keys.run(spec, &queued.args(), out)).then_some(Late::Receipt)
             }
-            Action::Mark => {
+            Handler::Mark => {
                 keys.count_command();
                 Some(Late::Mark)
             }
-            _ => Some(Late::Local(queued)),
+            Handler::Method(_) => Some(Late::Local(queued)),
         };
         (!keys.is_aborted()).then(|| late.map(|late| (out.len(), late)))
     };

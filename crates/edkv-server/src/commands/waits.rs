@@ -41,7 +41,7 @@ enum End {
     TimedOut,
 }
 
-impl Session<'_> {
+impl Session {
     /// `ED.SYNC key [receipt] [TIMEOUT ms]`
     pub(super) fn sync(&mut self, args: Args) -> Result<(), Stop> {
         let (rest, timeout) = without_timeout(&args[2..])?;
@@ -89,7 +89,7 @@ impl Session<'_> {
     pub(super) fn cancel_waits(&self) {
         let waiting = self.replies.waiters().map(|waiter| self.shard_of(waiter.slot));
         for shard in waiting.chain(self.blocked_on.filter(|_| self.is_blocked)).collect::<BTreeSet<_>>() {
-            self.node.with_shard(shard, |shard| shard.cancel_waits(self.account.id()));
+            self.replicas.with_shard(shard, |shard| shard.cancel_waits(self.account.id()));
         }
     }
 
@@ -128,7 +128,7 @@ impl Session<'_> {
             None
         };
         let gone = Some(End::Refused(Refusal::NotLeader(None)));
-        match self.node.with_shard(shard, ask).unwrap_or(gone) {
+        match self.replicas.with_shard(shard, ask).unwrap_or(gone) {
             Some(end) => self.end_wait(number, &waiter, end),
             None => self.replies.put_back(number, waiter),
         }
@@ -137,7 +137,7 @@ impl Session<'_> {
 
     fn end_wait(&mut self, number: u64, waiter: &Waiter, end: End) {
         if let (End::Resolved(_) | End::TimedOut, Kind::Sync) = (&end, waiter.kind) {
-            self.node.metrics.syncs.observe(self.now.time - waiter.began);
+            self.context.metrics.syncs.observe(self.now.time - waiter.began);
         }
         let error = match (end, waiter.kind) {
             (End::Resolved(DurabilityResult::Durable(next)), Kind::Sync) => {
@@ -148,7 +148,7 @@ impl Session<'_> {
             }
             (End::Resolved(DurabilityResult::Durable(_)), _) => return,
             (End::Resolved(DurabilityResult::Lost(loss)), _) => {
-                self.node.metrics.losses_reported.inc();
+                self.context.metrics.losses_reported.inc();
                 ErrorReply::Lost(loss)
             }
             (End::Resolved(DurabilityResult::NeverIssued), _) => {

@@ -10,7 +10,7 @@ use edkv_log::RealDisk;
 use edkv_wire::status::ReplicaStatus;
 use serde::Serialize;
 
-use crate::Error;
+use super::error::Error;
 use crate::clock;
 use crate::storage::backup;
 

@@ -15,7 +15,7 @@ use edkv_core::replica::{RecoveryError, Shard};
 use edkv_log::{Recovered, Reserve};
 
 use crate::clock;
-use crate::state::node::Node;
+use crate::state::LocalHost;
 use crate::storage::backup;
 
 /// How often it has the replicas reconciled while the placement stays the same.
@@ -31,7 +31,7 @@ const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(500);
 const CATCH_UP_LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 
 pub(crate) struct Reconciler {
-    node: Arc<Node>,
+    host: LocalHost,
     data: PathBuf,
     /// The same directory, for the placement. That must be saved on a full disk too.
     disk: Reserve,
@@ -41,22 +41,22 @@ pub(crate) struct Reconciler {
 
 impl Reconciler {
     /// Puts the node's placement in its data directory, before anything is done that rests on it.
-    pub(crate) fn new(node: Arc<Node>, data: PathBuf, disk: Reserve, log: &Recovered) -> io::Result<Self> {
-        let placement = node.placement();
+    pub(crate) fn new(host: LocalHost, data: PathBuf, disk: Reserve, log: &Recovered) -> io::Result<Self> {
+        let placement = host.cluster.placement();
         save_placement(&disk, &placement)?;
-        node.saved_version.store(placement.version, Ordering::Relaxed);
+        host.cluster.saved_version.store(placement.version, Ordering::Relaxed);
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
-        Ok(Self { node, data, disk, boot })
+        Ok(Self { host, data, disk, boot })
     }
 
     /// Starts the replica of `group`, from whatever `log` holds for it.
     pub(crate) fn start(&self, group: u32, placement: &Placement, log: &Recovered) -> Result<(), RecoveryError> {
-        rebalance::start_replica(&*self.node, group, placement, self.boot, Some(log))
+        rebalance::start_replica(&self.host, group, placement, self.boot, Some(log))
     }
 
     /// Returns only if the disk fails.
     pub(crate) async fn run(mut self) -> io::Result<std::convert::Infallible> {
-        let (mut placements, mut is_quiet) = (self.node.placements(), false);
+        let (mut placements, mut is_quiet) = (self.host.cluster.placements(), false);
         loop {
             let placement = placements.borrow_and_update().clone();
             match self.follow(&placement, is_quiet).await {
@@ -71,41 +71,45 @@ impl Reconciler {
     }
 
     async fn follow(&mut self, placement: &Placement, is_quiet: bool) -> io::Result<()> {
-        let saved = self.node.saved_version.load(Ordering::Relaxed);
+        let saved = self.host.cluster.saved_version.load(Ordering::Relaxed);
         // News of other nodes can wait for a lull.
-        if placement.version > saved && (is_quiet || rebalance::concerns(&*self.node, placement, saved)) {
+        if placement.version > saved && (is_quiet || rebalance::concerns(&self.host, placement, saved)) {
             let (latest, disk) = (placement.clone(), self.disk.clone());
             tokio::task::spawn_blocking(move || save_placement(&disk, &latest)).await??;
-            self.node.saved_version.store(placement.version, Ordering::Relaxed);
+            self.host.cluster.saved_version.store(placement.version, Ordering::Relaxed);
         }
-        if !self.node.stopping.load(Ordering::Relaxed) {
+        if !self.host.replicas.is_stopping.load(Ordering::Relaxed) {
             self.set_aside_superseded().await?;
-            rebalance::reconcile_replicas(&*self.node, placement, self.boot);
+            rebalance::reconcile_replicas(&self.host, placement, self.boot);
         }
         Ok(())
     }
 
     /// A superseded replica may hold the only copy of some synced puts. So nothing ever deletes these files.
     async fn set_aside_superseded(&self) -> io::Result<()> {
-        let superseded = self.node.each_group(|shard| shard.is_superseded().then(|| shard.number())).flatten();
+        let superseded = self.host.replicas.each_group(|shard| shard.is_superseded().then(|| shard.number())).flatten();
         for group in superseded.collect::<Vec<_>>() {
-            let orphaned_data =
-                self.node.with_shard(group, |shard| shard.orphaned_data().filter(|_| !shard.store().is_empty()));
+            let orphaned_data = self
+                .host
+                .replicas
+                .with_shard(group, |shard| shard.orphaned_data().filter(|_| !shard.store().is_empty()));
             if let Some(orphaned_data) = orphaned_data.flatten() {
-                let (node, data) = (self.node.clone(), self.data.clone());
-                let file = tokio::task::spawn_blocking(move || backup::save(orphaned_data, &node.placement(), &data))
-                    .await??;
+                let (host, data) = (self.host, self.data.clone());
+                let file =
+                    tokio::task::spawn_blocking(move || backup::save(orphaned_data, &host.cluster.placement(), &data))
+                        .await??;
                 tracing::warn!(shard = group, "the shard has a new history; the old keys are in {}", file.display());
             }
-            self.node.with_shard(group, |shard| shard.reset_to_empty(clock::now()));
+            self.host.replicas.with_shard(group, |shard| shard.reset_to_empty(clock::now()));
         }
         Ok(())
     }
 }
 
 /// Lets leadership come home, once every replica that the node started with has caught up.
-pub(crate) async fn await_catch_up(node: Arc<Node>) {
-    let (began, mut behind) = (clock::now().time, node.placement().groups_on(node.me.number).collect::<Vec<_>>());
+pub(crate) async fn await_catch_up(host: LocalHost) {
+    let (began, mut behind) =
+        (clock::now().time, host.cluster.placement().groups_on(host.cluster.me.number).collect::<Vec<_>>());
     while !behind.is_empty() {
         tokio::time::sleep(REVIEW_EVERY).await;
         let now = clock::now();
@@ -113,19 +117,19 @@ pub(crate) async fn await_catch_up(node: Arc<Node>) {
             let limit = if shard.replica().leader().is_some() { CATCH_UP_LIMITS.1 } else { CATCH_UP_LIMITS.0 };
             !shard.is_ready(now) && now.time - began < limit
         };
-        behind.retain(|&group| node.with_shard(group, is_behind) == Some(true));
+        behind.retain(|&group| host.replicas.with_shard(group, is_behind) == Some(true));
     }
-    node.is_catching_up.store(false, Ordering::Relaxed);
+    host.replicas.is_catching_up.store(false, Ordering::Relaxed);
 }
 
 /// Runs the planner whenever this node leads the meta group.
-pub(crate) async fn plan_for_ever(node: Arc<Node>) {
-    let (mut placements, mut planning) = (node.placements(), Planning::default());
+pub(crate) async fn plan_for_ever(host: LocalHost) {
+    let (mut placements, mut planning) = (host.cluster.placements(), Planning::default());
     loop {
-        let is_here = |placement: &Arc<Placement>| placement.meta_group.is_held_by(node.me.number);
+        let is_here = |placement: &Arc<Placement>| placement.meta_group.is_held_by(host.cluster.me.number);
         drop(placements.wait_for(is_here).await);
         tokio::time::sleep(REVIEW_EVERY).await;
-        if !planning.review(&*node) {
+        if !planning.review(&host) {
             // An order that is confirmed changes the placement. The limit is for anything else, such as an election.
             drop(tokio::time::timeout(IDLE_REVIEW_EVERY, placements.changed()).await);
         }

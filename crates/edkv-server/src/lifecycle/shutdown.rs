@@ -7,31 +7,31 @@ use edkv_core::replica::{Shard, StopStatus};
 use edkv_core::stopping::Stopping;
 use tokio::time::sleep;
 
+use super::error::Error;
 use crate::clock;
-use crate::lifecycle::Error;
-use crate::state::node::Node;
+use crate::state::{LocalHost, LogQueue};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost. Fails if writes
 /// that the node acknowledged are not known to have survived.
-pub(crate) async fn stop(node: &Node) -> Result<(), Error> {
+pub(crate) async fn stop(host: LocalHost, log: &LogQueue) -> Result<(), Error> {
     tracing::info!("stopping");
-    node.stopping.store(true, Ordering::Relaxed);
-    let mut stopping = Stopping::new(clock::now().time, node.settings().timing.lease);
+    host.replicas.is_stopping.store(true, Ordering::Relaxed);
+    let mut stopping = Stopping::new(clock::now().time, host.cluster.settings().timing.lease);
     loop {
         // A move may give the node a new replica meanwhile.
         let retire = |shard: &mut Shard| {
             shard.retire();
             shard.stop_status()
         };
-        let groups: Vec<StopStatus> = node.each_group(retire).collect();
-        if stopping.may_exit(clock::now().time, &groups, node.log.backlog()) {
+        let groups: Vec<StopStatus> = host.replicas.each_group(retire).collect();
+        if stopping.may_exit(clock::now().time, &groups, log.backlog()) {
             break;
         }
         sleep(POLL_INTERVAL).await;
     }
-    match node.each_shard(report_unconfirmed).sum() {
+    match host.replicas.each_shard(report_unconfirmed).sum() {
         0 => Ok(()),
         writes => Err(Error::Unconfirmed(writes)),
     }

@@ -26,7 +26,7 @@ pub(crate) struct HandshakeLimiter {
 
 impl Default for HandshakeLimiter {
     fn default() -> Self {
-        let room = MAX_PENDING.min(crate::client::acceptor::max_descriptors() / DESCRIPTOR_DIVISOR);
+        let room = MAX_PENDING.min(super::accept::max_descriptors() / DESCRIPTOR_DIVISOR);
         Self { room, pending: Mutex::default(), arrivals: AtomicU64::new(0) }
     }
 }

@@ -13,8 +13,9 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
-use crate::client::acceptor::{HandshakeLimiter, accept_each};
-use crate::state::node::Node;
+use super::status::StatusReporter;
+use crate::net::accept::accept_each;
+use crate::net::limiter::HandshakeLimiter;
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const METRICS_FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -54,9 +55,11 @@ pub(crate) fn routes(
     Router::new().route("/health", get("ok\n")).route("/ready", get(ready)).route("/metrics", get(metrics))
 }
 
-pub(crate) fn routes_of(node: Arc<Node>) -> Router {
-    let measured = node.clone();
-    routes(move || node.is_ready() && node.do_all_shards_serve(), move || measured.metrics.render(measured.status()))
+pub(crate) fn routes_of(reporter: &'static StatusReporter) -> Router {
+    routes(
+        move || reporter.is_ready() && reporter.host.cluster.do_all_shards_serve(),
+        move || reporter.metrics.render(reporter.status()),
+    )
 }
 
 pub(crate) async fn serve(routes: Router, listener: Arc<TcpListener>) {

@@ -3,3 +3,4 @@
 pub(crate) mod audit;
 pub(crate) mod http;
 pub(crate) mod metrics;
+pub(crate) mod status;

@@ -8,7 +8,6 @@ use std::convert::Infallible;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::NodeId;
@@ -19,7 +18,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 
 use super::handshake::details;
-use crate::state::node::Node;
+use crate::state::LocalHost;
 
 /// The pause after each revision, in which a failover's many changes gather into the next.
 const DEBOUNCE: Duration = Duration::from_millis(20);
@@ -44,9 +43,11 @@ pub(super) struct PeerNotice {
 }
 
 impl DeathNotice {
-    fn of(node: &Node) -> Self {
+    fn of(host: LocalHost) -> Self {
         let mut frames = BTreeMap::<NodeId, Vec<Frame>>::new();
-        for (shard, notice) in node.each_group(|shard: &mut Shard| (shard.number(), shard.replica().death_notice())) {
+        for (shard, notice) in
+            host.replicas.each_group(|shard: &mut Shard| (shard.number(), shard.replica().death_notice()))
+        {
             for message in notice {
                 frames
                     .entry(message.to)
@@ -54,15 +55,15 @@ impl DeathNotice {
                     .push(Frame::PeerMessage { shard, peer_message: PeerMessage::Raft(message, None) });
             }
         }
-        let placement = node.placement();
+        let placement = host.cluster.placement();
         let peer_notice = |(to, frames): (NodeId, _)| {
             placement.node(to.0).map(|peer| PeerNotice { to: peer.id.clone(), address: peer.peer.clone(), frames })
         };
         Self {
-            cluster: node.cluster_name.clone(),
-            from: node.me.id.clone(),
-            details: details(node, 0),
-            lease: node.settings().timing.lease,
+            cluster: host.cluster.name.clone(),
+            from: host.cluster.me.id.clone(),
+            details: details(host.cluster, 0),
+            lease: host.cluster.settings().timing.lease,
             peers: frames.into_iter().filter_map(peer_notice).collect(),
         }
     }
@@ -73,14 +74,14 @@ pub(crate) struct Watchdog(Child);
 
 impl Watchdog {
     /// Starts one, and a task that keeps its copy of the death notice up to date.
-    pub(crate) fn spawn(node: &Arc<Node>, mut command: Command) -> Option<Self> {
+    pub(crate) fn spawn(host: LocalHost, mut command: Command) -> Option<Self> {
         let complain = |error| tracing::warn!("no watchdog, so a crash here would cost its shards a lease: {error}");
         // In a group of its own, it is spared any signal that is meant for the node's.
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
         let mut child = command.spawn().map_err(complain).ok()?;
         tracing::info!(pid = child.id(), "started a watchdog");
-        let (node, pipe) = (node.clone(), child.stdin.take().expect("it was asked for"));
-        tokio::spawn(async move { update_for_ever(&node, pipe.into()).await.map_err(complain) });
+        let pipe = child.stdin.take().expect("stdin is piped");
+        tokio::spawn(async move { update_for_ever(host, pipe.into()).await.map_err(complain) });
         Some(Self(child))
     }
 
@@ -90,11 +91,11 @@ impl Watchdog {
     }
 }
 
-async fn update_for_ever(node: &Node, pipe: std::os::fd::OwnedFd) -> io::Result<Infallible> {
+async fn update_for_ever(host: LocalHost, pipe: std::os::fd::OwnedFd) -> io::Result<Infallible> {
     let (mut pipe, mut leader_infos, mut written) =
-        (pipe::Sender::from_owned_fd(pipe)?, node.leader_changes.subscribe(), String::new());
+        (pipe::Sender::from_owned_fd(pipe)?, host.cluster.leader_changes.subscribe(), String::new());
     loop {
-        let line = serde_json::to_string(&DeathNotice::of(node))? + "\n";
+        let line = serde_json::to_string(&DeathNotice::of(host))? + "\n";
         if line != written {
             pipe.write_all(line.as_bytes()).await?;
             written = line;

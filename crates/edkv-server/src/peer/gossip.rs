@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::handshake::dial;
 use super::preamble::send;
 use crate::clock;
-use crate::state::node::Node;
+use crate::state::LocalHost;
 
 /// The pause after each frame, in which a failover's many changes gather into the next. The loss of a zone sets every
 /// node talking at once, just when the network can least afford it, and this is what bounds that.
@@ -35,12 +35,12 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const SUBSTITUTE_FOR: Duration = Duration::from_secs(10);
 
 /// Keeps a task running for each neighbour, as nodes come and go.
-pub(crate) async fn gossip(node: Arc<Node>) {
-    let (mut placements, mut tasks, mut running) = (node.placements(), JoinSet::new(), BTreeSet::new());
+pub(crate) async fn gossip(host: LocalHost) {
+    let (mut placements, mut tasks, mut running) = (host.cluster.placements(), JoinSet::new(), BTreeSet::new());
     loop {
-        for neighbour in neighbours(&placements.borrow_and_update(), node.id()) {
+        for neighbour in neighbours(&placements.borrow_and_update(), host.cluster.id()) {
             if running.insert(neighbour) {
-                tasks.spawn(serve_one(node.clone(), neighbour));
+                tasks.spawn(gossip_to(host, neighbour));
             }
         }
         tokio::select! {
@@ -51,55 +51,55 @@ pub(crate) async fn gossip(node: Arc<Node>) {
 }
 
 /// Returns `neighbour` once it is no longer one.
-async fn serve_one(node: Arc<Node>, neighbour: NodeId) -> NodeId {
-    let telling = async {
+async fn gossip_to(host: LocalHost, neighbour: NodeId) -> NodeId {
+    let sending = async {
         loop {
-            if let Err(error) = tell(&node, neighbour).await {
+            if let Err(error) = connect_and_send(host, neighbour).await {
                 tracing::debug!("lost the connection to neighbour {neighbour}: {error}");
             }
         }
     };
-    let parting = async {
-        let has_parted = |placement: &Arc<Placement>| !neighbours(placement, node.id()).contains(&neighbour);
-        drop(node.placements().wait_for(has_parted).await);
+    let no_longer_neighbour = async {
+        let has_left = |placement: &Arc<Placement>| !neighbours(placement, host.cluster.id()).contains(&neighbour);
+        drop(host.cluster.placements().wait_for(has_left).await);
         tokio::time::sleep(GRACE_PERIOD).await;
     };
-    tokio::select! { () = telling => neighbour, () = parting => neighbour }
+    tokio::select! { () = sending => neighbour, () = no_longer_neighbour => neighbour }
 }
 
-async fn tell(node: &Node, neighbour: NodeId) -> io::Result<()> {
+async fn connect_and_send(host: LocalHost, neighbour: NodeId) -> io::Result<()> {
     let welcomed = tokio::select! {
-        welcomed = dial(node, neighbour, 0, || ()) => welcomed,
-        never = gossip_to_substitute(node, neighbour) => match never {},
+        welcomed = dial(host.cluster, neighbour, 0, || ()) => welcomed,
+        never = gossip_to_substitute(host, neighbour) => match never {},
     };
-    brief(node, welcomed).await
+    send_updates(host, welcomed).await
 }
 
 /// Tells a stand-in, for as long as `absent` is the next node in line.
-async fn gossip_to_substitute(node: &Node, absent: NodeId) -> Infallible {
+async fn gossip_to_substitute(host: LocalHost, absent: NodeId) -> Infallible {
     loop {
         tokio::time::sleep(DIAL_TIMEOUT).await;
-        let mut line: Vec<NodeId> = node.placement().nodes.iter().map(|other| NodeId(other.number)).collect();
-        line.retain(|&other| other != node.id());
-        line.sort_by_key(|&other| other < node.id());
+        let mut line: Vec<NodeId> = host.cluster.placement().nodes.iter().map(|other| NodeId(other.number)).collect();
+        line.retain(|&other| other != host.cluster.id());
+        line.sort_by_key(|&other| other < host.cluster.id());
         for &substitute in line.strip_prefix(&[absent]).unwrap_or_default() {
-            if let Ok(welcomed) = timeout(DIAL_TIMEOUT, dial(node, substitute, 0, || ())).await {
-                drop(timeout(SUBSTITUTE_FOR, brief(node, welcomed)).await);
+            if let Ok(welcomed) = timeout(DIAL_TIMEOUT, dial(host.cluster, substitute, 0, || ())).await {
+                drop(timeout(SUBSTITUTE_FOR, send_updates(host, welcomed)).await);
                 break;
             }
         }
     }
 }
 
-async fn brief(node: &Node, (mut stream, their_version): (Stream, u64)) -> io::Result<()> {
-    let (mut table, mut placements) = (node.leader_changes.subscribe(), node.placements());
+async fn send_updates(host: LocalHost, (mut stream, their_version): (Stream, u64)) -> io::Result<()> {
+    let (mut table, mut placements) = (host.cluster.leader_changes.subscribe(), host.cluster.placements());
     let mut gossip_cursor = GossipCursor::new(their_version);
     loop {
         table.mark_unchanged();
         placements.mark_unchanged();
         let mut packet = Vec::new();
-        Frame::Served(node.availability.ages(clock::now().time)).encode(&mut packet);
-        Frame::Gossip(gossip_cursor.next(node)).encode(&mut packet);
+        Frame::Served(host.cluster.availability.ages(clock::now().time)).encode(&mut packet);
+        Frame::Gossip(gossip_cursor.next(&host)).encode(&mut packet);
         send(&mut stream, &packet).await?;
         tokio::time::sleep(DEBOUNCE).await;
         tokio::select! {

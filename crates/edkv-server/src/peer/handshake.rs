@@ -21,22 +21,24 @@ use std::time::Duration;
 use ed_raft::NodeId;
 use edkv_cluster::{ClusterId, Update};
 use edkv_core::bootstrap::{Admission, admit};
-use edkv_core::rebalance::Host;
 use edkv_secure::Stream;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::placement_query::answer_query;
+use super::placement_query::{MemberQueries, answer_query, refuse_foreign};
 use super::preamble::{
     HANDSHAKE_TIMEOUT, Preamble, accept, connect, read_line, read_long_line, refusal, refuse, send, tls_error,
 };
-use crate::state::node::Node;
+use crate::state::Cluster;
 
 /// The refusal at which a node stops for good, if the version that follows is later than its own. If it is earlier, a
 /// recovery of the meta group has undone the removal, and the listener has yet to hear.
 const REMOVED: &str = "the caller has been removed from the cluster, by placement ";
 /// The pause between attempts to dial starts at the first and doubles up to the second.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(160));
+
+/// The control thread gives this in a handshake, where a worker gives its number.
+pub(crate) const CONTROL_THREAD: usize = 255;
 
 /// The other end of a connection that was accepted.
 #[derive(Clone, Copy, Debug)]
@@ -48,14 +50,14 @@ pub(crate) struct Caller {
 
 /// Dials until `to` welcomes this node. `failed` is called after each attempt that it does not. Returns the
 /// connection, and the version of the placement that `to` has.
-pub(super) async fn dial(node: &Node, to: NodeId, worker: usize, mut failed: impl FnMut()) -> (Stream, u64) {
+pub(super) async fn dial(cluster: &Cluster, to: NodeId, worker: usize, mut failed: impl FnMut()) -> (Stream, u64) {
     let (mut pause, mut complaint) = (REDIAL.0, String::new());
     loop {
-        match timeout(HANDSHAKE_TIMEOUT, call(node, to, worker)).await.unwrap_or_else(|late| Err(late.into())) {
+        match timeout(HANDSHAKE_TIMEOUT, call(cluster, to, worker)).await.unwrap_or_else(|late| Err(late.into())) {
             Ok(welcomed) => return welcomed,
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied && error.to_string() != complaint => {
                 complaint = error.to_string();
-                let peer = node.placement().node(to.0).map(|peer| format!("{} ({})", peer.id, peer.peer));
+                let peer = cluster.placement().node(to.0).map(|peer| format!("{} ({})", peer.id, peer.peer));
                 tracing::error!("cannot use the peer address of {}: {complaint}", peer.unwrap_or_default());
             }
             Err(error) => tracing::debug!("cannot reach node {to}: {error}"),
@@ -68,34 +70,34 @@ pub(super) async fn dial(node: &Node, to: NodeId, worker: usize, mut failed: imp
 }
 
 /// Calls `to` at its address in the placement, and at the same time at any other that the cluster file gives it.
-async fn call(node: &Node, to: NodeId, worker: usize) -> io::Result<(Stream, u64)> {
-    let placement = node.placement();
+async fn call(cluster: &Cluster, to: NodeId, worker: usize) -> io::Result<(Stream, u64)> {
+    let placement = cluster.placement();
     let peer = placement.node(to.0).ok_or(io::ErrorKind::NotFound)?;
-    let by_placement = call_at(node, &peer.peer, &peer.id, worker);
-    let Some(listed) = node.listed_peers.get(&peer.id).filter(|&listed| *listed != peer.peer) else {
+    let by_placement = call_at(cluster, &peer.peer, &peer.id, worker);
+    let Some(listed) = cluster.listed_peers.get(&peer.id).filter(|&listed| *listed != peer.peer) else {
         return by_placement.await;
     };
     // Either call ends the other by succeeding, so here a success is the error.
     let end_on_success = |outcome: io::Result<_>| outcome.map_or_else(Ok, Err);
-    let by_file = async { end_on_success(call_at(node, listed, &peer.id, worker).await) };
+    let by_file = async { end_on_success(call_at(cluster, listed, &peer.id, worker).await) };
     match tokio::try_join!(async { end_on_success(by_placement.await) }, by_file) {
         Ok((error, _)) => Err(error),
         Err(welcomed) => Ok(welcomed),
     }
 }
 
-async fn call_at(node: &Node, address: &str, to: &str, worker: usize) -> io::Result<(Stream, u64)> {
-    let (tls, names) = (node.security.peer_tls.as_ref(), [&*node.cluster_name, &node.me.id, to]);
-    let mut stream = connect(address, tls, names, &details(node, worker)).await?;
+async fn call_at(cluster: &Cluster, address: &str, to: &str, worker: usize) -> io::Result<(Stream, u64)> {
+    let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, to]);
+    let mut stream = connect(address, tls, names, &details(cluster, worker)).await?;
     // If it does not like this node's certificate, this is where that shows.
     let mut answer = read_line(&mut stream).await.map_err(|error| tls_error("the call", error))?;
     if let Some(Ok(version)) = answer.strip_prefix("since ").map(str::parse) {
-        send(&mut stream, serde_json::to_string(&node.placement().since(version))? + "\n").await?;
+        send(&mut stream, serde_json::to_string(&cluster.placement().since(version))? + "\n").await?;
         answer = read_line(&mut stream).await?;
     }
     let removed_by = answer.strip_prefix("refused: ").and_then(|why| why.strip_prefix(REMOVED)?.parse().ok());
-    if removed_by > Some(node.placement().version) {
-        node.removed.notify_one();
+    if removed_by > Some(cluster.placement().version) {
+        cluster.removed.notify_one();
     }
     match answer.strip_prefix("welcome ").map(str::parse) {
         Some(Ok(version)) => Ok((stream, version)),
@@ -104,30 +106,34 @@ async fn call_at(node: &Node, address: &str, to: &str, worker: usize) -> io::Res
 }
 
 /// What a node says of itself when `worker` calls a peer.
-pub(super) fn details(node: &Node, worker: usize) -> String {
-    format!("{} {worker} {}", node.placement().cluster_id, node.me.number)
+pub(super) fn details(cluster: &Cluster, worker: usize) -> String {
+    format!("{} {worker} {}", cluster.placement().cluster_id, cluster.me.number)
 }
 
 /// Finds out who is calling, and welcomes them or tells them why not. There is no caller left after an inquiry.
-pub(crate) async fn answer(node: &Node, tcp: TcpStream) -> io::Result<Option<(Stream, Caller)>> {
-    let Preamble { mut stream, from, is_to_any, details } = timeout(HANDSHAKE_TIMEOUT, accept(node, tcp)).await??;
+pub(super) async fn answer(
+    cluster: &Cluster,
+    queries: &MemberQueries,
+    tcp: TcpStream,
+) -> io::Result<Option<(Stream, Caller)>> {
+    let Preamble { mut stream, from, is_to_any, details } = timeout(HANDSHAKE_TIMEOUT, accept(cluster, tcp)).await??;
     if is_to_any {
-        return answer_query(node, &mut stream, &from, &details).await.map(|()| None);
+        return answer_query(cluster, &mut stream, &from, &details).await.map(|()| None);
     }
     let Some((id, worker, number)) = parse_details(&details) else {
         return refuse(&mut stream, format!("the caller is {from:?}, and did not say of which cluster")).await;
     };
-    let judge = || admit(&node.placement(), id, &from, number);
-    if judge() == Admission::Unknown && !node.foreign_callers.ask_members(node).await && judge() == Admission::Unknown {
-        take_placement(node, &mut stream, &from).await?;
+    let judge = || admit(&cluster.placement(), id, &from, number);
+    if judge() == Admission::Unknown && !queries.ask_members(cluster).await && judge() == Admission::Unknown {
+        take_placement(cluster, &mut stream, &from).await?;
     }
     let why = match judge() {
         Admission::Member => {
-            send(&mut stream, format!("welcome {}\n", node.placement().version)).await?;
+            send(&mut stream, format!("welcome {}\n", cluster.placement().version)).await?;
             return Ok(Some((stream, Caller { node: NodeId(number), worker })));
         }
-        Admission::OtherCluster => node.foreign_callers.note_other_cluster(node, &from, id),
-        Admission::Removed => format!("{REMOVED}{}", node.placement().version),
+        Admission::OtherCluster => refuse_foreign(cluster, &from, id),
+        Admission::Removed => format!("{REMOVED}{}", cluster.placement().version),
         Admission::Unknown | Admission::Impostor => {
             format!("the caller is {from:?}, number {number}, and this cluster has no such node")
         }
@@ -141,15 +147,15 @@ fn parse_details(details: &str) -> Option<(ClusterId, usize, u32)> {
 }
 
 /// Takes a later placement from a caller that is not known to be a member.
-async fn take_placement(node: &Node, stream: &mut Stream, from: &str) -> io::Result<()> {
-    send(stream, format!("since {}\n", node.placement().version)).await?;
+async fn take_placement(cluster: &Cluster, stream: &mut Stream, from: &str) -> io::Result<()> {
+    send(stream, format!("since {}\n", cluster.placement().version)).await?;
     let update: Option<Update> = serde_json::from_str(&read_long_line(stream).await?)?;
-    if let Some(later) = update.and_then(|update| node.placement().updated(update)) {
+    if let Some(later) = update.and_then(|update| cluster.placement().updated(update)) {
         let version = later.version;
         tracing::warn!(
             "too few of the members that this node knows answer, so it takes placement {version} from {from:?}"
         );
-        node.learn(later);
+        cluster.learn(later);
     }
     Ok(())
 }

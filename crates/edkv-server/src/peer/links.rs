@@ -5,7 +5,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::{Config, NodeId, Time};
@@ -18,7 +17,8 @@ use tokio::sync::Notify;
 use super::handshake::dial;
 use super::preamble::send;
 use crate::clock;
-use crate::state::node::Node;
+use crate::observe::metrics::Metrics;
+use crate::state::Cluster;
 
 /// The most that may wait for one peer, apart from the last frame.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -30,7 +30,8 @@ const KEPT_BYTES: usize = 512 << 10;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Links {
-    node: Arc<Node>,
+    cluster: &'static Cluster,
+    metrics: &'static Metrics,
     worker: usize,
     links: BTreeMap<NodeId, Rc<Link>>,
     next_review: Time,
@@ -50,13 +51,13 @@ struct Link {
 }
 
 impl Links {
-    pub(crate) fn new(node: Arc<Node>, worker: usize) -> Self {
-        Self { node, worker, links: BTreeMap::new(), next_review: Time::ZERO }
+    pub(crate) fn new(cluster: &'static Cluster, metrics: &'static Metrics, worker: usize) -> Self {
+        Self { cluster, metrics, worker, links: BTreeMap::new(), next_review: Time::ZERO }
     }
 
     /// Queues a peer message until the next [`Self::send_queued`].
     pub(crate) fn queue(&mut self, to: NodeId, shard: u32, peer_message: PeerMessage) {
-        let probe = peer_message.is_health_probe().then(|| (clock::now().time, self.node.settings().timing.lease));
+        let probe = peer_message.is_health_probe().then(|| (clock::now().time, self.cluster.settings().timing.lease));
         let link = self.to(to);
         let mut queued = link.queued.borrow_mut();
         // Entries are bounded by the windows, but heartbeats are not. A part of a snapshot is never sent again.
@@ -83,7 +84,7 @@ impl Links {
     pub(crate) fn review(&mut self, now: Time) -> Time {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
-            for peer in self.node.placement().peers_of(self.node.me.number) {
+            for peer in self.cluster.placement().peers_of(self.cluster.me.number) {
                 self.to(NodeId(peer));
             }
             self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
@@ -94,7 +95,7 @@ impl Links {
     fn to(&mut self, peer: NodeId) -> &Link {
         let link = self.links.entry(peer).or_insert_with(|| {
             let link = Rc::new(Link::default());
-            tokio::task::spawn_local(link.clone().run(self.node.clone(), peer, self.worker));
+            tokio::task::spawn_local(link.clone().run(self.cluster, self.metrics, peer, self.worker));
             link
         });
         link.is_wanted.set(true);
@@ -103,11 +104,11 @@ impl Links {
 }
 
 impl Link {
-    async fn run(self: Rc<Self>, node: Arc<Node>, peer: NodeId, worker: usize) {
+    async fn run(self: Rc<Self>, cluster: &Cluster, metrics: &Metrics, peer: NodeId, worker: usize) {
         let carrying = async {
             loop {
-                let (stream, _) = dial(&node, peer, worker, || self.drop_queued()).await;
-                let Err(error) = self.pump(&node, stream).await;
+                let (stream, _) = dial(cluster, peer, worker, || self.drop_queued()).await;
+                let Err(error) = self.pump(metrics, stream).await;
                 self.drop_queued();
                 tracing::debug!("lost a connection to node {peer}: {error}");
             }
@@ -121,14 +122,14 @@ impl Link {
         self.padded_until.take();
     }
 
-    async fn pump(&self, node: &Node, mut stream: Stream) -> io::Result<std::convert::Infallible> {
+    async fn pump(&self, metrics: &Metrics, mut stream: Stream) -> io::Result<std::convert::Infallible> {
         let mut packet = Vec::new();
         loop {
             std::mem::swap(&mut packet, &mut self.queued.borrow_mut());
             if !packet.is_empty() {
                 self.taken_at.set(clock::now().time);
                 send(&mut stream, &packet).await?;
-                node.metrics.peer_packets.inc();
+                metrics.peer_packets.inc();
                 packet.clear();
                 packet.shrink_to(KEPT_BYTES);
             }

@@ -7,6 +7,7 @@
 //!
 //! If the node dies, its `watchdog` makes one last call to each follower, with its `notice`.
 
+mod acceptor;
 mod addresses;
 mod death_notice;
 mod gossip;
@@ -17,12 +18,13 @@ mod preamble;
 mod receiver;
 mod watchdog;
 
+pub(crate) use self::acceptor::{ConnectionSender, PeerThreads, accept_peers};
 pub(crate) use self::addresses::announce_addresses;
 pub(crate) use self::death_notice::Watchdog;
 pub(crate) use self::gossip::gossip;
-pub(crate) use self::handshake::{Caller, answer};
+pub(crate) use self::handshake::CONTROL_THREAD;
 pub(crate) use self::links::Links;
-pub(crate) use self::placement_query::{ForeignCallers, PlacementQuery};
+pub(crate) use self::placement_query::PlacementQuery;
 pub(crate) use self::preamble::is_addressed_to;
-pub(crate) use self::receiver::{ReceivedBytes, listen_to};
+pub(crate) use self::receiver::{ReceivedBytes, receive_from};
 pub use self::watchdog::run_watchdog;

@@ -7,26 +7,21 @@
 //! listener: welcome <its id and its placement>            or            refused: <why>
 //! ```
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch};
-use edkv_core::rebalance::Host;
 use edkv_secure::{PeerTls, Stream};
-use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::preamble::{ANY, HANDSHAKE_TIMEOUT, connect, read_long_line, refusal, refuse, send};
 use crate::clock;
-use crate::state::node::Node;
+use crate::state::Cluster;
 
 /// For how long the members' answers stand, so that callers that are refused cannot have them asked without pause.
 const ANSWERS_LAST: Duration = Duration::from_secs(1);
-/// For how long a call from another cluster shows in the status, and how many such callers do.
-const OTHER_CLUSTERS: (Duration, usize) = (Duration::from_secs(5), 16);
 
 /// A node that asks, and what it knows of its cluster.
 pub(crate) struct PlacementQuery<'a> {
@@ -83,64 +78,42 @@ async fn query_one(address: &str, tls: Option<&PeerTls>, names: [&str; 3], detai
     if answer.placement.is_valid() { Ok(answer) } else { Err(refusal("its placement is malformed".to_owned())) }
 }
 
-pub(super) async fn answer_query(node: &Node, stream: &mut Stream, from: &str, details: &str) -> io::Result<()> {
-    let placement = node.placement();
+pub(super) async fn answer_query(cluster: &Cluster, stream: &mut Stream, from: &str, details: &str) -> io::Result<()> {
+    let placement = cluster.placement();
     if let Some(id) = details.parse().ok().filter(|&id| id != placement.cluster_id) {
-        return refuse(stream, node.foreign_callers.note_other_cluster(node, from, id)).await;
+        return refuse(stream, refuse_foreign(cluster, from, id)).await;
     }
     if placement.node_named(from).is_none() && !placement.has_removed(from) {
         return refuse(stream, format!("this cluster has no node {from:?}; waiting for `edkv node add {from}`")).await;
     }
-    let answer = Answer { node: node.me.id.clone(), placement: Placement::clone(&placement) };
+    let answer = Answer { node: cluster.me.id.clone(), placement: Placement::clone(&placement) };
     send(stream, format!("welcome {}\n", serde_json::to_string(&answer)?)).await
+}
+
+/// Remembers a caller of another cluster, and returns the reason to give it.
+pub(super) fn refuse_foreign(cluster: &Cluster, caller: &str, id: ClusterId) -> String {
+    cluster.foreign_callers.note(caller, id);
+    format!("{caller:?} is of the cluster with id {id}, and {:?} of {}", cluster.me.id, cluster.placement().cluster_id)
 }
 
 /// What a node remembers about callers that are not its members.
 #[derive(Default)]
-pub(crate) struct ForeignCallers {
+pub(super) struct MemberQueries {
     /// When the members last answered, and whether enough of them did.
     asked: tokio::sync::Mutex<Option<(Instant, bool)>>,
-    /// By caller: its cluster, and when it last called.
-    other_clusters: Mutex<BTreeMap<String, (ClusterId, Instant)>>,
 }
 
-impl ForeignCallers {
+impl MemberQueries {
     /// Has the node learn the latest placement that its members have. Returns whether it [is in touch](is_in_touch).
-    pub(super) async fn ask_members(&self, node: &Node) -> bool {
+    pub(super) async fn ask_members(&self, cluster: &Cluster) -> bool {
         let mut asked = self.asked.lock().await;
         if let Some((_, verdict)) = asked.filter(|(at, _)| at.elapsed() < ANSWERS_LAST) {
             return verdict;
         }
-        let placement = node.placement();
-        let answers = PlacementQuery::ask_members(&placement, &node.me.id, node.security.peer_tls.as_ref()).await;
-        let verdict = is_in_touch(&placement, &node.me.id, &answers);
-        answers.into_iter().for_each(|answer| node.learn(answer.placement));
+        let placement = cluster.placement();
+        let answers = PlacementQuery::ask_members(&placement, &cluster.me.id, cluster.peer_tls.as_ref()).await;
+        let verdict = is_in_touch(&placement, &cluster.me.id, &answers);
+        answers.into_iter().for_each(|answer| cluster.learn(answer.placement));
         asked.insert((Instant::now(), verdict)).1
-    }
-
-    /// Returns the refusal.
-    pub(super) fn note_other_cluster(&self, node: &Node, caller: &str, id: ClusterId) -> String {
-        let (mut callers, (span, most)) = (self.other_clusters.lock(), OTHER_CLUSTERS);
-        callers.retain(|known, (_, at)| at.elapsed() < span && known != caller);
-        if callers.len() < most {
-            callers.insert(caller.to_owned(), (id, Instant::now()));
-        }
-        format!("{caller:?} is of the cluster with id {id}, and {:?} of {}", node.me.id, node.placement().cluster_id)
-    }
-
-    /// Whether most of the nodes that should hold `shard` are calling as members of another cluster.
-    pub(crate) fn hold_most_of(&self, placement: &Placement, shard: u32) -> bool {
-        let callers = self.other_clusters.lock();
-        let is_foreign = |id| callers.get(id).is_some_and(|(_, at)| at.elapsed() < OTHER_CLUSTERS.0);
-        2 * placement.holders(shard).filter(|node| is_foreign(&node.id)).count() > placement.holders(shard).count()
-    }
-
-    /// For the node's status.
-    pub(crate) fn problems(&self) -> Vec<String> {
-        let callers = self.other_clusters.lock();
-        let recent = callers.iter().filter(|(_, (_, at))| at.elapsed() < OTHER_CLUSTERS.0);
-        recent
-            .map(|(caller, (id, _))| format!("it refuses calls from {caller:?}, a node of another cluster ({id})"))
-            .collect()
     }
 }

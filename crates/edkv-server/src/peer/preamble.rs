@@ -20,7 +20,7 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::state::node::Node;
+use crate::state::Cluster;
 
 /// In place of a cluster or a node that the dialler does not know.
 pub(super) const ANY: &str = "*";
@@ -70,24 +70,24 @@ pub(super) async fn connect(
 }
 
 /// Gets as far as reading the details, or else tells the caller why not.
-pub(super) async fn accept(node: &Node, mut tcp: TcpStream) -> io::Result<Preamble> {
+pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<Preamble> {
     tune(&tcp)?;
     let greeting = read_line(&mut tcp).await?;
-    let (from, to) = match check(node, &greeting) {
+    let (from, to) = match check(cluster, &greeting) {
         Ok(ends) => ends,
         Err(why) => return refuse(&mut tcp, why).await,
     };
     let second_line = read_line(&mut tcp).await?;
-    let (stream, details) = match (&node.security.peer_tls, second_line == START_TLS) {
+    let (stream, details) = match (&cluster.peer_tls, second_line == START_TLS) {
         (None, false) => (tcp.into(), second_line),
         (Some(tls), true) => {
-            send(&mut tcp, format!("proceed {}\n", node.me.id)).await?;
+            send(&mut tcp, format!("proceed {}\n", cluster.me.id)).await?;
             let blame = |error| tls_error(&format!("the caller that claims to be {from:?}"), error);
             let mut stream = tls.accept(from, tcp).await.map_err(blame)?;
             let details = read_line(&mut stream).await?;
             (stream, details)
         }
-        _ => return refuse(&mut tcp, format!("only one of {from:?} and {:?} has a certificate", node.me.id)).await,
+        _ => return refuse(&mut tcp, format!("only one of {from:?} and {:?} has a certificate", cluster.me.id)).await,
     };
     Ok(Preamble { stream, from: from.to_owned(), is_to_any: to == ANY, details })
 }
@@ -98,18 +98,18 @@ pub(crate) async fn is_addressed_to(node: &str, mut tcp: TcpStream) -> io::Resul
 }
 
 /// Whom a first line is from and to, or why it is not for this node.
-fn check<'a>(node: &Node, greeting: &'a str) -> Result<(&'a str, &'a str), String> {
-    let ["edkv-peer", version, cluster, from, to] = greeting.split(' ').collect::<Vec<_>>()[..] else {
+fn check<'a>(cluster: &Cluster, greeting: &'a str) -> Result<(&'a str, &'a str), String> {
+    let ["edkv-peer", version, name, from, to] = greeting.split(' ').collect::<Vec<_>>()[..] else {
         return Err("this is the port for edkv's own nodes; clients use the `client` address".to_owned());
     };
     if version != VERSION.to_string() {
         return Err(format!("the caller speaks version {version:?} of the peer protocol, and this node {VERSION}"));
     }
-    if cluster != node.cluster_name && [cluster, to] != [ANY, ANY] {
-        return Err(format!("the caller is of cluster {cluster:?}, and this node of {:?}", node.cluster_name));
+    if name != cluster.name && [name, to] != [ANY, ANY] {
+        return Err(format!("the caller is of cluster {name:?}, and this node of {:?}", cluster.name));
     }
-    if to != node.me.id && to != ANY {
-        return Err(format!("the caller wants node {to:?}, and this is {:?}", node.me.id));
+    if to != cluster.me.id && to != ANY {
+        return Err(format!("the caller wants node {to:?}, and this is {:?}", cluster.me.id));
     }
     Ok((from, to))
 }

@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 
 use super::addresses::take_announcement;
 use crate::clock;
-use crate::lifecycle::MAX_WORKERS;
+
 use crate::net::buffer::ReadBuffer;
-use crate::state::node::Node;
+use crate::state::{LocalHost, MAX_WORKERS, Workers};
 use crate::threads::TimeSlice;
 
 const READ_BYTES: usize = 256 << 10;
@@ -25,17 +25,19 @@ pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<[AtomicU64; MAX_WORKER
 
 /// Hands each frame from `caller` to whatever it is for, until the connection ends. `worker` is the thread that
 /// listens, unless that is the control one.
-pub(crate) async fn listen_to(
-    node: Arc<Node>,
+pub(crate) async fn receive_from(
+    host: LocalHost,
+    workers: &Workers,
+    counters: &ReceivedBytes,
     worker: Option<usize>,
     caller: NodeId,
     mut stream: Stream,
 ) -> io::Result<()> {
     stream.move_here()?;
     let mut input = ReadBuffer::new(READ_BYTES);
-    let mut placements = node.placements();
+    let mut placements = host.cluster.placements();
     placements.mark_changed();
-    let received = node.received.0.lock().entry(caller).or_default().clone();
+    let received = counters.0.lock().entry(caller).or_default().clone();
     while let read @ 1.. = input.fill(&mut stream).await? {
         if let Some(worker) = worker {
             received[worker].fetch_add(read as u64, Relaxed);
@@ -52,19 +54,19 @@ pub(crate) async fn listen_to(
                 Frame::PeerMessage { shard, peer_message } => {
                     let is_control = peer_message.is_control();
                     if let Some(worker) = worker.filter(|_| !is_control) {
-                        node.workers.note_received_on(shard, worker);
+                        workers.note_received_on(shard, worker);
                     }
-                    let received = received[node.workers.received_on(shard)].load(Relaxed);
-                    node.submit(shard, true, move |shard| {
+                    let received = received[workers.received_on(shard)].load(Relaxed);
+                    host.replicas.submit(shard, true, move |shard| {
                         shard.note_received(received);
                         shard.receive(now, caller, peer_message);
                         if is_control { shard.take_control() } else { Vec::new() }
                     });
                 }
                 Frame::Padding(_) => {}
-                Frame::Gossip(gossip_update) => gossip_update.apply(&*node),
-                Frame::Served(ages) => node.availability.merge(now.time, ages),
-                Frame::Addresses(entry) => take_announcement(&node, caller, entry),
+                Frame::Gossip(gossip_update) => gossip_update.apply(&host),
+                Frame::Served(ages) => host.cluster.availability.merge(now.time, ages),
+                Frame::Addresses(entry) => take_announcement(host, caller, entry),
             }
         }
         // After a full buffer the next read would not wait, and the thread has other peers and its own rounds.

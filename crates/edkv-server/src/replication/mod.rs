@@ -1,4 +1,73 @@
-//! The threads that drive the Raft groups.
+//! The threads that drive the Raft groups: the replication workers, and the control thread.
+//!
+//! Each thread has its own connections to the peers. It sends on those that it dials, and reads those that the peers'
+//! matching threads dial.
 
-pub(crate) mod control;
-pub(crate) mod worker;
+mod control;
+mod worker;
+
+use std::io;
+
+use tokio::sync::mpsc;
+
+use self::worker::Worker;
+use crate::memory::Memory;
+use crate::observe::metrics::Metrics;
+use crate::peer::{ConnectionSender, PeerThreads, ReceivedBytes, receive_from};
+use crate::state::{Cluster, ControlQueue, ControlReceiver, DiskSpace, LocalHost, LogQueue, Replicas, Workers};
+use crate::threads::{EventLoop, Slice};
+
+/// How many accepted peer connections may wait for the thread that will read them.
+const MAX_QUEUED_CONNECTIONS: usize = 256;
+
+/// The shared state that the replication threads use.
+#[derive(Clone, Copy)]
+pub(crate) struct Replication {
+    pub(crate) cluster: &'static Cluster,
+    pub(crate) replicas: &'static Replicas,
+    pub(crate) workers: &'static Workers,
+    pub(crate) control: &'static ControlQueue,
+    pub(crate) log: &'static LogQueue,
+    pub(crate) disk: &'static DiskSpace,
+    pub(crate) memory: &'static Memory,
+    pub(crate) metrics: &'static Metrics,
+    pub(crate) received: &'static ReceivedBytes,
+    /// The cores that the process may use.
+    pub(crate) cores: usize,
+}
+
+impl Replication {
+    /// Starts the workers and the control thread. On one core the workers run on the client threads instead of their
+    /// own, because a second thread would only add a wait for the scheduler.
+    pub(crate) fn start(self, client_threads: &[EventLoop], queue: ControlReceiver) -> io::Result<PeerThreads> {
+        let threads = match self.cores {
+            1 => client_threads.to_vec(),
+            _ => EventLoop::start_many("replication", self.workers.count(), Slice::BACKGROUND)?,
+        };
+        let start_worker =
+            |number| self.run_on(&threads[number % threads.len()], Some(number), move || Worker::run(self, number));
+        let control = EventLoop::start("control".to_owned(), Slice::URGENT)?;
+        Ok(PeerThreads {
+            workers: (0..self.workers.count()).map(start_worker).collect(),
+            control: self
+                .run_on(&control, None, move || control::run(self.cluster, self.replicas, self.metrics, queue)),
+        })
+    }
+
+    /// Runs `task` on `thread`, and reads there every peer connection that is sent to the returned channel. `worker` is
+    /// `None` for the control thread.
+    fn run_on<Task: Future<Output = ()> + 'static>(
+        self,
+        thread: &EventLoop,
+        worker: Option<usize>,
+        task: impl FnOnce() -> Task + Send + 'static,
+    ) -> ConnectionSender {
+        let (sender, connections) = mpsc::channel(MAX_QUEUED_CONNECTIONS);
+        let host = LocalHost { cluster: self.cluster, replicas: self.replicas };
+        thread.serve(connections, move || {
+            tokio::task::spawn_local(task());
+            move |(stream, caller)| receive_from(host, self.workers, self.received, worker, caller, stream)
+        });
+        sender
+    }
+}

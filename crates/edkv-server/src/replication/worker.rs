@@ -8,7 +8,6 @@
 //! `inbox`.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::Time;
@@ -19,13 +18,14 @@ use edkv_log::Batch;
 
 use crate::clock;
 use crate::peer::Links;
-use crate::state::leadership::Leadership;
-use crate::state::node::Node;
-use crate::state::shard_lock::BRIEF_WAIT;
-use crate::threads::{self, TimeSlice, busy_period};
 
-pub(crate) struct Worker {
-    node: Arc<Node>,
+use super::Replication;
+use crate::state::{BRIEF_WAIT, Leadership};
+
+use crate::threads::{TimeSlice, busy_period};
+
+pub(super) struct Worker {
+    shared: Replication,
     number: usize,
     shards: BTreeMap<u32, AssignedShard>,
     links: Links,
@@ -37,7 +37,6 @@ pub(crate) struct Worker {
     reported: (Time, [Duration; 2]),
     /// The share of its time that it has been working, or of the node's cores that the process has, if that is more.
     utilization: Utilization,
-    cores: f32,
 }
 
 /// A shard in a worker's charge, as the worker remembers it between rounds.
@@ -62,11 +61,11 @@ struct Round {
 }
 
 impl Worker {
-    pub(crate) async fn run(node: Arc<Node>, number: usize) {
+    pub(super) async fn run(shared: Replication, number: usize) {
         let mut worker = Self {
-            links: Links::new(node.clone(), number),
+            links: Links::new(shared.cluster, shared.metrics, number),
             limits: Limits::default(),
-            node: node.clone(),
+            shared,
             number,
             shards: BTreeMap::new(),
             output: Output::default(),
@@ -74,9 +73,8 @@ impl Worker {
             tokens: Vec::new(),
             reported: Default::default(),
             utilization: Utilization::default(),
-            cores: threads::cores() as f32,
         };
-        let inbox = node.workers.inbox(number);
+        let inbox = shared.workers.inbox(number);
         let alarm = inbox.alarm().expect("a node that is starting has a file descriptor to spare");
         loop {
             let began = clock::now().time;
@@ -93,30 +91,30 @@ impl Worker {
             let worked = [clock::worked(), clock::process_worked()];
             let (then, before) = std::mem::replace(&mut self.reported, (now, worked));
             let [share, cores] = [0, 1].map(|which| (worked[which] - before[which]).div_duration_f32(now - then));
-            self.node.workers.scaler.lock().report(self.number, share, now);
-            self.utilization = self.utilization.followed_by(share.max(cores / self.cores), now);
+            self.shared.workers.scaler.lock().report(self.number, share, now);
+            self.utilization = self.utilization.followed_by(share.max(cores / self.shared.cores as f32), now);
         }
     }
 
     /// Slow syncs after a stall are no fault of the network's, and the operator needs to know which it was.
     fn report_stall(&self, due: Time) {
         let late = clock::now().time - due;
-        if late > self.node.settings().timing.lease / 2 {
+        if late > self.shared.cluster.settings().timing.lease / 2 {
             tracing::warn!(worker = self.number, "stalled for {late:.0?}: the machine is paused or short of processor");
         }
     }
 
     fn read_inbox(&mut self) {
-        let (inbox, now) = (self.node.workers.inbox(self.number), clock::now());
+        let (inbox, now) = (self.shared.workers.inbox(self.number), clock::now());
         for (shard, token) in inbox.take_flushed() {
-            self.node.submit(shard, false, move |shard| {
+            self.shared.replicas.submit(shard, false, move |shard| {
                 shard.flushed(now, token);
                 Vec::new()
             });
         }
         for (shard, due) in inbox.take_scheduled() {
             // One that has gone to another worker since was scheduled again there, and collected from in full.
-            if self.node.workers.of(shard) == self.number {
+            if self.shared.workers.of(shard) == self.number {
                 let arrival = AssignedShard { due, is_transferring: false, arrived_at: now.time };
                 let assigned = self.shards.entry(shard).or_insert(arrival);
                 assigned.due = assigned.due.min(due);
@@ -140,22 +138,22 @@ impl Worker {
         }
         self.links.send_queued();
 
-        let workers = &self.node.workers;
+        let workers = self.shared.workers;
         workers.inbox(self.number).pace(round.load);
-        self.node.log.submit(&mut self.batch, &mut self.tokens);
+        self.shared.log.submit(&mut self.batch, &mut self.tokens);
         // Only now, so that a shard's records reach the log in order.
         round.leaving.into_iter().for_each(|(shard, worker)| workers.pass(shard, worker));
         self.shards.values().map(|assigned| assigned.due).fold(self.links.review(now), Time::min)
     }
 
     fn begin_round(&self) -> Round {
-        let (now, workers) = (clock::now(), &self.node.workers);
+        let (now, workers) = (clock::now(), self.shared.workers);
         let workers_in_use = workers.scaler.lock().in_use();
-        let (flush, bytes) = self.node.log.last_flush();
+        let (flush, bytes) = self.shared.log.last_flush();
         let load = if self.utilization.as_of(now.time) > TARGET_UTILIZATION { Load::new } else { Load::starved };
         let load = load(busy_period::longest(now.time), flush, bytes);
         let transfers = self.shards.values().filter(|assigned| assigned.is_transferring).count();
-        let heartbeat = self.node.settings().timing.heartbeat_interval();
+        let heartbeat = self.shared.cluster.settings().timing.heartbeat_interval();
         Round { now, heartbeat, workers_in_use, load, transfers, leaving: Vec::new() }
     }
 
@@ -169,7 +167,7 @@ impl Worker {
 
     /// Collects from one shard, and returns the worker that should do so next, unless the replica has left the node.
     fn collect(&mut self, number: u32, assigned: &mut AssignedShard, round: &mut Round) -> Option<usize> {
-        let (now, workers) = (round.now, &self.node.workers);
+        let (now, workers) = (round.now, self.shared.workers);
         // Snapshots are spread over all the workers, and the parts of each must take one connection.
         let transfer_worker = workers.assigned_to(number, workers.count());
         let may_transfer = round.transfers < MAX_TRANSFERS && transfer_worker == self.number;
@@ -178,30 +176,30 @@ impl Worker {
         let under_lock = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
             shard.set_load(round.load);
-            shard.set_shortage(self.node.shortage(number));
+            shard.set_shortage(self.shared.replicas.shortage(number));
             assigned.due = shard.poll_ready(now, may_transfer, &mut self.limits, &mut self.output);
             state_size = Some(shard.state_size());
             if shard.is_serving(now) {
                 // A leader that holds its lease but commits nothing has served only until its oldest speculative write.
-                self.node.availability.note(number, now.time, waited);
+                self.shared.cluster.availability.note(number, now.time, waited);
             }
             assigned.is_transferring = shard.is_transferring();
             (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
         };
-        let Ok(collected) = self.node.with_shard_for_worker(number, under_lock) else {
+        let Ok(collected) = self.shared.replicas.with_shard_for_worker(number, under_lock) else {
             assigned.due = clock::now().time + BRIEF_WAIT;
             return Some(self.number);
         };
         round.transfers -= usize::from(was_transferring);
-        self.node.disk.note_size(number, state_size);
+        self.shared.disk.note_size(number, state_size);
         // A replica that has gone leads no longer, and that is news too.
         let leadership = collected.map(|(leadership, _)| leadership).unwrap_or_default();
-        leadership.report(number, workers.replace_leadership(number, leadership), &self.node);
+        self.report_leadership(number, workers.replace_leadership(number, leadership), leadership);
         let (_, wants_transfer) = collected?;
         round.transfers += usize::from(assigned.is_transferring);
         self.deliver(number);
 
-        let workers = &self.node.workers;
+        let workers = self.shared.workers;
         Some(if now.time - assigned.arrived_at < round.heartbeat {
             self.number
         } else if !leadership.leads_here() {
@@ -218,10 +216,32 @@ impl Worker {
     /// Adds what has just been collected from `shard` to the round's packets and its batch.
     fn deliver(&mut self, shard: u32) {
         let token = self.output.deliver(shard, &mut self.batch, |to, peer_message| match peer_message.is_control() {
-            true => self.node.control.send(to, shard, peer_message),
+            true => self.shared.control.send(to, shard, peer_message),
             false => self.links.queue(to, shard, peer_message),
         });
         self.tokens.extend(token.map(|token| (shard, token)));
-        self.node.memory.discard(self.output.take_garbage());
+        self.shared.memory.discard(self.output.take_garbage());
+    }
+
+    /// Tells the rest of the node what has changed.
+    fn report_leadership(&self, shard: u32, before: Leadership, after: Leadership) {
+        if after.leads_here() && after.leading != before.leading {
+            self.shared.metrics.elections.inc();
+            self.shared.workers.assign_leader(shard);
+        }
+        if let Some(leader_info) = before.leader_info.filter(|_| before.leads_here() && !after.leads_here()) {
+            tracing::info!(shard = leader_info.shard, epoch = leader_info.epoch.0, "no longer leading");
+        }
+        if before.leads_here() && !after.leads_here() && after.has_stalled {
+            tracing::warn!(shard, "gave up the lead, as writes had stalled: check this node's disk and its links");
+        }
+        if let Some(leader_info) = after.leader_info.filter(|_| after.leader_info != before.leader_info) {
+            self.shared.cluster.leaders.learn(leader_info);
+            if leader_info.leader == self.shared.cluster.id()
+                && before.leader_info.is_none_or(|old| old.epoch != leader_info.epoch)
+            {
+                tracing::info!(shard = leader_info.shard, epoch = leader_info.epoch.0, "serving");
+            }
+        }
     }
 }

@@ -1,7 +1,27 @@
 //! The state that a node's threads share.
+//!
+//! Each part lives as long as the process, and `lifecycle` hands each thread a `&'static` reference to the parts that it
+//! uses. Nothing here does I/O.
 
-pub(crate) mod inbox;
-pub(crate) mod leadership;
-pub(crate) mod node;
-pub(crate) mod shard_lock;
-pub(crate) mod workers;
+mod cluster;
+mod control_queue;
+mod disk_space;
+mod foreign_callers;
+mod host;
+mod inbox;
+mod leadership;
+mod log_queue;
+mod replicas;
+mod shard_lock;
+mod workers;
+
+pub(crate) use self::cluster::Cluster;
+pub(crate) use self::control_queue::{ControlQueue, ControlReceiver};
+pub(crate) use self::disk_space::DiskSpace;
+pub(crate) use self::host::LocalHost;
+pub(crate) use self::leadership::Leadership;
+pub(crate) use self::log_queue::LogQueue;
+pub(crate) use self::replicas::Replicas;
+pub(crate) use self::shard_lock::BRIEF_WAIT;
+pub use self::workers::MAX_WORKERS;
+pub(crate) use self::workers::Workers;

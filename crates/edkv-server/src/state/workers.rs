@@ -14,6 +14,10 @@ use parking_lot::Mutex;
 use super::inbox::Inbox;
 use super::leadership::Leadership;
 
+/// The most workers that a node runs. Each has its own connection and packets to each peer, so more than it takes to fill
+/// a disk would be waste.
+pub const MAX_WORKERS: usize = 6;
+
 /// What a node's workers share, and how its other threads reach them.
 pub(crate) struct Workers {
     inboxes: Vec<Inbox>,

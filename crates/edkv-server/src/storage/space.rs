@@ -3,15 +3,14 @@
 //! The replication workers say how large each shard is. The log thread has [`Log::review_space`] turn that into
 //! limits, which a shard is given whenever its lock is taken.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use edkv_core::replica::{DiskLimits, Shard, Urgency};
-use edkv_log::{Log, Space, StateSize};
+use edkv_core::replica::{Shard, Urgency};
+use edkv_log::{Log, Space};
 use edkv_wire::status::DiskStatus;
-use parking_lot::Mutex;
 
-use crate::state::node::Node;
+use super::Storage;
 
 /// How often the space is reviewed while the log is written to or reclaimed, and how often otherwise.
 const BUSY_REVIEW_EVERY: Duration = Duration::from_millis(20);
@@ -23,48 +22,9 @@ const IDLE_BYTES: u64 = 1 << 20;
 /// a disk stays full until every review has found room for this long.
 const FULL_FOR: Duration = Duration::from_secs(1);
 
-pub(crate) struct DiskSpace {
-    /// One for each group, while the node has a replica of it.
-    sizes: Vec<Mutex<Option<StateSize>>>,
-    /// See [`Space::credit_bytes`].
-    credit: AtomicU64,
-    /// Each replica's equal part of [`Space::in_flight_bytes`].
-    window: AtomicU64,
-    is_short: AtomicBool,
-    status: Mutex<DiskStatus>,
-}
-
-impl DiskSpace {
-    pub(crate) fn new(groups: usize) -> Self {
-        let (is_short, status) = Default::default();
-        Self {
-            sizes: (0..groups).map(|_| Mutex::default()).collect(),
-            credit: AtomicU64::new(u64::MAX),
-            window: AtomicU64::new(u64::MAX),
-            is_short,
-            status,
-        }
-    }
-
-    pub(crate) fn note_size(&self, group: u32, size: Option<StateSize>) {
-        *self.sizes[group as usize].lock() = size;
-    }
-
-    /// For a node whose replicas have `unflushed` bytes of entries in all, wherever those are waiting.
-    #[inline]
-    pub(crate) fn limits(&self, unflushed: u64, backlog: impl FnOnce() -> Option<Duration>) -> DiskLimits {
-        let (is_short, window) = (self.is_short.load(Relaxed), self.window.load(Relaxed));
-        let pause = (unflushed >= self.credit.load(Relaxed)).then(|| backlog().unwrap_or_default());
-        DiskLimits { is_short, pause, window }
-    }
-
-    pub(crate) fn status(&self) -> DiskStatus {
-        *self.status.lock()
-    }
-}
-
 /// The log thread's part.
-pub(crate) struct SpaceMonitor {
+pub(super) struct SpaceMonitor {
+    storage: Storage,
     reviewed_at: Instant,
     /// The last review's findings.
     space: Space,
@@ -78,10 +38,14 @@ pub(crate) struct SpaceMonitor {
 }
 
 impl SpaceMonitor {
-    pub(crate) fn new(node: &Node) -> Self {
-        node.each_group(|shard| node.disk.note_size(shard.number(), Some(shard.state_size()))).for_each(drop);
+    pub(super) fn new(storage: Storage) -> Self {
+        storage
+            .replicas
+            .each_group(|shard| storage.disk.note_size(shard.number(), Some(shard.state_size())))
+            .for_each(drop);
         let now = Instant::now();
         Self {
+            storage,
             reviewed_at: now,
             space: Space::default(),
             busy_at: now,
@@ -92,12 +56,12 @@ impl SpaceMonitor {
     }
 
     /// How long the log thread may wait for something to write.
-    pub(crate) fn max_wait(&self) -> Duration {
+    pub(super) fn max_wait(&self) -> Duration {
         let is_reclaiming = !self.space.checkpoints_due.is_empty() || self.space.credit_bytes == 0;
         if is_reclaiming { BUSY_REVIEW_EVERY } else { IDLE_REVIEW_EVERY }
     }
 
-    pub(crate) fn note_written(&mut self, bytes: usize) {
+    pub(super) fn note_written(&mut self, bytes: usize) {
         self.bytes_since_review += bytes as u64;
         self.bytes_since_busy += bytes as u64;
         if self.bytes_since_busy >= IDLE_BYTES {
@@ -107,13 +71,8 @@ impl SpaceMonitor {
 
     /// Reviews the space if that is due, and returns the shards to checkpoint. `is_blocked` means that the last write
     /// found no room at all.
-    pub(crate) fn review(
-        &mut self,
-        node: &Node,
-        log: &mut Log,
-        is_blocked: bool,
-    ) -> edkv_log::Result<Option<Vec<u32>>> {
-        let disk = &node.disk;
+    pub(super) fn review(&mut self, log: &mut Log, is_blocked: bool) -> edkv_log::Result<Option<Vec<u32>>> {
+        let disk = self.storage.disk;
         // Near the limit, and when another program takes the space, figures that are milliseconds old are too old.
         let is_pressed = self.bytes_since_review >= self.space.credit_bytes / 4 || log.has_used_reserve();
         if !is_pressed && !is_blocked && self.reviewed_at.elapsed() < BUSY_REVIEW_EVERY {
@@ -126,15 +85,15 @@ impl SpaceMonitor {
             Space { growth_bytes: 0, is_full: true, credit_bytes: 0, checkpoints_due: Vec::new(), ..space.clone() };
         (self.space, self.reviewed_at) = (if is_blocked { blocked } else { space }, Instant::now());
         self.bytes_since_review = 0;
-        node.metrics.log_bytes.store(log.log_bytes(), Relaxed);
-        node.metrics.checkpoint_bytes.store(log.checkpoint_bytes(), Relaxed);
-        self.publish(node);
+        self.storage.metrics.log_bytes.store(log.log_bytes(), Relaxed);
+        self.storage.metrics.checkpoint_bytes.store(log.checkpoint_bytes(), Relaxed);
+        self.publish();
         Ok(Some(self.space.checkpoints_due.clone()))
     }
 
-    fn publish(&mut self, node: &Node) {
+    fn publish(&mut self) {
         let (disk, Space { total_bytes, free_bytes, used_bytes, reserved_bytes, growth_bytes, .. }) =
-            (&node.disk, &self.space);
+            (self.storage.disk, &self.space);
         if self.space.is_full {
             self.full_at = Some(self.reviewed_at);
         }
@@ -152,10 +111,10 @@ impl SpaceMonitor {
         let was_short = disk.is_short.swap(status.is_full, Relaxed);
         let was_paused = disk.credit.swap(self.space.credit_bytes, Relaxed) == 0;
         if was_short != status.is_full || (was_paused && self.space.credit_bytes > 0) {
-            (0..disk.sizes.len() as u32).for_each(|group| node.workers.schedule(group, Urgency::Immediate));
+            (0..disk.sizes.len() as u32).for_each(|group| self.storage.workers.schedule(group, Urgency::Immediate));
         }
         for &group in &self.space.snapshots_to_abandon {
-            node.with_shard(group, Shard::abandon_incoming_snapshot);
+            self.storage.replicas.with_shard(group, Shard::abandon_incoming_snapshot);
         }
         if status.is_full != was_short {
             if status.is_full {

@@ -47,11 +47,6 @@ pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'st
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }
 
-/// The cores that the process may use, by its affinity and by its cgroup's quota.
-pub(crate) fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
 pub(crate) fn runtime() -> io::Result<Runtime> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -76,6 +71,11 @@ impl EventLoop {
             })
         })?;
         Ok(Self(sender))
+    }
+
+    /// Starts `count` threads, named `kind-0`, `kind-1` and so on.
+    pub(crate) fn start_many(kind: &str, count: usize, slice: Slice) -> io::Result<Vec<Self>> {
+        (0..count).map(|number| Self::start(format!("{kind}-{number}"), slice)).collect()
     }
 
     /// Runs `start` on the thread. It returns what makes a task of each connection that comes out of `connections`.

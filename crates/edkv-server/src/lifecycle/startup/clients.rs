@@ -12,9 +12,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 
 use super::Waiting;
-use crate::client::acceptor::{HandshakeLimiter, accept_each, authenticate, max_clients};
+use crate::client::authenticate;
 use crate::commands::{Login, init_reply, init_request};
+use crate::net::accept::{accept_each, max_clients};
 use crate::net::buffer::ReadBuffer;
+use crate::net::limiter::HandshakeLimiter;
 use crate::observe::audit::{self, Topic, Who};
 
 const READ_BYTES: usize = 16 << 10;
@@ -27,21 +29,21 @@ pub(super) async fn serve(waiting: Arc<Waiting>, listener: Arc<TcpListener>) {
         let (waiting, limiter, permits, mut serving) =
             (waiting.clone(), limiter.clone(), permits.clone(), serving.subscribe());
         async move {
-            let serving_one = async {
+            let task = async {
                 let mut input = ReadBuffer::new(READ_BYTES);
                 tcp.set_nodelay(true)?;
                 let login = Login::new(&waiting.options.security, Who::at(tcp.peer_addr()?));
                 let stream = limiter.run(authenticate(&waiting.options.security, tcp, &mut input)).await?;
                 let _permit = permits.try_acquire().map_err(io::Error::other)?;
-                serve_one(&waiting, login, stream, input).await
+                serve_connection(&waiting, login, stream, input).await
             };
-            tokio::select! { _ = serving_one => {}, _ = serving.changed() => {} }
+            tokio::select! { _ = task => {}, _ = serving.changed() => {} }
         }
     };
     accept_each(listener, visit).await;
 }
 
-async fn serve_one(
+async fn serve_connection(
     waiting: &Arc<Waiting>,
     mut login: Login,
     mut stream: Stream,

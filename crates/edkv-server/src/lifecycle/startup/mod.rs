@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_cluster::{ClusterFile, NodeEntry, Placement};
+use edkv_cluster::{NodeEntry, Placement};
 use edkv_core::bootstrap::{self, Answer, ENOUGH_ANSWERS, Newcomer, Shortfall, Stage, Volume};
 use edkv_log::{Disk, FreshnessMarker, Log, Owner, RealDisk, Recovered};
 use edkv_secure::PeerTls;
@@ -22,23 +22,17 @@ use tokio::net::TcpListener;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::client::acceptor::{HandshakeLimiter, accept_each};
+use super::error::Error;
+use super::listeners::Listeners;
+use super::options::{Options, Origin};
 use crate::clock;
-use crate::lifecycle::{Error, Listeners, Options};
+use crate::net::accept::accept_each;
+use crate::net::limiter::HandshakeLimiter;
 use crate::observe::http;
 use crate::peer::{self, PlacementQuery};
 
 /// The pause between rounds of asking other nodes starts at the first and doubles up to the second.
 const ASK_PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
-
-/// Where a node whose data directory is empty looks for its cluster.
-#[derive(Clone, Debug)]
-pub enum Origin {
-    /// At the peer addresses in a cluster file, which may also say where this node listens.
-    File(Box<ClusterFile>),
-    /// At the peer addresses of some running nodes.
-    Join(Vec<String>),
-}
 
 /// A node's data directory and its runtime directory.
 pub(crate) struct Directories {
@@ -59,12 +53,6 @@ struct Waiting {
     called: Notify,
     /// Rung when a request has sealed the node, and the reply has been sent.
     sealed: Notify,
-}
-
-impl Origin {
-    pub(crate) fn file(&self) -> Option<&ClusterFile> {
-        if let Self::File(file) = self { Some(file) } else { None }
-    }
 }
 
 impl Directories {

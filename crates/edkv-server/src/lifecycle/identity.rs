@@ -1,0 +1,44 @@
+//! Finds this node's entry in the placement at startup, and the addresses that it should have.
+
+use edkv_cluster::Placement;
+
+use super::error::Error;
+use super::options::Options;
+use crate::peer::PlacementQuery;
+
+/// The node's entry in `placement`, with the addresses that it is to have.
+pub(super) async fn identify(options: &Options, placement: &Placement) -> Result<edkv_cluster::Node, Error> {
+    let id = &options.node;
+    if placement.has_removed(id) {
+        return Err(Error::Removed(id.clone()));
+    }
+    let mut me = placement.node_named(id).ok_or_else(|| Error::UnknownNode(id.clone()))?.clone();
+    if let Some(file) = options.origin.file() {
+        placement.unused_in(file).iter().for_each(|line| tracing::warn!("not used: {line}"));
+    }
+    if let Some(entry) = options.listed_nodes().iter().find(|entry| entry.id == *id) {
+        if entry.peer != me.peer {
+            check_not_running(options, placement, &me).await?;
+        }
+        me.take_addresses(entry);
+        return Ok(me);
+    }
+    // It may have been given new addresses while it was down. Gossip could never say so, because that goes to the new ones.
+    let answers = PlacementQuery::ask_members(placement, id, options.security.peer_tls.as_ref()).await;
+    let later = answers.iter().map(|answer| &answer.placement).filter(|later| later.version > placement.version);
+    if let Some(told) = later.max_by_key(|later| later.version).and_then(|latest| latest.node_named(id)) {
+        me.take_addresses(&told.entry());
+    }
+    Ok(me)
+}
+
+/// Fails if the node still answers at the peer address in `me`. This process is then a copy, as of a staging cluster that
+/// was made from snapshots, and would draw the cluster's clients and replicas to itself.
+async fn check_not_running(options: &Options, placement: &Placement, me: &edkv_cluster::Node) -> Result<(), Error> {
+    let (cluster, id, tls) = (Some(&*placement.name), Some(placement.cluster_id), options.security.peer_tls.as_ref());
+    let (answers, _) = PlacementQuery { node: &me.id, cluster, id, tls }.ask_some([&me.peer], 1).await;
+    match answers.iter().any(|answer| answer.node == me.id) {
+        true => Err(Error::RunningElsewhere(me.id.clone(), me.peer.clone())),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,49 @@
+//! Binds a node's three ports.
+
+use edkv_cluster::NodeEntry;
+use std::io;
+use std::sync::Arc;
+use tokio::net::TcpListener;
+
+use super::error::Error;
+use super::options::Options;
+use crate::net::security::Port;
+
+/// How many connections may wait to be accepted.
+const BACKLOG: i32 = 4096;
+
+/// A node's ports. It keeps them from before it is sealed, so that nobody finds them closed in between.
+#[derive(Clone, Default)]
+pub(crate) struct Listeners {
+    pub(crate) client: Option<Arc<TcpListener>>,
+    pub(crate) peer: Option<Arc<TcpListener>>,
+    pub(crate) http: Option<Arc<TcpListener>>,
+}
+
+impl Listeners {
+    /// Binds each that is not bound yet, if a flag or `entry` gives it an address.
+    pub(crate) async fn bind(&mut self, options: &Options, entry: Option<&NodeEntry>) -> Result<(), Error> {
+        let ports = [
+            (Port::Client, &mut self.client, options.listen_client.as_ref().or(entry.map(|entry| &entry.client))),
+            (Port::Peer, &mut self.peer, options.listen_peer.as_ref().or(entry.map(|entry| &entry.peer))),
+            (Port::Http, &mut self.http, options.listen_http.as_ref().or(entry.and_then(|entry| entry.http.as_ref()))),
+        ];
+        for (port, listener, address) in ports {
+            if let Some(address) = address.filter(|_| listener.is_none()) {
+                *listener = Some(Arc::new(bind(options, port, address).await?));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn bind(options: &Options, port: Port, address: &str) -> Result<TcpListener, Error> {
+    let failed = |error| Error::Listen(port.name(), address.into(), error);
+    let resolved: Vec<_> = tokio::net::lookup_host(address).await.map_err(failed)?.collect();
+    if let Some(flags) = resolved.iter().find_map(|&resolved| options.security.missing_for(port, resolved)) {
+        return Err(Error::Exposed(port.name(), address.into(), flags));
+    }
+    let listener = TcpListener::bind(resolved.as_slice()).await.map_err(failed)?;
+    rustix::net::listen(&listener, BACKLOG).map_err(io::Error::from)?;
+    Ok(listener)
+}

@@ -1,0 +1,70 @@
+//! A node's settings from the command line.
+
+use edkv_cluster::ClusterFile;
+use edkv_cluster::NodeEntry;
+use edkv_core::bootstrap::{self};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use super::error::Error;
+use crate::memory::Allocator;
+use crate::net::security::Security;
+
+/// What to run, and where.
+#[derive(Clone)]
+pub struct Options {
+    /// Where to find the cluster.
+    pub origin: Origin,
+    /// The id of the node to be.
+    pub node: String,
+    /// Its data directory.
+    pub data: PathBuf,
+    /// A directory in memory, for its freshness marker.
+    pub runtime_dir: PathBuf,
+    /// Where to listen for clients, if not on the cluster file's address.
+    pub listen_client: Option<String>,
+    /// The same for peers.
+    pub listen_peer: Option<String>,
+    /// The same for HTTP.
+    pub listen_http: Option<String>,
+    /// The most threads that serve clients.
+    pub threads: NonZeroUsize,
+    /// The cores that the process may use, by its affinity and by its cgroup's quota.
+    pub cores: usize,
+    /// How long a thread polls before it sleeps: for a shard's lock, or under heavy traffic for the next request.
+    pub busy_poll: Duration,
+    /// Who may connect.
+    pub security: Security,
+    /// The process's allocator.
+    pub allocator: Allocator,
+}
+
+/// Where a node whose data directory is empty looks for its cluster.
+#[derive(Clone, Debug)]
+pub enum Origin {
+    /// At the peer addresses in a cluster file, which may also say where this node listens.
+    File(Box<ClusterFile>),
+    /// At the peer addresses of some running nodes.
+    Join(Vec<String>),
+}
+
+impl Options {
+    /// The nodes of the cluster file, if there is one.
+    pub(crate) fn listed_nodes(&self) -> &[NodeEntry] {
+        if let Origin::File(file) = &self.origin { &file.nodes } else { &[] }
+    }
+
+    pub(crate) fn data_error(&self, error: bootstrap::Error) -> Error {
+        match error {
+            bootstrap::Error::Removed(node) => Error::Removed(node),
+            error => Error::Open(self.data.clone(), error),
+        }
+    }
+}
+
+impl Origin {
+    pub(crate) fn file(&self) -> Option<&ClusterFile> {
+        if let Self::File(file) = self { Some(file) } else { None }
+    }
+}

@@ -1,0 +1,89 @@
+//! Assembles the node's status, for `ED.STATUS`, `/ready` and `/metrics`.
+
+use ed_raft::NodeId;
+use edkv_cluster::NodeState;
+use edkv_core::rebalance::repair_status;
+use edkv_core::replica::Shard;
+use edkv_wire::status::{NodeStatus, ReplicaStatus};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use super::metrics::Metrics;
+use crate::clock;
+use crate::memory::Memory;
+use crate::state::{DiskSpace, LocalHost, LogQueue};
+
+/// A disk is taken to have stopped when a write has waited for so many leases.
+const LEASES_FOR_A_FLUSH: u32 = 10;
+
+pub(crate) struct StatusReporter {
+    pub(crate) host: LocalHost,
+    pub(crate) memory: Arc<Memory>,
+    pub(crate) disk: &'static DiskSpace,
+    pub(crate) log: &'static LogQueue,
+    pub(crate) metrics: &'static Metrics,
+}
+
+impl StatusReporter {
+    /// Whether it is safe to restart another node. A replica that is on its way here counts, and one that has moved
+    /// away does not.
+    pub(crate) fn is_ready(&self) -> bool {
+        let is_ready = |group| self.host.replicas.with_shard(group, |shard| shard.is_ready(clock::now()));
+        !self.host.replicas.is_stopping.load(Ordering::Relaxed)
+            && self.disk_problem().is_none()
+            && self
+                .host
+                .cluster
+                .placement()
+                .groups_on(self.host.cluster.me.number)
+                .all(|group| is_ready(group) == Some(true))
+    }
+
+    /// No replica would tell of this: a follower is caught up as soon as it has the entries in memory.
+    fn disk_problem(&self) -> Option<&'static str> {
+        (self.log.backlog() > Some(self.host.cluster.settings().timing.lease * LEASES_FOR_A_FLUSH))
+            .then_some("this node's disk has all but stopped; stop no other node until it is mended")
+    }
+
+    pub(crate) fn status(&self) -> NodeStatus {
+        let (placement, disk_problem) = (self.host.cluster.placement(), self.disk_problem());
+        let name_of = |id: NodeId| placement.node(id.0).map(|node| node.id.clone());
+        let describe = |shard: &mut Shard| {
+            let status = shard.status(clock::now(), name_of);
+            ReplicaStatus { problem: disk_problem.map(str::to_owned).or(status.problem), ..status }
+        };
+        NodeStatus {
+            cluster: self.host.cluster.name.clone(),
+            cluster_id: Some(placement.cluster_id.to_string()),
+            problems: self.host.cluster.foreign_callers.problems(),
+            repairs: repair_status(&self.host),
+            node: self.host.cluster.me.id.clone(),
+            zone: self.host.cluster.me.zone.clone(),
+            ready: self.is_ready(),
+            draining: placement.node(self.host.cluster.me.number).is_some_and(|me| me.state != NodeState::Active),
+            memory_bytes: self.memory.key_bytes(),
+            max_memory_bytes: self.memory.limit(),
+            memory: self.memory.status(),
+            log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
+            checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
+            clock_skew_ms: self.clock_skew_ms(),
+            disk: self.disk.status(),
+            flushes: self.metrics.flushes.totals(),
+            syncs: self.metrics.syncs.totals(),
+            meta_group: self.host.replicas.with_shard(self.host.cluster.meta_group_number(), describe),
+            placement_version: placement.version,
+            unconfirmed_version: edkv_core::rebalance::unconfirmed_version(&self.host),
+            copies: placement.copies(),
+            replicas: self.host.replicas.each_shard(describe).collect(),
+        }
+    }
+
+    /// The largest difference between this node's wall clock and the time in one of its groups.
+    fn clock_skew_ms(&self) -> i64 {
+        let skew = |shard: &mut Shard| {
+            let now = clock::now();
+            Some(now.unix_ms.wrapping_sub(shard.shard_time(now)?) as i64)
+        };
+        self.host.replicas.each_group(skew).flatten().max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
+    }
+}

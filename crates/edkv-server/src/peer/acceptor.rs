@@ -1,0 +1,54 @@
+//! Accepts connections on the peer port, and passes each to the thread that will read it.
+//!
+//! Handshakes run on the main thread, so unauthenticated callers and TLS never take time from a worker.
+
+use ed_raft::NodeId;
+use edkv_secure::Stream;
+use std::io;
+use std::sync::Arc;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+
+use super::handshake::{self, CONTROL_THREAD, Caller};
+use super::placement_query::MemberQueries;
+use crate::net::accept::accept_each;
+use crate::net::limiter::HandshakeLimiter;
+use crate::observe::audit::{self, Topic, Who};
+use crate::state::Cluster;
+
+/// A way to give a thread a peer's connection, and to say whose it is.
+pub(crate) type ConnectionSender = mpsc::Sender<(Stream, NodeId)>;
+
+/// The threads that listen to peers.
+pub(crate) struct PeerThreads {
+    pub(crate) workers: Vec<ConnectionSender>,
+    pub(crate) control: ConnectionSender,
+}
+
+impl PeerThreads {
+    /// The one that pairs with the thread that is calling.
+    fn for_caller(&self, caller: Caller) -> &ConnectionSender {
+        if caller.worker == CONTROL_THREAD { &self.control } else { &self.workers[caller.worker % self.workers.len()] }
+    }
+}
+
+/// Lets peers in, and gives each to the thread that will listen to it.
+pub(crate) async fn accept_peers(cluster: &'static Cluster, listener: Arc<TcpListener>, peer_threads: PeerThreads) {
+    let shared = Arc::new((MemberQueries::default(), peer_threads, HandshakeLimiter::default()));
+    let visit = |tcp: TcpStream| {
+        let shared = shared.clone();
+        async move {
+            let (queries, peer_threads, limiter) = &*shared;
+            let Ok(who) = tcp.peer_addr().map(Who::at) else { return };
+            match limiter.run(handshake::answer(cluster, queries, tcp)).await {
+                // A thread outlives its senders, so this cannot fail.
+                Ok(Some((stream, caller))) => drop(peer_threads.for_caller(caller).send((stream, caller.node)).await),
+                Err(why) if why.kind() == io::ErrorKind::PermissionDenied => {
+                    audit::record(Topic::RefusedPeer, who, why)
+                }
+                Ok(None) | Err(_) => {}
+            }
+        }
+    };
+    accept_each(listener, visit).await;
+}

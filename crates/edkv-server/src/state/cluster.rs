@@ -1,0 +1,115 @@
+//! This node's identity, and its view of the cluster: the placement, the leaders, and which shards serve.
+
+use ed_raft::NodeId;
+use edkv_cluster::NodeEntry;
+use edkv_cluster::{Placement, Settings};
+use edkv_core::rebalance::{Availability, Detector, Leaders};
+use edkv_secure::PeerTls;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use tokio::sync::{Notify, watch};
+
+use super::foreign_callers::ForeignCallers;
+use crate::clock;
+use crate::memory::Memory;
+
+pub(crate) struct Cluster {
+    /// This node's entry in the placement at startup, with the addresses that the node was started with.
+    pub(crate) me: edkv_cluster::Node,
+    /// This node's certificate, if nodes authenticate each other.
+    pub(crate) peer_tls: Option<PeerTls>,
+    /// The peer address of each node in the cluster file, by node id.
+    pub(crate) listed_peers: HashMap<String, String>,
+    /// The cluster's name and its number of shards never change.
+    pub(crate) name: String,
+    pub(crate) shards: u32,
+    /// The latest placement that this node has heard of.
+    placement: watch::Sender<Arc<Placement>>,
+    /// The version of the placement that is on this node's disk.
+    pub(crate) saved_version: AtomicU64,
+    pub(crate) leaders: Leaders,
+    /// Signalled when `leaders` changes.
+    pub(crate) leader_changes: watch::Sender<()>,
+    pub(super) detector: Detector,
+    pub(crate) availability: Availability,
+    pub(crate) foreign_callers: ForeignCallers,
+    /// Notified when the node learns that it has been removed from the cluster.
+    pub(crate) removed: Notify,
+    /// Given the `max_memory` of each new placement.
+    memory: Arc<Memory>,
+}
+
+impl Cluster {
+    pub(crate) fn new(
+        me: edkv_cluster::Node,
+        placement: Placement,
+        listed: &[NodeEntry],
+        peer_tls: Option<PeerTls>,
+        memory: Arc<Memory>,
+    ) -> Self {
+        let (leader_changes, shards) = (watch::Sender::new(()), placement.shards.len() as u32);
+        let changed = leader_changes.clone();
+        Self {
+            me,
+            peer_tls,
+            listed_peers: listed.iter().map(|it| (it.id.clone(), it.peer.clone())).collect(),
+            name: placement.name.clone(),
+            shards,
+            saved_version: AtomicU64::new(0),
+            leaders: Leaders::new(placement.groups().count()).notifying(move || changed.send_replace(())),
+            leader_changes,
+            detector: Detector::default(),
+            availability: Availability::new(shards),
+            foreign_callers: ForeignCallers::default(),
+            removed: Notify::new(),
+            memory,
+            placement: watch::Sender::new(Arc::new(placement)),
+        }
+    }
+
+    pub(crate) fn id(&self) -> NodeId {
+        NodeId(self.me.number)
+    }
+
+    pub(crate) fn placement(&self) -> Arc<Placement> {
+        self.placement.borrow().clone()
+    }
+
+    /// The cluster's settings as they are now. This takes a lock that all threads share, so it is not for every put.
+    pub(crate) fn settings(&self) -> Settings {
+        self.placement.borrow().settings
+    }
+
+    /// For waiting on the next placement.
+    pub(crate) fn placements(&self) -> watch::Receiver<Arc<Placement>> {
+        self.placement.subscribe()
+    }
+
+    /// The meta group's number as a group.
+    pub(crate) fn meta_group_number(&self) -> u32 {
+        self.shards
+    }
+
+    /// Whether every shard of the cluster is known to serve, but for a failover.
+    pub(crate) fn do_all_shards_serve(&self) -> bool {
+        let (now, nodes, heartbeat) =
+            (clock::now().time, self.placement().nodes.len(), self.settings().timing.heartbeat);
+        (0..self.shards).all(|shard| !self.availability.has_failed(shard, now, nodes, heartbeat))
+    }
+
+    /// Takes up a durable placement, unless this node has a later one.
+    pub(crate) fn learn(&self, placement: Placement) {
+        if placement.has_removed(&self.me.id) {
+            self.removed.notify_one();
+        }
+        self.placement.send_if_modified(|known| {
+            let is_later = placement.version > known.version;
+            if is_later {
+                self.memory.set_limit(placement.settings.max_memory);
+                *known = Arc::new(placement);
+            }
+            is_later
+        });
+    }
+}

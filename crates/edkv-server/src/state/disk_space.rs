@@ -1,0 +1,51 @@
+//! The disk's space, as the threads share it.
+//!
+//! Workers report the size of each replica. The log thread turns those sizes into limits (`storage/space.rs`), and a
+//! replica is given the limits each time its lock is taken.
+
+use edkv_core::replica::DiskLimits;
+use edkv_log::StateSize;
+use edkv_wire::status::DiskStatus;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+pub(crate) struct DiskSpace {
+    /// One for each group, while the node has a replica of it.
+    pub(crate) sizes: Vec<Mutex<Option<StateSize>>>,
+    /// See [`edkv_log::Space::credit_bytes`].
+    pub(crate) credit: AtomicU64,
+    /// Each replica's equal part of [`edkv_log::Space::in_flight_bytes`].
+    pub(crate) window: AtomicU64,
+    pub(crate) is_short: AtomicBool,
+    pub(crate) status: Mutex<DiskStatus>,
+}
+
+impl DiskSpace {
+    pub(crate) fn new(groups: usize) -> Self {
+        let (is_short, status) = Default::default();
+        Self {
+            sizes: (0..groups).map(|_| Mutex::default()).collect(),
+            credit: AtomicU64::new(u64::MAX),
+            window: AtomicU64::new(u64::MAX),
+            is_short,
+            status,
+        }
+    }
+
+    pub(crate) fn note_size(&self, group: u32, size: Option<StateSize>) {
+        *self.sizes[group as usize].lock() = size;
+    }
+
+    /// For a node whose replicas have `unflushed` bytes of entries in all, wherever those are waiting.
+    #[inline]
+    pub(crate) fn limits(&self, unflushed: u64, backlog: impl FnOnce() -> Option<Duration>) -> DiskLimits {
+        let (is_short, window) = (self.is_short.load(Relaxed), self.window.load(Relaxed));
+        let pause = (unflushed >= self.credit.load(Relaxed)).then(|| backlog().unwrap_or_default());
+        DiskLimits { is_short, pause, window }
+    }
+
+    pub(crate) fn status(&self) -> DiskStatus {
+        *self.status.lock()
+    }
+}

@@ -1,0 +1,91 @@
+//! The cluster view and the local replicas together: who leads a shard, and the [`Host`] that `edkv-core` drives.
+
+use ed_raft::{NodeId, Refusal, Term};
+use edkv_cluster::Placement;
+use edkv_core::rebalance::{Detector, Host, Leaders};
+use edkv_core::replica::{Now, Shard};
+use std::sync::Arc;
+
+use super::cluster::Cluster;
+use super::replicas::Replicas;
+use crate::clock;
+
+#[derive(Clone, Copy)]
+pub(crate) struct LocalHost {
+    pub(crate) cluster: &'static Cluster,
+    pub(crate) replicas: &'static Replicas,
+}
+
+impl LocalHost {
+    /// The latest epoch of `shard` that this node knows of, and its leader unless it is known to be gone.
+    pub(crate) fn leader_info(&self, shard: u32) -> (Term, Option<NodeId>) {
+        let local = self.replicas.with_shard(shard, |shard| {
+            let (replica, epoch) = (shard.replica(), shard.replica().committed_meta().epoch());
+            let leader = replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term());
+            // A replica that the shard has moved away from hears no leader, however well all is.
+            (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader, replica.term()))
+        });
+        match (local.flatten(), self.cluster.leaders.of(shard)) {
+            (Some((epoch, leader, term)), Some(heard)) if heard.epoch <= term || heard.leader == self.cluster.id() => {
+                (epoch.max(heard.epoch), leader)
+            }
+            (_, Some(heard)) => (heard.epoch, Some(heard.leader)),
+            (local, None) => local.map(|(epoch, leader, _)| (epoch, leader)).unwrap_or_default(),
+        }
+    }
+
+    /// Where a stock client should go for `shard`: to its leader, or else by this replica's
+    /// [guess](ed_raft::Replica::guess).
+    pub(crate) fn redirection(&self, shard: u32, now: Now) -> Refusal {
+        let leader = self.leader_info(shard).1;
+        let guess =
+            leader.is_none().then(|| self.replicas.with_shard(shard, |shard| shard.replica().guess(now.time))?);
+        guess.flatten().unwrap_or(Refusal::NotLeader(leader))
+    }
+}
+
+impl Host for LocalHost {
+    fn id(&self) -> NodeId {
+        self.cluster.id()
+    }
+
+    fn now(&self) -> Now {
+        clock::now()
+    }
+
+    fn entropy(&self) -> u64 {
+        clock::entropy()
+    }
+
+    fn placement(&self) -> Arc<Placement> {
+        self.cluster.placement()
+    }
+
+    fn leaders(&self) -> &Leaders {
+        &self.cluster.leaders
+    }
+
+    fn detector(&self) -> &Detector {
+        &self.cluster.detector
+    }
+
+    fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+        self.replicas.with_shard(group, visit)
+    }
+
+    fn learn(&self, placement: Placement) {
+        self.cluster.learn(placement);
+    }
+
+    fn capacity(&self) -> u64 {
+        self.replicas.capacity()
+    }
+
+    fn add_replica(&self, shard: Shard) {
+        self.replicas.add_replica(shard);
+    }
+
+    fn remove_replica(&self, group: u32) {
+        self.replicas.remove_replica(group);
+    }
+}

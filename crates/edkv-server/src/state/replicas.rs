@@ -1,0 +1,185 @@
+//! What all of a node's threads share: its shards, each behind its own lock, and what it knows of the cluster.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Waker;
+use std::time::Duration;
+
+use ed_raft::NodeId;
+use edkv_core::replica::{Now, PeerMessage, Shard, Shortage, Urgency, Usage};
+
+use super::control_queue::ControlQueue;
+use super::disk_space::DiskSpace;
+use super::log_queue::LogQueue;
+use super::shard_lock::{Locked, ShardLock};
+use super::workers::Workers;
+use crate::memory::{Memory, UNCOUNTED_BYTES, UsageCell};
+
+pub(crate) struct Replicas {
+    /// Indexed by group number: one cell for each shard of the cluster, and the last for the meta group.
+    cells: Vec<ReplicaCell>,
+    shards: u32,
+    /// How long a thread spins on a shard lock before it sleeps.
+    busy_poll: Duration,
+    /// Told when a replica has something to send or store.
+    workers: &'static Workers,
+    control: &'static ControlQueue,
+    /// These three give a replica its limits each time its lock is taken.
+    log: &'static LogQueue,
+    disk: &'static DiskSpace,
+    memory: Arc<Memory>,
+    /// Set at SIGTERM.
+    pub(crate) is_stopping: AtomicBool,
+    /// Set from startup until every replica has caught up. Leaders do not transfer leadership here meanwhile.
+    pub(crate) is_catching_up: AtomicBool,
+}
+
+/// Where a node keeps its replica of one group, if it has one. Aligned so that two locks never share a cache line.
+#[derive(Default)]
+#[repr(align(64))]
+struct ReplicaCell {
+    /// Nobody holds this for longer than a command's [work](edkv_store::Work) takes, and nobody holds two.
+    shard: ShardLock<Option<Box<Shard>>, Job>,
+    /// The shard's part of the node's `memory`. It changes only under the lock.
+    counted: UsageCell,
+}
+
+/// Work on a replica that has had to wait for its lock. It returns the control peer messages to send.
+type Job = Box<dyn FnOnce(&mut Shard) -> Vec<(NodeId, PeerMessage)> + Send>;
+type LockedCell<'a> = Locked<'a, Option<Box<Shard>>, Job>;
+
+/// The replica's lock is held by a command, or by a thread that has lost its core.
+pub(crate) struct Busy;
+
+impl Replicas {
+    /// Starts with no replica, and with a cell for each of `shards` and one for the meta group.
+    pub(crate) fn new(
+        shards: u32,
+        busy_poll: Duration,
+        workers: &'static Workers,
+        control: &'static ControlQueue,
+        log: &'static LogQueue,
+        disk: &'static DiskSpace,
+        memory: Arc<Memory>,
+    ) -> Self {
+        let cells = (0..=shards).map(|_| ReplicaCell::default()).collect();
+        let (is_stopping, is_catching_up) = (AtomicBool::new(false), AtomicBool::new(true));
+        Self { cells, shards, busy_poll, workers, control, log, disk, memory, is_stopping, is_catching_up }
+    }
+
+    /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its worker if that left work to do. It waits
+    /// for the lock, so it is not for the workers or the control thread.
+    pub(crate) fn with_shard<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+        self.visit_and_schedule(shard, self.cells.get(shard as usize)?.shard.lock(self.busy_poll), visit)
+    }
+
+    /// Runs `job` on the replica and sends the control peer messages that it returns. If the lock is busy, its next holder
+    /// does that. A job that `may_be_lost` is dropped if too many are waiting.
+    pub(crate) fn submit(
+        &self,
+        shard: u32,
+        may_be_lost: bool,
+        job: impl FnOnce(&mut Shard) -> Vec<(NodeId, PeerMessage)> + Send + 'static,
+    ) {
+        let Some(ReplicaCell { shard: lock, .. }) = self.cells.get(shard as usize) else { return };
+        if let Some(locked) = lock.lock_briefly(self.busy_poll) {
+            self.control.send_all(shard, self.visit_and_schedule(shard, locked, job).unwrap_or_default());
+        } else if lock.defer(Box::new(job), may_be_lost) {
+            self.workers.schedule(shard, Urgency::Immediate);
+        }
+    }
+
+    /// For the shard's worker, which needs no telling. If the replica is [`Busy`], the worker must try again soon.
+    pub(crate) fn with_shard_for_worker<T>(
+        &self,
+        shard: u32,
+        visit: impl FnOnce(&mut Shard) -> T,
+    ) -> Result<Option<T>, Busy> {
+        let locked = self.cells[shard as usize].shard.lock_for_worker(self.busy_poll).ok_or(Busy)?;
+        Ok(self.visit(shard, locked, 0, visit))
+    }
+
+    /// Looks at a replica, unless that would mean waiting for its lock.
+    pub(crate) fn try_with_shard<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
+        self.cells[shard as usize].shard.try_lock()?.as_deref().map(look)
+    }
+
+    fn visit_and_schedule<T>(&self, shard: u32, locked: LockedCell, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
+        let (result, woken, before, after) = self.visit(shard, locked, UNCOUNTED_BYTES, |shard| {
+            let before = shard.urgency();
+            (visit(shard), shard.take_woken(), before, shard.urgency())
+        })?;
+        woken.into_iter().for_each(Waker::wake);
+        if after > before {
+            self.workers.schedule(shard, after);
+        }
+        Some(result)
+    }
+
+    /// The worker was told to come when the backlog began, so no job in that needs to tell it again.
+    fn visit<T>(
+        &self,
+        number: u32,
+        (mut guard, backlog): LockedCell,
+        uncounted: u64,
+        visit: impl FnOnce(&mut Shard) -> T,
+    ) -> Option<T> {
+        let shard = guard.as_deref_mut()?;
+        // The meta group is small, and must work on a full node: it is through the meta group that `max_memory` is raised,
+        // and that a node is drained.
+        if shard.number() != self.shards {
+            shard.set_budget(self.memory.budget());
+            shard.set_disk_limits(self.disk.limits(self.memory.unflushed_bytes(), || self.log.backlog()));
+        }
+        backlog.into_iter().for_each(|job| self.control.send_all(number, job(shard)));
+        let result = visit(shard);
+        self.memory.charge(&self.cells[number as usize].counted, shard.usage(), uncounted);
+        Some(result)
+    }
+
+    /// Runs `visit` on each of this node's replicas, one at a time.
+    pub(crate) fn each_shard<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
+        (0..self.shards).filter_map(move |shard| self.with_shard(shard, &mut visit))
+    }
+
+    /// The same, with the meta group too.
+    pub(crate) fn each_group<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
+        (0..=self.shards).filter_map(move |group| self.with_shard(group, &mut visit))
+    }
+
+    /// What this node's replica of `group` reports to its leader.
+    pub(crate) fn shortage(&self, group: u32) -> Shortage {
+        let free_for_keys = (group != self.shards).then(|| self.memory.budget().free_for_keys);
+        Shortage { free_for_keys, is_catching_up: self.is_catching_up.load(Ordering::Relaxed), ..Shortage::default() }
+    }
+
+    /// The Unix time according to the first of this node's groups that has a leader, or else its own clock.
+    pub(crate) fn shard_time(&self, now: Now) -> u64 {
+        self.each_group(|shard| shard.shard_time(now)).flatten().next().unwrap_or(now.unix_ms)
+    }
+
+    pub(super) fn capacity(&self) -> u64 {
+        let on_disk = self.memory.key_bytes().saturating_add(self.disk.status().growth_bytes);
+        on_disk.min(self.memory.status().max_key_bytes)
+    }
+
+    pub(super) fn add_replica(&self, shard: Shard) {
+        let number = shard.number();
+        let replaced = self.cells[number as usize].shard.lock(self.busy_poll).0.replace(Box::new(shard));
+        self.memory.count_replicas(replaced.is_none().into());
+        // A start must count each replica before it loads the next.
+        self.visit(number, self.cells[number as usize].shard.lock(self.busy_poll), 0, |_| ());
+        self.workers.schedule(number, Urgency::Immediate);
+    }
+
+    pub(super) fn remove_replica(&self, group: u32) {
+        let cell = &self.cells[group as usize];
+        let (mut guard, _) = cell.shard.lock(self.busy_poll);
+        let gone = guard.take();
+        self.memory.charge(&cell.counted, Usage::default(), 0);
+        self.memory.count_replicas(-i64::from(gone.is_some()));
+        drop(guard);
+        self.memory.discard(vec![Box::new(gone)]);
+        self.workers.schedule(group, Urgency::Immediate);
+    }
+}

@@ -1,0 +1,73 @@
+//! The checkpoint thread does the slow disk work that can wait: checkpoints, and the log's maintenance.
+
+use edkv_core::replica::Shard;
+use edkv_log::{Checkpoints, Maintenance};
+use parking_lot::Mutex;
+use std::sync::mpsc;
+
+use super::{FULL_DISK_PAUSE, is_disk_full};
+use crate::state::Replicas;
+
+/// Work from the log thread for the checkpoint thread.
+pub(super) struct Jobs {
+    sender: mpsc::Sender<Job>,
+    receiver: Mutex<mpsc::Receiver<Job>>,
+    /// The shards that most need a checkpoint, until the checkpoint thread takes the list.
+    checkpoints_due: Mutex<Vec<u32>>,
+}
+
+/// Few can wait. There is one `Checkpoint` at a time, and maintenance comes only as segments fill and checkpoints finish.
+enum Job {
+    Checkpoint,
+    Maintenance(Maintenance),
+}
+
+impl Jobs {
+    pub(super) fn new() -> Self {
+        let (sender, receiver) = mpsc::channel();
+        Self { sender, receiver: Mutex::new(receiver), checkpoints_due: Mutex::default() }
+    }
+
+    pub(super) fn add_maintenance(&self, maintenance: Maintenance) {
+        self.add(Job::Maintenance(maintenance));
+    }
+
+    /// Replaces the list of shards to checkpoint.
+    pub(super) fn set_checkpoints_due(&self, shards: Vec<u32>) {
+        let is_wanted = !shards.is_empty();
+        if std::mem::replace(&mut *self.checkpoints_due.lock(), shards).is_empty() && is_wanted {
+            self.add(Job::Checkpoint);
+        }
+    }
+
+    fn add(&self, job: Job) {
+        self.sender.send(job).expect("the queue owns its receiver");
+    }
+}
+
+/// The checkpoint thread. It returns only if the disk fails.
+pub(super) fn run(jobs: &Jobs, replicas: &Replicas, checkpoints: &Checkpoints) -> edkv_log::Result<()> {
+    let receiver = jobs.receiver.lock();
+    let mut last = Vec::new();
+    for job in receiver.iter() {
+        match job {
+            Job::Maintenance(maintenance) => maintenance.run()?,
+            Job::Checkpoint => {
+                // The list may have been drawn up before the beginnings of the last few reached the log.
+                let mut shards = std::mem::take(&mut *jobs.checkpoints_due.lock());
+                shards.retain(|shard| !last.contains(shard));
+                for &shard in &shards {
+                    if let Some(mut checkpoint) = replicas.with_shard(shard, Shard::begin_checkpoint).flatten() {
+                        if is_disk_full(checkpoint.write(checkpoints))? {
+                            tracing::warn!(shard, "a checkpoint found no room on the disk, and will be tried again");
+                            std::thread::sleep(FULL_DISK_PAUSE);
+                        }
+                        replicas.with_shard(shard, |shard| shard.finish_checkpoint(&checkpoint));
+                    }
+                }
+                last = shards;
+            }
+        }
+    }
+    Ok(())
+}

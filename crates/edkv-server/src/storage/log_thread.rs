@@ -1,0 +1,57 @@
+//! The log thread writes everything that the workers have submitted since its last flush, with one flush (group commit).
+
+use edkv_log::{Batch, Log};
+use std::time::Instant;
+
+use super::checkpoint_thread::Jobs;
+use super::space::SpaceMonitor;
+use super::{FULL_DISK_PAUSE, Storage, is_disk_full};
+
+/// The log thread. It waits for room if the disk is full. It returns only if the disk fails, and no token
+/// of that write or a later one ever comes back.
+pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log) -> edkv_log::Result<()> {
+    let (mut batch, mut tokens) = (Batch::new(), Vec::new());
+    let mut by_worker = vec![Vec::new(); storage.workers.count()];
+    let mut monitor = SpaceMonitor::new(storage);
+    loop {
+        maintain(jobs, &mut log, &mut monitor, false)?;
+        storage.log.take(&mut batch, &mut tokens, monitor.max_wait());
+        let began = Instant::now();
+        while is_disk_full(log.write([&batch]))? {
+            maintain(jobs, &mut log, &mut monitor, true)?;
+            std::thread::sleep(FULL_DISK_PAUSE);
+        }
+        if batch.is_empty() {
+            continue;
+        }
+        let took = began.elapsed();
+        storage.metrics.flushes.observe(took);
+        storage.log.note_flush(took, batch.len() as u64);
+        if took > storage.cluster.settings().timing.lease / 2 {
+            tracing::warn!(
+                bytes = batch.len(),
+                "a flush took {took:.0?}: syncs, votes and handovers wait for the disk"
+            );
+        }
+        tokens.drain(..).for_each(|(shard, token)| by_worker[storage.workers.of(shard)].push((shard, token)));
+        for (worker, tokens) in by_worker.iter_mut().enumerate().filter(|(_, tokens)| !tokens.is_empty()) {
+            storage.workers.inbox(worker).flushed(tokens);
+        }
+
+        monitor.note_written(batch.len());
+        batch.clear();
+    }
+}
+
+/// Gives the checkpoint thread whatever work has come up.
+fn maintain(jobs: &Jobs, log: &mut Log, monitor: &mut SpaceMonitor, is_blocked: bool) -> edkv_log::Result<()> {
+    let due = monitor.review(log, is_blocked)?;
+    // Maintenance goes first, since it frees the space that checkpoints will take.
+    if let Some(maintenance) = log.maintenance() {
+        jobs.add_maintenance(maintenance);
+    }
+    if let Some(due) = due {
+        jobs.set_checkpoints_due(due);
+    }
+    Ok(())
+}
