@@ -18,7 +18,7 @@ const CORES_PER_JOB: usize = 6;
 /// The mutants that `--torture` tries, each with the scenario that is built to catch it.
 const TORTURED: [(&str, &str); 3] = [
     ("whole-without-a-release", "divergent-tail"),
-    ("serve-without-a-lease", "zone-cut"),
+    ("serve-without-a-lease", "zone-partition"),
     ("trust-any-disk", "damaged-log"),
 ];
 

@@ -62,7 +62,7 @@ scenarios![
     slow_handovers,
     sick_leader,
     partitions,
-    zone_cut,
+    zone_partition,
     no_majority,
     wrong_clocks,
     empty_disk,

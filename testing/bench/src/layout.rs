@@ -17,7 +17,7 @@ pub(crate) struct Layout {
     /// The node that gave this layout.
     pub(crate) source: Option<String>,
     /// What to dial in place of a node's address, so that the way there has a zone's delay.
-    pub(crate) detours: HashMap<SocketAddr, SocketAddr>,
+    pub(crate) dial_overrides: HashMap<SocketAddr, SocketAddr>,
     pub(crate) credentials: Credentials,
 }
 
@@ -34,7 +34,7 @@ pub(crate) struct Shard {
 impl Layout {
     pub(crate) fn new(mut shards: Vec<Shard>) -> Self {
         shards.sort_by_key(|shard| *shard.slots.start());
-        Self { shards, source: None, detours: HashMap::new(), credentials: Credentials::default() }
+        Self { shards, source: None, dial_overrides: HashMap::new(), credentials: Credentials::default() }
     }
 
     /// Asks the node at `address`, which may be edkv's, the null server's or Redis's.
@@ -61,8 +61,8 @@ impl Layout {
 
     /// What to dial to reach the node whose client address this is.
     pub(crate) fn way_to(&self, address: &str) -> String {
-        let detour = address.parse().ok().and_then(|address| self.detours.get(&address));
-        detour.map_or_else(|| address.to_owned(), SocketAddr::to_string)
+        let dial_override = address.parse().ok().and_then(|address| self.dial_overrides.get(&address));
+        dial_override.map_or_else(|| address.to_owned(), SocketAddr::to_string)
     }
 }
 

@@ -76,7 +76,7 @@ fn measure(
                 sleep_until(start);
                 event.prepare(cluster);
                 sleep_until(at);
-                event.strike(cluster)
+                event.inject(cluster)
             })
         });
         watch(&mut report, load, cluster, began, progress);

@@ -15,7 +15,7 @@ const KEYS: usize = 100;
 const STALL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Vice {
+enum Flaw {
     None,
     DropsSomePuts,
     MixesUpKeys,
@@ -31,7 +31,7 @@ enum Vice {
 }
 
 struct Server {
-    vice: Vice,
+    flaw: Flaw,
     port: u16,
     puts: usize,
     values: HashMap<Vec<u8>, Vec<u8>>,
@@ -41,11 +41,11 @@ impl Server {
     fn answer(&mut self, args: Args, out: &mut Writer) {
         match &args[0] {
             b"SET" => self.put(&args[1], &args[2], out),
-            b"GET" if self.vice == Vice::RedirectsEveryGet => self.redirect(out),
+            b"GET" if self.flaw == Flaw::RedirectsEveryGet => self.redirect(out),
             b"GET" => {
-                let key = if self.vice == Vice::MixesUpKeys { b"driver:0" } else { &args[1] };
+                let key = if self.flaw == Flaw::MixesUpKeys { b"driver:0" } else { &args[1] };
                 let Some(mut value) = self.values.get(key).cloned() else { return out.nil() };
-                value[40] ^= u8::from(self.vice == Vice::FlipsABit);
+                value[40] ^= u8::from(self.flaw == Flaw::FlipsABit);
                 out.bulk(value);
             }
             b"WAIT" => out.int(0),
@@ -64,13 +64,13 @@ impl Server {
         self.puts += 1;
         let mut value = value.to_vec();
         let is_tenth_after_preload = self.puts > KEYS && self.puts.is_multiple_of(10);
-        match self.vice {
-            Vice::RefusesSomePuts if is_tenth_after_preload => return out.error("TRYAGAIN not now"),
-            Vice::RedirectsSomePuts if is_tenth_after_preload => return self.redirect(out),
-            Vice::DropsSomePuts if is_tenth_after_preload => return out.ok(),
-            Vice::DropsThePreload if self.puts <= KEYS / 2 => return out.ok(),
-            Vice::DamagesThePreload if !self.values.contains_key(key) => value[40] ^= 1,
-            Vice::StallsOnce if self.puts == KEYS + 100 => thread::sleep(STALL),
+        match self.flaw {
+            Flaw::RefusesSomePuts if is_tenth_after_preload => return out.error("TRYAGAIN not now"),
+            Flaw::RedirectsSomePuts if is_tenth_after_preload => return self.redirect(out),
+            Flaw::DropsSomePuts if is_tenth_after_preload => return out.ok(),
+            Flaw::DropsThePreload if self.puts <= KEYS / 2 => return out.ok(),
+            Flaw::DamagesThePreload if !self.values.contains_key(key) => value[40] ^= 1,
+            Flaw::StallsOnce if self.puts == KEYS + 100 => thread::sleep(STALL),
             _ => {}
         }
         self.values.insert(key.to_vec(), value);
@@ -92,12 +92,12 @@ fn converse(mut stream: TcpStream, server: &Mutex<Server>) {
     }
 }
 
-fn bench(vice: Vice) -> Report {
-    bench_with(vice, "")
+fn bench(flaw: Flaw) -> Report {
+    bench_with(flaw, "")
 }
 
 /// Two seconds of 1,000 puts and 1,000 gets each, over four connections.
-fn bench_with(vice: Vice, more_flags: &str) -> Report {
+fn bench_with(flaw: Flaw, more_flags: &str) -> Report {
     #[derive(Parser)]
     struct Cli {
         #[command(flatten)]
@@ -105,7 +105,7 @@ fn bench_with(vice: Vice, more_flags: &str) -> Report {
     }
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
-    let server = Arc::new(Mutex::new(Server { vice, port, puts: 0, values: HashMap::new() }));
+    let server = Arc::new(Mutex::new(Server { flaw, port, puts: 0, values: HashMap::new() }));
     thread::spawn(move || {
         for stream in listener.incoming() {
             let server = server.clone();
@@ -125,50 +125,50 @@ fn put_millis(report: &Report, fraction: f64) -> f64 {
 
 #[test]
 fn an_honest_server_passes() {
-    let report = bench(Vice::None);
+    let report = bench(Flaw::None);
     assert_eq!((report.stats.wrong, report.stats.miss_reasons.len()), (0, 0), "{report}");
 }
 
 #[test]
 fn a_server_that_drops_acknowledged_puts_is_caught() {
-    let complaint = bench(Vice::DropsSomePuts).stats.first_wrong.unwrap();
+    let complaint = bench(Flaw::DropsSomePuts).stats.first_wrong.unwrap();
     assert!(complaint.contains("had been acknowledged"), "{complaint}");
 }
 
 #[test]
 fn a_server_that_returns_another_keys_value_is_caught() {
-    assert!(bench(Vice::MixesUpKeys).stats.wrong > 0);
+    assert!(bench(Flaw::MixesUpKeys).stats.wrong > 0);
 }
 
 #[test]
 fn a_server_that_damages_values_is_caught() {
-    assert!(bench(Vice::FlipsABit).stats.wrong > 0);
+    assert!(bench(Flaw::FlipsABit).stats.wrong > 0);
 }
 
 #[test]
 fn when_losses_are_expected_a_missing_preload_is_mended_and_a_damaged_one_is_reported() {
-    assert_eq!(bench_with(Vice::DropsThePreload, "--expect-losses").stats.wrong, 0);
-    assert_eq!(bench_with(Vice::DamagesThePreload, "--expect-losses").stats.wrong, KEYS as u64);
+    assert_eq!(bench_with(Flaw::DropsThePreload, "--expect-losses").stats.wrong, 0);
+    assert_eq!(bench_with(Flaw::DamagesThePreload, "--expect-losses").stats.wrong, KEYS as u64);
 }
 
 #[test]
 fn refusals_are_infinitely_slow_but_not_wrong() {
-    let report = bench(Vice::RefusesSomePuts);
+    let report = bench(Flaw::RefusesSomePuts);
     assert!(put_millis(&report, 0.85).is_finite() && put_millis(&report, 0.95).is_infinite(), "{report}");
     assert_eq!(report.stats.wrong, 0);
 }
 
 #[test]
 fn a_redirect_is_followed_but_not_for_ever() {
-    let report = bench(Vice::RedirectsSomePuts);
+    let report = bench(Flaw::RedirectsSomePuts);
     assert!(report.stats.wrong == 0 && put_millis(&report, 0.99).is_finite(), "{report}");
-    let report = bench(Vice::RedirectsEveryGet);
+    let report = bench(Flaw::RedirectsEveryGet);
     assert!(report.stats.miss_reasons.keys().eq(["MOVED"]), "{report}");
 }
 
 /// Only four requests are on the wire during the stall. But half of all are due in it, and a quarter in its first half.
 #[test]
 fn a_stall_delays_every_request_that_was_due_in_it() {
-    let report = bench(Vice::StallsOnce);
+    let report = bench(Flaw::StallsOnce);
     assert!(put_millis(&report, 0.8) >= STALL.as_millis() as f64 / 2.0, "{report}");
 }

@@ -33,7 +33,7 @@ pub struct Cluster {
     file: ClusterFile,
     placement: Placement,
     /// A version of the placement in which every order so far is in force.
-    pub(crate) ordered: AtomicU64,
+    pub(crate) admin_version: AtomicU64,
     fixture: Arc<Fixture>,
 }
 
@@ -52,7 +52,7 @@ impl Cluster {
         cluster.nodes().iter().try_for_each(Node::start)?;
         cluster.open_peer_addresses()?;
         for added_before in cluster.spares().iter().filter(|spare| spare.data_dir().exists()) {
-            cluster.enlist(added_before)?;
+            cluster.launch_spare(added_before)?;
         }
         Ok(cluster)
     }
@@ -116,7 +116,7 @@ impl Cluster {
         fixture.relay.change(|network| entries.iter().for_each(|node| network.add_host(&node.id, &node.zone)));
         let entries = entries.iter().zip(&fixture.addresses.nodes);
         let nodes = entries.map(|(entry, &addresses)| Node::new(Arc::clone(&fixture), entry, addresses)).collect();
-        Ok(Self { nodes, file, placement, ordered: AtomicU64::new(0), fixture })
+        Ok(Self { nodes, file, placement, admin_version: AtomicU64::new(0), fixture })
     }
 
     fn open_peer_addresses(&self) -> Result<()> {
@@ -299,7 +299,7 @@ impl Cluster {
     ///
     /// Its own zone's nodes are reached directly. The way to the others leads through the relay, where the client is
     /// the host `clients-<zone>`. So cutting off the zone cuts off its clients too.
-    pub fn client_detours(&self, zone: &str) -> Result<HashMap<SocketAddr, SocketAddr>> {
+    pub fn client_dial_overrides(&self, zone: &str) -> Result<HashMap<SocketAddr, SocketAddr>> {
         let clients = format!("clients-{zone}");
         self.change_network(|network| network.add_host(&clients, zone));
         let way_to = |node: &Node| {

@@ -11,7 +11,7 @@ use edkv_secure::Credentials;
 
 use crate::addresses::AddressPlan;
 use crate::reaper::Reaper;
-use crate::relay::Fleet;
+use crate::relay::RelayPool;
 use crate::{Network, Options, Secrets};
 
 /// What all the nodes of a cluster share.
@@ -20,7 +20,7 @@ pub(crate) struct Fixture {
     pub(crate) dir: PathBuf,
     pub(crate) cluster_path: PathBuf,
     pub(crate) runtime_dir: PathBuf,
-    pub(crate) relay: Fleet,
+    pub(crate) relay: RelayPool,
     pub(crate) reaper: Reaper,
     pub(crate) secrets: Option<Secrets>,
     pub(crate) addresses: AddressPlan,
@@ -48,7 +48,7 @@ impl Fixture {
         for (zone, other, round_trip) in options.rtt.between(&options.zones()) {
             network.set_round_trip(zone, other, round_trip);
         }
-        let relay = Fleet::start(network, &options.binary)?;
+        let relay = RelayPool::start(network, &options.binary)?;
         let secrets = addresses.nodes.first().filter(|_| options.secure);
         let secrets = secrets.map(|first| Secrets::create(&dir.join("secrets"), first.client.ip())).transpose()?;
         let cluster_path = dir.join("cluster.toml");
@@ -61,11 +61,12 @@ impl Fixture {
 
     /// The founders, and then the spares.
     pub(crate) fn entries(&self) -> Vec<NodeEntry> {
-        let (zones, founders) = (self.options.zones(), self.options.nodes_per_zone);
+        let (zones, initial_nodes) = (self.options.zones(), self.options.nodes_per_zone);
         let in_each_zone = |numbers: Range<usize>| {
             zones.iter().flat_map(move |zone| numbers.clone().map(move |number| (format!("{zone}{number}"), zone)))
         };
-        let names = in_each_zone(0..founders).chain(in_each_zone(founders..founders + self.options.spares_per_zone));
+        let names = in_each_zone(0..initial_nodes)
+            .chain(in_each_zone(initial_nodes..initial_nodes + self.options.spares_per_zone));
         names.zip(&self.addresses.nodes).map(|((id, zone), addresses)| addresses.entry(id, zone.clone())).collect()
     }
 
@@ -81,7 +82,7 @@ impl Fixture {
             repair_after: options.repair_after,
             window: options.window,
             timing: options.timing,
-            nodes: self.entries().into_iter().take(options.founders()).collect(),
+            nodes: self.entries().into_iter().take(options.initial_nodes()).collect(),
         }
     }
 }

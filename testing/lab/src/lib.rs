@@ -23,10 +23,10 @@
 //! Every call blocks, and takes `&self`, so one thread can inject faults while others watch.
 
 mod addresses;
+mod admin;
 mod cluster;
 mod connection;
 mod fixture;
-mod growth;
 mod network;
 mod node;
 mod options;

@@ -41,7 +41,7 @@ pub struct Congestion {
 /// What becomes of the bytes that one host sends to another.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Conditions {
-    pub(crate) is_cut: bool,
+    pub(crate) is_partitioned: bool,
     pub(crate) delay: Duration,
     pub(crate) bytes_per_second: Option<u64>,
     pub(crate) largest_write: Option<usize>,
@@ -119,7 +119,7 @@ impl Network {
         let limits = limits.map(|(_, _, limit)| limit);
         let rates = ends.iter().map(|end| end.bytes_per_second).chain(limits.clone().map(|it| it.bytes_per_second));
         Conditions {
-            is_cut: self.partitions.iter().any(|partition| self.is_across(partition, from, to)),
+            is_partitioned: self.partitions.iter().any(|partition| self.is_across(partition, from, to)),
             delay: self.round_trip(from, to) / 2 + ends.iter().map(|end| end.extra_delay).sum::<Duration>(),
             bytes_per_second: rates.flatten().min(),
             largest_write: limits.filter_map(|limit| limit.largest_write).min(),
@@ -156,7 +156,7 @@ mod tests {
         hosts.iter().for_each(|host| network.add_host(host, &host[..1]));
         fault(&mut network);
         let pairs = hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to)));
-        let cut = pairs.filter(|(from, to)| network.conditions(from, to).is_cut);
+        let cut = pairs.filter(|(from, to)| network.conditions(from, to).is_partitioned);
         cut.map(|(from, to)| format!("{from}>{to}")).collect::<Vec<_>>().join(" ")
     }
 

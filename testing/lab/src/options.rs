@@ -100,14 +100,14 @@ impl Options {
     }
 
     /// How many nodes the cluster is founded with.
-    pub(crate) fn founders(&self) -> usize {
+    pub(crate) fn initial_nodes(&self) -> usize {
         self.nodes_per_zone * self.zones().len()
     }
 
     /// The `--threads` that each node gets, if any.
     pub fn threads_per_node(&self) -> Option<usize> {
         match self.threads {
-            Threads::FairShare => Some((cores() / 2 / self.founders().max(1)).clamp(1, MAX_FAIR_SHARE)),
+            Threads::FairShare => Some((cores() / 2 / self.initial_nodes().max(1)).clamp(1, MAX_FAIR_SHARE)),
             Threads::Each(threads) => Some(threads),
             Threads::NodesChoice => None,
         }

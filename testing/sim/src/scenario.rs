@@ -15,7 +15,7 @@ use crate::world::{Fault, Moment, Trial};
 #[derive(Debug)]
 pub(crate) struct Scenario {
     /// The group's first voters are the machines numbered below this.
-    pub(crate) founders: u32,
+    pub(crate) initial_voters: u32,
     /// The others are spares, which changes of members may bring in.
     pub(crate) machines: u32,
     /// No change of members leaves fewer voters than this.
@@ -61,7 +61,7 @@ pub(crate) struct Scenario {
     /// The weight of each fault.
     pub(crate) faults: Vec<(Fault, u32)>,
     /// For each kind of moment, the chance in a hundred that it brings on faults.
-    pub(crate) ambushes: [u32; Moment::COUNT],
+    pub(crate) targeted_faults: [u32; Moment::COUNT],
 }
 
 impl Scenario {
@@ -90,15 +90,19 @@ impl Scenario {
     }
 
     fn draw_basics(rng: &mut Rng, max_shards: usize, is_node: bool) -> Self {
-        let founders = rng.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5]);
+        let initial_voters = rng.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5]);
         let config = draw_config(rng);
         let lease = config.lease;
         let faults = draw_faults(rng);
         let changes_members = faults.iter().any(|&(fault, _)| fault == Fault::ChangeMembers);
         Self {
-            founders,
-            machines: founders + if changes_members { rng.u32(1..=2) } else { 0 },
-            fewest_voters: if changes_members && rng.percent(30) { rng.u32(1..=founders) } else { founders },
+            initial_voters,
+            machines: initial_voters + if changes_members { rng.u32(1..=2) } else { 0 },
+            fewest_voters: if changes_members && rng.percent(30) {
+                rng.u32(1..=initial_voters)
+            } else {
+                initial_voters
+            },
             moves: is_node && changes_members && rng.bool(),
             recovery: false,
             hardware: None,
@@ -120,7 +124,7 @@ impl Scenario {
             request_gap: rng.scaled(lease / 2, 3),
             fault_gap: rng.scaled(lease * 8, 3),
             faults,
-            ambushes: std::array::from_fn(|_| rng.pick(&[0, 0, 0, 10, 50])),
+            targeted_faults: std::array::from_fn(|_| rng.pick(&[0, 0, 0, 10, 50])),
             config,
         }
     }
@@ -148,9 +152,9 @@ impl Scenario {
         let window = Window { age: lease * 5 / 4, ..Window::default() };
         self.config = Config { lease, heartbeat: lease / 5, stagger: lease / 4, window, ..Config::default() };
         self.faults.retain(|&(fault, _)| fault != Fault::Disaster);
-        (self.moves, self.fewest_voters, self.flush) = (is_node, self.founders, self.flush.min(lease / 16));
+        (self.moves, self.fewest_voters, self.flush) = (is_node, self.initial_voters, self.flush.min(lease / 16));
         if self.trial == Some(Move) {
-            self.machines = self.machines.max(self.founders + 1);
+            self.machines = self.machines.max(self.initial_voters + 1);
         }
         if rng.percent(70) {
             self.length = Duration::ZERO;
@@ -162,7 +166,7 @@ impl Scenario {
         use Fault::{ChangeMembers, DamagedDisk, Disaster, EmptyDisk, OldDisk, Replace};
         self.faults
             .retain(|(it, _)| !matches!(it, OldDisk | EmptyDisk | DamagedDisk | Replace | ChangeMembers | Disaster));
-        (self.machines, self.fewest_voters) = (self.founders, self.founders);
+        (self.machines, self.fewest_voters) = (self.initial_voters, self.initial_voters);
         Self {
             recovery: true,
             moves: true,
@@ -178,8 +182,8 @@ impl Scenario {
         self.faults.iter().any(|&(other, _)| other == fault)
     }
 
-    pub(crate) fn founders(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.founders).map(NodeId)
+    pub(crate) fn initial_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.initial_voters).map(NodeId)
     }
 
     pub(crate) fn machines(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::record::{Fault, Stranded, nanos};
+use crate::record::{Fault, WithoutMajority, nanos};
 
 /// Reads a list of faults, for a record that [`began`](crate::record::Record::began) then.
 pub fn parse(text: &str, began: Duration) -> Result<Vec<Fault>> {
@@ -24,9 +24,10 @@ fn parse_line(line: &str, began: Duration) -> Result<Fault> {
     let (from, until) = (time()?, time()?);
     ensure!(from <= until, "it ends before it begins");
     ensure!(began <= until, "it ends before the load began");
-    let stranded = if words.peek() == Some(&"no-majority") { Stranded::Everybody } else { Stranded::Nobody };
+    let without_majority =
+        if words.peek() == Some(&"no-majority") { WithoutMajority::Everybody } else { WithoutMajority::Nobody };
     let what = words.collect::<Vec<_>>().join(" ");
-    Ok(Fault { what, from: nanos(from.saturating_sub(began)), until: nanos(until - began), stranded })
+    Ok(Fault { what, from: nanos(from.saturating_sub(began)), until: nanos(until - began), without_majority })
 }
 
 #[cfg(test)]
@@ -41,9 +42,9 @@ mod tests {
             what: "a0 loses power".into(),
             from: 1_500_000_000,
             until: 2_000_000_000,
-            stranded: Stranded::Nobody,
+            without_majority: WithoutMajority::Nobody,
         };
-        assert_eq!((&faults[0], &faults[1].stranded), (&first, &Stranded::Everybody));
+        assert_eq!((&faults[0], &faults[1].without_majority), (&first, &WithoutMajority::Everybody));
         for line in ["101", "soon 102 x", "102 101 x", "1 2 x"] {
             assert!(parse(line, began).is_err(), "{line}");
         }

@@ -51,12 +51,12 @@ pub struct Fault {
     /// A time before its repair began.
     pub until: Nanos,
     /// The clients that it left with no way to a majority of any shard.
-    pub stranded: Stranded,
+    pub without_majority: WithoutMajority,
 }
 
 /// A set of clients.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Stranded {
+pub enum WithoutMajority {
     /// None of them.
     Nobody,
     /// Just these.
@@ -65,7 +65,7 @@ pub enum Stranded {
     Everybody,
 }
 
-impl Stranded {
+impl WithoutMajority {
     /// Whether `caller` is in the set.
     pub fn includes(&self, caller: Caller) -> bool {
         match self {
@@ -144,9 +144,9 @@ pub enum Call {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     /// Success, with the receipt if the client was shown one.
-    Done(Found, Option<Place>),
+    Done(Found, Option<LogPosition>),
     /// `LOST`, with the last place that survived the cut.
-    Lost(Place),
+    Lost(LogPosition),
     /// Certainly not applied, because the shard's window was full.
     Backpressure,
     /// Certainly not applied, for want of a leader.
@@ -161,7 +161,7 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Found {
     /// Nothing to tell: the call was not a get, nor a delete of an absent key.
-    Unasked,
+    NotRead,
     /// The key was absent.
     Absent,
     /// The value of this put, correct in every byte.
@@ -172,7 +172,7 @@ pub enum Found {
 
 /// The part of a receipt that says where in a shard's log it points. It is the store's word, so never trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place {
+pub struct LogPosition {
     /// The epoch that answered.
     pub epoch: u64,
     /// The index in the log.
@@ -186,9 +186,9 @@ impl Op {
     }
 
     /// The receipt that came with a success.
-    pub fn place(&self) -> Option<Place> {
+    pub fn log_position(&self) -> Option<LogPosition> {
         match self.outcome {
-            Outcome::Done(_, place) => place,
+            Outcome::Done(_, log_position) => log_position,
             _ => None,
         }
     }
@@ -208,7 +208,7 @@ impl Op {
     /// The key that this operation read, and what it found there.
     pub fn reading(&self) -> Option<(Key, Found)> {
         match (self.call, self.outcome) {
-            (Call::Get(key) | Call::Delete(key), Outcome::Done(found, _)) if found != Found::Unasked => {
+            (Call::Get(key) | Call::Delete(key), Outcome::Done(found, _)) if found != Found::NotRead => {
                 Some((key, found))
             }
             _ => None,
@@ -290,16 +290,16 @@ impl fmt::Display for Key {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Done(found, place) => {
+            Self::Done(found, log_position) => {
                 match found {
-                    Found::Unasked => write!(f, "ok"),
+                    Found::NotRead => write!(f, "ok"),
                     Found::Absent => write!(f, "nil"),
                     Found::Value(put) => write!(f, "the value of #{put}"),
                     Found::Garbage => write!(f, "garbage"),
                 }?;
-                place.map_or(Ok(()), |Place { epoch, index }| write!(f, " (epoch {epoch}, index {index})"))
+                log_position.map_or(Ok(()), |LogPosition { epoch, index }| write!(f, " (epoch {epoch}, index {index})"))
             }
-            Self::Lost(Place { epoch, index }) => write!(f, "LOST (epoch {epoch} was cut after index {index})"),
+            Self::Lost(LogPosition { epoch, index }) => write!(f, "LOST (epoch {epoch} was cut after index {index})"),
             Self::Backpressure => write!(f, "refused: the window is full"),
             Self::Refused => write!(f, "refused"),
             Self::Rejected => write!(f, "rejected as a bad request"),
@@ -314,7 +314,7 @@ mod tests {
 
     #[test]
     fn a_record_comes_back_from_its_file_unless_the_file_was_cut_short() {
-        let outcome = Outcome::Done(Found::Value(3), Some(Place { epoch: 2, index: 9 }));
+        let outcome = Outcome::Done(Found::Value(3), Some(LogPosition { epoch: 2, index: 9 }));
         let op = Op { id: 7, caller: Caller::Pinned(1), sent: 5, replied: 8, call: Call::Get(Key::Trip(3)), outcome };
         let record = Record { title: "a run".into(), shards: vec![vec![], vec![op]], ..Record::default() };
         let file = tempfile::NamedTempFile::new().unwrap();

@@ -76,7 +76,8 @@ fn all_say(readers: &mut [Reader], words: &[&str]) -> Result<()> {
 }
 
 fn readers_in_zone_b(cluster: &Cluster, seed: &str) -> Result<[Reader; 2]> {
-    let detours = cluster.client_detours("b")?.into_iter().map(|(node, way)| (node.to_string(), way.to_string()));
+    let detours =
+        cluster.client_dial_overrides("b")?.into_iter().map(|(node, way)| (node.to_string(), way.to_string()));
     let detours: HashMap<_, _> = detours.collect();
     let mut python = Command::new("python3");
     python.arg(format!("{ROOT}/clients/python/tests/reader.py")).arg(seed);

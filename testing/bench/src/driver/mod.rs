@@ -58,7 +58,7 @@ impl DriverKind {
 
     /// A thread that sends this many a second is seldom idle. If it slept, it would spend its few rests on being woken,
     /// and have nothing left for catching up.
-    pub(crate) fn restless_rate(self) -> f64 {
+    pub(crate) fn busy_poll_rate(self) -> f64 {
         match self {
             DriverKind::Client => 150_000.0,
             DriverKind::Plain => 20_000.0,

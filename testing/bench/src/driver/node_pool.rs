@@ -17,7 +17,7 @@ pub(super) struct NodePool {
     /// The longest idle goes next, as if each belonged to a client of its own.
     idle: RefCell<VecDeque<Connection>>,
     /// The way to each caller that has nothing to do.
-    resting: RefCell<Vec<oneshot::Sender<Call>>>,
+    idle_callers: RefCell<Vec<oneshot::Sender<Call>>>,
     /// Calls that found every caller busy. The wait is part of their latency, and the generator's limit on requests in
     /// flight bounds their number.
     waiting: RefCell<VecDeque<Call>>,
@@ -29,7 +29,7 @@ impl NodePool {
             address,
             credentials,
             idle: RefCell::default(),
-            resting: RefCell::default(),
+            idle_callers: RefCell::default(),
             waiting: RefCell::default(),
         }
     }
@@ -42,7 +42,7 @@ impl NodePool {
 
     /// Gives `call` to a caller, now or when one is free.
     pub(super) fn accept(&self, call: Call) {
-        match self.resting.borrow_mut().pop() {
+        match self.idle_callers.borrow_mut().pop() {
             // Callers last as long as the event loop, so this cannot fail.
             Some(caller) => drop(caller.send(call)),
             None => self.waiting.borrow_mut().push_back(call),
@@ -55,7 +55,7 @@ impl NodePool {
             return call;
         }
         let (caller, call) = oneshot::channel();
-        self.resting.borrow_mut().push(caller);
+        self.idle_callers.borrow_mut().push(caller);
         let call = call.await.expect("the node pool outlives this wait");
         // It had no need to wait for a connection, so unless a node sent it on, it is late by the generator's fault.
         if call.redirects == 0 { Call { started: Instant::now(), ..call } } else { call }

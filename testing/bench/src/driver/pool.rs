@@ -45,7 +45,7 @@ pub(super) struct Pool {
     connections_per_node: usize,
     /// How long a call may wait for a connection, and then again for its answer. One limit for both would cut off
     /// calls that had only just been sent, and an overloaded server would be measured on accepting connections.
-    patience: Duration,
+    time_limit: Duration,
     /// One for each node that has been heard of.
     node_pools: RefCell<Vec<Rc<NodePool>>>,
     /// For each shard, the position in `node_pools` of the node to ask.
@@ -62,7 +62,7 @@ impl Pool {
         let pool = Rc::new(Self {
             layout: layout.clone(),
             connections_per_node: clients.connections.div_ceil(load.generators() * leaders.len()).max(1),
-            patience: workload.timeout,
+            time_limit: workload.timeout,
             node_pools: RefCell::default(),
             routes: vec![Cell::default(); layout.shards.len()],
         });
@@ -106,17 +106,17 @@ impl Pool {
     /// Makes calls to the node at `position`, for ever.
     async fn caller(self: Rc<Self>, position: usize) {
         let node_pool = self.node_pool(position);
-        let mut deadline = pin!(sleep(self.patience));
+        let mut deadline = pin!(sleep(self.time_limit));
         loop {
             let call = node_pool.next_call().await;
             let now = Instant::now();
-            if now - call.started > self.patience {
+            if now - call.started > self.time_limit {
                 (call.done)(call.started, Err(Miss::refused("no free connection")));
             } else if self.routes[usize::from(call.shard)].get() != position {
                 self.redirect(call);
             } else {
                 // Putting a timer off is far cheaper than setting one.
-                deadline.as_mut().reset((now + self.patience).into());
+                deadline.as_mut().reset((now + self.time_limit).into());
                 let replies = tokio::select! {
                     biased;
                     replies = node_pool.exchange(&call) => replies,

@@ -56,7 +56,7 @@ struct OpenLoop {
 /// Sends this thread's share of the traffic, whose warm-up begins at `start`, and waits for the last answer.
 pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Result<()> {
     let load = generator.load.clone();
-    let pacer = Pacer::new(load.rate / (load.generators() as f64) < load.driver.restless_rate())?;
+    let pacer = Pacer::new(load.rate / (load.generators() as f64) < load.driver.busy_poll_rate())?;
     let mut schedule = Schedule::new(&load, generator.index);
     let mut open_loop = OpenLoop { generator, start, queues: Queues::new(load.layout.shards.len()) };
     let mut next_turn = schedule.next_due();

@@ -5,7 +5,7 @@
 
 use bytes::Buf;
 
-const STAMP_BYTES: usize = 12;
+const HEADER_BYTES: usize = 12;
 const WORD_BYTES: usize = 8;
 pub(crate) const LARGE_BYTES: usize = 64 * 1024;
 
@@ -35,7 +35,7 @@ impl ValueHeader {
 
     /// The header of a value, if every byte is what [`ValueHeader::encode`] would have written.
     pub(crate) fn decode(value: &[u8], large: bool) -> Option<Self> {
-        let (mut head, rest) = value.split_at_checked(STAMP_BYTES)?;
+        let (mut head, rest) = value.split_at_checked(HEADER_BYTES)?;
         let header = Self { run: head.get_u32_le(), key: head.get_u32_le(), version: head.get_u32_le() };
         let mut noise = header.noise();
         let (words, tail) = rest.as_chunks();

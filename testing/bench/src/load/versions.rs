@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 #[derive(Default)]
 pub(crate) struct Versions {
     newest_sent: u32,
-    oldest_unburied: u32,
+    oldest_visible: u32,
     /// The puts that may yet be applied, oldest first.
     open: SmallVec<[u32; 4]>,
 }
@@ -20,7 +20,7 @@ pub(crate) struct Versions {
 #[derive(Clone, Copy)]
 pub(crate) struct OpenPut {
     pub(crate) version: u32,
-    buries_below: u32,
+    supersedes_below: u32,
 }
 
 /// A get that has been sent.
@@ -46,11 +46,11 @@ impl Versions {
     pub(crate) fn begin_put(&mut self) -> OpenPut {
         self.newest_sent += 1;
         self.open.push(self.newest_sent);
-        OpenPut { version: self.newest_sent, buries_below: self.open[0] }
+        OpenPut { version: self.newest_sent, supersedes_below: self.open[0] }
     }
 
     pub(crate) fn acknowledged(&mut self, put: OpenPut) {
-        self.oldest_unburied = self.oldest_unburied.max(put.buries_below);
+        self.oldest_visible = self.oldest_visible.max(put.supersedes_below);
         self.close(put);
     }
 
@@ -62,7 +62,7 @@ impl Versions {
     }
 
     pub(crate) fn begin_get(&self) -> OpenGet {
-        OpenGet { oldest_allowed: self.oldest_unburied }
+        OpenGet { oldest_allowed: self.oldest_visible }
     }
 
     pub(crate) fn judge(&self, OpenGet { oldest_allowed }: OpenGet, got: u32) -> Result<(), Wrong> {
@@ -83,7 +83,7 @@ mod tests {
     }
 
     #[test]
-    fn an_acknowledged_put_buries_those_answered_before_it_was_sent() {
+    fn an_acknowledged_put_supersedes_those_answered_before_it_was_sent() {
         let mut versions = Versions::default();
         let first = versions.begin_put();
         versions.acknowledged(first);

@@ -59,7 +59,7 @@ impl Event {
     }
 
     /// Makes it happen. Unless it is for good, returns from when until when the cluster worked on it.
-    pub(crate) fn strike(self, cluster: &Cluster) -> anyhow::Result<Option<Range<Instant>>> {
+    pub(crate) fn inject(self, cluster: &Cluster) -> anyhow::Result<Option<Range<Instant>>> {
         let leader = cluster.home_node(0);
         match self {
             Event::Kill => {

@@ -97,7 +97,7 @@ impl Servers {
         let Some(zone) = zone else { return Ok(self.layout.clone()) };
         let zones = self.cluster.file().zones();
         ensure!(zones.contains(&zone), "there is no zone {zone}, only {}", zones.join(", "));
-        Ok(Layout { detours: self.cluster.client_detours(zone)?, ..self.layout.clone() })
+        Ok(Layout { dial_overrides: self.cluster.client_dial_overrides(zone)?, ..self.layout.clone() })
     }
 }
 

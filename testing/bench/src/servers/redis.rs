@@ -38,7 +38,7 @@ pub(super) fn start(options: Options, masters: Option<u16>) -> anyhow::Result<Se
         group.iter().try_for_each(|node| launch(node, &relay))?;
 
         let (slots, master) = (slots_of(number as u32, masters as u32), group[0]);
-        obey(master, &["CLUSTER", "ADDSLOTSRANGE", &slots.start().to_string(), &slots.end().to_string()])?;
+        call_until_ok(master, &["CLUSTER", "ADDSLOTSRANGE", &slots.start().to_string(), &slots.end().to_string()])?;
         let address = master.addresses().client.to_string();
         shards.push(Shard { slots, home_zone: Some(zone.clone()), address, replicas: group.len() });
         groups.push(group);
@@ -69,12 +69,12 @@ fn form_cluster(groups: &[Vec<&Node>]) -> anyhow::Result<()> {
     for node in groups.iter().flatten() {
         for master in groups.iter().map(|group| group[0].addresses()).filter(|&master| master != node.addresses()) {
             let (ip, port, bus_port) = (master.client.ip(), master.client.port(), master.http.port());
-            obey(node, &["CLUSTER", "MEET", &ip.to_string(), &port.to_string(), &bus_port.to_string()])?;
+            call_until_ok(node, &["CLUSTER", "MEET", &ip.to_string(), &port.to_string(), &bus_port.to_string()])?;
         }
     }
     for group in groups {
         let master = await_text(group[0], &["CLUSTER", "MYID"], "")?;
-        group[1..].iter().try_for_each(|replica| obey(replica, &["CLUSTER", "REPLICATE", &master]))?;
+        group[1..].iter().try_for_each(|replica| call_until_ok(replica, &["CLUSTER", "REPLICATE", &master]))?;
     }
     for group in groups {
         await_text(group[0], &["CLUSTER", "INFO"], "cluster_state:ok")?;
@@ -85,7 +85,7 @@ fn form_cluster(groups: &[Vec<&Node>]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn obey(node: &Node, command: &[&str]) -> anyhow::Result<()> {
+fn call_until_ok(node: &Node, command: &[&str]) -> anyhow::Result<()> {
     await_text(node, command, "OK").map(drop)
 }
 

@@ -269,7 +269,7 @@ impl Node {
     fn serve_command(&self) -> Result<Command> {
         let options = &self.fixture.options;
         let paths = [("--data", self.data_dir()), ("--runtime-dir", self.runtime_dir())];
-        let (founders, spares) = self.fixture.addresses.nodes.split_at(options.founders());
+        let (initial_nodes, spares) = self.fixture.addresses.nodes.split_at(options.initial_nodes());
 
         let mut command = self.command("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]);
@@ -281,10 +281,10 @@ impl Node {
         for (flag, path) in paths {
             command.arg(flag).arg(path);
         }
-        if founders.contains(&self.addresses) {
+        if initial_nodes.contains(&self.addresses) {
             command.arg("--cluster").arg(&self.fixture.cluster_path);
         } else {
-            let others = founders.iter().chain(spares).filter(|other| **other != self.addresses);
+            let others = initial_nodes.iter().chain(spares).filter(|other| **other != self.addresses);
             command.args(others.map(|other| format!("--join={}", other.peer)));
         }
         command.args(["--listen-peer", &self.addresses.listen_peer.to_string()]);

@@ -12,7 +12,7 @@ use super::{MAIL, Mailbox, Route, wait, worker};
 
 const EVENTS_PER_POLL: usize = 256;
 
-pub(super) enum Order {
+pub(super) enum Instruction {
     Listen(TcpListener, Route),
     Stop,
 }
@@ -22,20 +22,20 @@ pub(super) struct Acceptor {
     /// Indexed by token.
     listeners: Vec<(TcpListener, Route)>,
     /// The first is the next to be given a connection.
-    workers: Vec<Mailbox<worker::Order>>,
+    workers: Vec<Mailbox<worker::Instruction>>,
 }
 
 impl Acceptor {
-    pub(super) fn new(poll: Poll, workers: Vec<Mailbox<worker::Order>>) -> Self {
+    pub(super) fn new(poll: Poll, workers: Vec<Mailbox<worker::Instruction>>) -> Self {
         Self { poll, listeners: Vec::new(), workers }
     }
 
-    pub(super) fn run(mut self, orders: &Receiver<Order>) -> io::Result<()> {
+    pub(super) fn run(mut self, instructions: &Receiver<Instruction>) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENTS_PER_POLL);
         loop {
             wait(&mut self.poll, &mut events, None)?;
-            for order in orders.try_iter() {
-                let Order::Listen(mut listener, route) = order else { return Ok(()) };
+            for instruction in instructions.try_iter() {
+                let Instruction::Listen(mut listener, route) = instruction else { return Ok(()) };
                 self.poll.registry().register(&mut listener, Token(self.listeners.len()), Interest::READABLE)?;
                 self.listeners.push((listener, route));
             }
@@ -61,7 +61,7 @@ impl Acceptor {
             let target = TcpStream::connect(route.target)?;
             caller.set_nodelay(true)?;
             target.set_nodelay(true)?;
-            self.workers[0].send(worker::Order::Carry(Box::new(Connection::new(caller, target, route))));
+            self.workers[0].send(worker::Instruction::Carry(Box::new(Connection::new(caller, target, route))));
             self.workers.rotate_left(1);
         }
     }

@@ -20,7 +20,7 @@ const GREETING_START: &[u8] = b"edkv-peer ";
 const MAX_GREETING_BYTES: usize = 512;
 
 /// A caller that does not greet. No network has such a host, so it is next door to all.
-const STRANGER: &str = "";
+const UNKNOWN_HOST: &str = "";
 
 pub(super) struct Connection {
     ends: [TcpStream; 2],
@@ -86,10 +86,10 @@ impl Connection {
 fn caller_named_in(pipe: &Pipe) -> Option<String> {
     let start: Vec<u8> = pipe.held().take(MAX_GREETING_BYTES).collect();
     if start.starts_with(GREETING_START) && start.contains(&b'\n') {
-        return Some(String::from_utf8_lossy(&start).split_whitespace().nth(3).unwrap_or(STRANGER).to_owned());
+        return Some(String::from_utf8_lossy(&start).split_whitespace().nth(3).unwrap_or(UNKNOWN_HOST).to_owned());
     }
     let may_yet_greet = start.iter().zip(GREETING_START).all(|(got, expected)| got == expected)
         && start.len() < MAX_GREETING_BYTES
         && !pipe.sender_has_closed();
-    (!may_yet_greet).then(|| STRANGER.to_owned())
+    (!may_yet_greet).then(|| UNKNOWN_HOST.to_owned())
 }

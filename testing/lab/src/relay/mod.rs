@@ -8,8 +8,8 @@
 
 mod acceptor;
 mod connection;
-mod fleet;
 mod pipe;
+mod pool;
 mod worker;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -24,8 +24,8 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 
 use self::acceptor::Acceptor;
-pub(crate) use self::fleet::Fleet;
-pub use self::fleet::serve_relay;
+pub(crate) use self::pool::RelayPool;
+pub use self::pool::serve_relay;
 use self::worker::Worker;
 use crate::Network;
 
@@ -50,8 +50,8 @@ pub struct Route {
 /// A running relay. Dropping it closes its listeners and connections.
 pub struct Relay {
     network: Arc<RwLock<Network>>,
-    acceptor: Mailbox<acceptor::Order>,
-    workers: Vec<Mailbox<worker::Order>>,
+    acceptor: Mailbox<acceptor::Instruction>,
+    workers: Vec<Mailbox<worker::Instruction>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -66,13 +66,14 @@ impl Relay {
         let network = Arc::new(RwLock::new(network));
         let start_worker = || {
             let network = Arc::clone(&network);
-            spawn("relay", |poll, orders| Worker::new(poll, network)?.run(&orders))
+            spawn("relay", |poll, instructions| Worker::new(poll, network)?.run(&instructions))
         };
         let started = iter::repeat_with(start_worker).take(workers.max(1));
         let (workers, mut threads): (Vec<_>, Vec<_>) = started.collect::<io::Result<_>>()?;
 
         let mailboxes = workers.clone();
-        let (acceptor, thread) = spawn("relay-accept", |poll, orders| Acceptor::new(poll, mailboxes).run(&orders))?;
+        let (acceptor, thread) =
+            spawn("relay-accept", |poll, instructions| Acceptor::new(poll, mailboxes).run(&instructions))?;
         threads.push(thread);
         Ok(Self { network, acceptor, workers, threads })
     }
@@ -95,7 +96,7 @@ impl Relay {
         let listener = TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        self.acceptor.send(acceptor::Order::Listen(mio::net::TcpListener::from_std(listener), route));
+        self.acceptor.send(acceptor::Instruction::Listen(mio::net::TcpListener::from_std(listener), route));
         Ok(address)
     }
 
@@ -110,7 +111,7 @@ impl Relay {
         change(&mut self.network.write());
         let (done, all_done) = mpsc::sync_channel(0);
         for worker in &self.workers {
-            worker.send(worker::Order::Reconsider(done.clone()));
+            worker.send(worker::Instruction::Reconsider(done.clone()));
         }
         drop(done);
         // Nothing is ever sent: this returns when the last worker has dropped its sender.
@@ -120,9 +121,9 @@ impl Relay {
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        self.acceptor.send(acceptor::Order::Stop);
+        self.acceptor.send(acceptor::Instruction::Stop);
         for worker in &self.workers {
-            worker.send(worker::Order::Stop);
+            worker.send(worker::Instruction::Stop);
         }
         for thread in self.threads.drain(..) {
             // A thread that panicked has already said why.
@@ -133,14 +134,14 @@ impl Drop for Relay {
 
 /// The way to give orders to a thread that sleeps in a poll.
 struct Mailbox<T> {
-    orders: SyncSender<T>,
+    instructions: SyncSender<T>,
     waker: Arc<Waker>,
 }
 
 impl<T> Mailbox<T> {
     /// An order for a thread that has stopped is dropped.
-    fn send(&self, order: T) {
-        if self.orders.send(order).is_ok() {
+    fn send(&self, instruction: T) {
+        if self.instructions.send(instruction).is_ok() {
             self.waker.wake().expect("an eventfd can always be written");
         }
     }
@@ -148,7 +149,7 @@ impl<T> Mailbox<T> {
 
 impl<T> Clone for Mailbox<T> {
     fn clone(&self) -> Self {
-        Self { orders: self.orders.clone(), waker: Arc::clone(&self.waker) }
+        Self { instructions: self.instructions.clone(), waker: Arc::clone(&self.waker) }
     }
 }
 
@@ -158,11 +159,11 @@ fn spawn<T: Send + 'static>(
 ) -> io::Result<(Mailbox<T>, JoinHandle<()>)> {
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), MAIL)?);
-    let (orders, received) = mpsc::sync_channel(MAILBOX_CAPACITY);
+    let (instructions, received) = mpsc::sync_channel(MAILBOX_CAPACITY);
     let thread = thread::Builder::new()
         .name(name.to_owned())
         .spawn(move || run(poll, received).expect("the relay cannot go on without its poll and its timer"))?;
-    Ok((Mailbox { orders, waker }, thread))
+    Ok((Mailbox { instructions, waker }, thread))
 }
 
 /// Polls, and takes a signal's interruption for an empty result.

@@ -62,7 +62,7 @@ impl Pipe {
     /// A pipe that is cut until it is told otherwise.
     pub(super) fn new() -> Self {
         Self {
-            conditions: Conditions { is_cut: true, ..Conditions::default() },
+            conditions: Conditions { is_partitioned: true, ..Conditions::default() },
             chunks: VecDeque::new(),
             held_bytes: 0,
             busy_until: Instant::now(),
@@ -124,7 +124,7 @@ impl Pipe {
 
     /// Writes once, if something is due.
     pub(super) fn deliver(&mut self, mut receiver: &TcpStream) {
-        if self.conditions.is_cut && self.sender == Sender::Closed {
+        if self.conditions.is_partitioned && self.sender == Sender::Closed {
             // Nobody is left to send these again, so they die in the cut. The stream ends early, but has no gap.
             self.chunks.retain(|chunk| chunk.bytes.is_empty());
             self.held_bytes = 0;
@@ -181,7 +181,7 @@ impl Pipe {
     }
 
     fn is_moving(&self) -> bool {
-        !self.conditions.is_cut && self.receiver == Receiver::Writable
+        !self.conditions.is_partitioned && self.receiver == Receiver::Writable
     }
 
     fn is_congested(&self) -> bool {

@@ -30,7 +30,7 @@ const READ_BYTES: usize = 128 << 10;
 /// Every token but this and [`MAIL`] is twice a connection's key, plus the end that is meant.
 const TIMER: Token = Token(MAIL.0 - 1);
 
-pub(super) enum Order {
+pub(super) enum Instruction {
     Carry(Box<Connection>),
     /// The network has changed. The sender is dropped once the change is in force.
     Reconsider(SyncSender<Infallible>),
@@ -56,7 +56,7 @@ impl Worker {
         Ok(Self { poll, network, connections, alarms, timer, timer_set_for: None, scratch: vec![0; READ_BYTES] })
     }
 
-    pub(super) fn run(mut self, orders: &Receiver<Order>) -> io::Result<()> {
+    pub(super) fn run(mut self, instructions: &Receiver<Instruction>) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENTS_PER_POLL);
         loop {
             let timeout = self.set_timer();
@@ -69,11 +69,11 @@ impl Worker {
                 }
             }
             self.ring_alarms();
-            for order in orders.try_iter() {
-                match order {
-                    Order::Carry(connection) => self.carry(*connection)?,
-                    Order::Reconsider(_done) => self.reconsider(),
-                    Order::Stop => return Ok(()),
+            for instruction in instructions.try_iter() {
+                match instruction {
+                    Instruction::Carry(connection) => self.carry(*connection)?,
+                    Instruction::Reconsider(_done) => self.reconsider(),
+                    Instruction::Stop => return Ok(()),
                 }
             }
         }

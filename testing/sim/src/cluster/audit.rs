@@ -17,7 +17,7 @@ use edkv_core::replica::{Shard, Wait};
 use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Receipt, shard_of, slot};
 
-use super::commands::{Ending, Record};
+use super::commands::{Ending, RunState};
 use super::faults::Loss;
 use super::machine::Machine;
 use super::{Cluster, MachineId};
@@ -32,7 +32,7 @@ pub(super) struct Audit {
     /// The keys of the backup that it was made from.
     restored: Rc<Vec<u64>>,
     /// The recoveries that the operator has agreed to.
-    recoveries: Vec<Rc<RefCell<Record>>>,
+    recoveries: Vec<Rc<RefCell<RunState>>>,
     pub(super) groups: Vec<Group>,
     /// Puts that wait for a sync, each with the machine that took it, its key and its receipt.
     pub(super) syncing: Vec<(MachineId, u64, Receipt, Wait)>,
@@ -52,7 +52,7 @@ pub(super) struct Group {
 }
 
 /// How far a replica's log went.
-pub(super) struct Held {
+pub(super) struct LogEnd {
     group: u32,
     history: u64,
     last: Position,
@@ -87,7 +87,7 @@ impl Audit {
         }
     }
 
-    fn recovery_of(&self, history: u64) -> Option<&Rc<RefCell<Record>>> {
+    fn recovery_of(&self, history: u64) -> Option<&Rc<RefCell<RunState>>> {
         self.recoveries.iter().find(|record| record.borrow().histories.contains(&history))
     }
 
@@ -137,9 +137,9 @@ impl Cluster {
                 || machine.unmounted.is_some()
                 || machine.disks.data.files().is_empty()
         };
-        let founders = self.machines.iter_mut().filter(|machine| placement.node_named(&machine.name).is_some());
+        let initial_voters = self.machines.iter_mut().filter(|machine| placement.node_named(&machine.name).is_some());
         let losses =
-            founders.filter_map(|machine| is_lost(machine).then(|| machine.loss = Some(Loss::Evident))).count();
+            initial_voters.filter_map(|machine| is_lost(machine).then(|| machine.loss = Some(Loss::Evident))).count();
         self.audit = Some(Audit {
             id,
             may_need_operator: losses > 1 || self.file.replicas == 1,
@@ -187,18 +187,18 @@ impl Cluster {
         }
     }
 
-    pub(super) fn held_by(&self, id: MachineId) -> Vec<Held> {
+    pub(super) fn log_ends(&self, id: MachineId) -> Vec<LogEnd> {
         let Some((_, node)) = self.members().find(|&(member, _)| member == id) else { return Vec::new() };
         let shards = node.shards.borrow();
         let held = |(&group, shard): (&u32, &Shard)| {
-            Some(Held { group, history: shard.replica().committed_meta().history()?.0, last: shard.replica().last() })
+            Some(LogEnd { group, history: shard.replica().committed_meta().history()?.0, last: shard.replica().last() })
         };
         // A log that has never had its voters has no put in it, however long it is.
         shards.iter().filter(|(_, shard)| !shard.is_recovering()).filter_map(held).collect()
     }
 
     /// The operator has agreed to a plan. It must not pass over a better replica of the history that served last.
-    pub(super) fn note_plan(&mut self, shared: &Rc<RefCell<Record>>) {
+    pub(super) fn note_plan(&mut self, shared: &Rc<RefCell<RunState>>) {
         let record = shared.borrow();
         let (placement, plan) = record.plan.as_ref().expect("it has just been shown");
         for Planned { group, source, best, doubts } in plan {
@@ -210,7 +210,7 @@ impl Cluster {
         for Planned { group, best, .. } in plan {
             let shown = best.as_ref().map(|(_, replica)| shown_log(replica));
             let is_better =
-                |held: &&Held| shown.is_none_or(|(history, last)| history == held.history && last < held.last);
+                |held: &&LogEnd| shown.is_none_or(|(history, last)| history == held.history && last < held.last);
             let better = record.seen.iter().filter(|held| held.group == *group).find(is_better);
             let is_exempt = best.as_ref().is_some_and(|(_, replica)| replica.recovering);
             self.violations.require(better.is_none() || is_exempt, Rule::Consent, || {
@@ -222,7 +222,7 @@ impl Cluster {
     }
 
     /// A run has ended, or without `ending`, has been killed.
-    pub(super) fn note_ending(&mut self, record: &Rc<RefCell<Record>>, ending: Option<Ending>) {
+    pub(super) fn note_ending(&mut self, record: &Rc<RefCell<RunState>>, ending: Option<Ending>) {
         self.trace(format_args!("ENDED {ending:?}"));
         let mut is_pending = record.borrow().plan.is_some();
         match ending {

@@ -15,7 +15,7 @@ use edkv_core::bootstrap::{self, Init, Stage, Step};
 use edkv_core::recovery::{self, Chunks, Command, Environment, Failure, Options, Planned, Recovered};
 use fastrand::Rng;
 
-use super::audit::Held;
+use super::audit::LogEnd;
 use super::{Cluster, MachineId, TICK};
 use crate::Count;
 use crate::rng::RngExt;
@@ -38,7 +38,7 @@ pub(super) struct Backup {
 /// One run of a command.
 pub(super) struct Run {
     future: Pin<Box<dyn Future<Output = Ending>>>,
-    pub(super) record: Rc<RefCell<Record>>,
+    pub(super) record: Rc<RefCell<RunState>>,
     /// Whether another has run at the same time.
     pub(super) had_company: bool,
 }
@@ -52,7 +52,7 @@ pub(super) enum Ending {
 
 /// What a run and the simulator share.
 #[derive(Default)]
-pub(super) struct Record {
+pub(super) struct RunState {
     now: Time,
     /// Counts the rounds of requests, so that a late reply is not taken for one of the next round.
     round: u64,
@@ -62,7 +62,7 @@ pub(super) struct Record {
     is_init: bool,
     pub(super) backup: Backup,
     /// What the nodes that answered in this round really held.
-    pub(super) seen: Vec<Held>,
+    pub(super) seen: Vec<LogEnd>,
     /// What the operator has agreed to, with the placement that it rests on, and whether the audit has yet to see it.
     pub(super) plan: Option<(Placement, Vec<Planned>)>,
     is_plan_new: bool,
@@ -86,14 +86,14 @@ enum Reply {
 /// A request on its way.
 pub(super) struct InFlight {
     pub(super) to: MachineId,
-    finished_move: Time,
+    arrival: Time,
     request: Request,
     /// Where its reply goes: the run, the round and the place.
-    sender: (Rc<RefCell<Record>>, u64, usize),
+    sender: (Rc<RefCell<RunState>>, u64, usize),
 }
 
 struct Simulated {
-    record: Rc<RefCell<Record>>,
+    record: Rc<RefCell<RunState>>,
     rng: Rng,
 }
 
@@ -106,7 +106,7 @@ impl Run {
 }
 
 impl Simulated {
-    async fn until(&self, deadline: Duration, is_done: impl Fn(&Record) -> bool) {
+    async fn until(&self, deadline: Duration, is_done: impl Fn(&RunState) -> bool) {
         let is_over = || self.elapsed() >= deadline || is_done(&self.record.borrow());
         poll_fn(|_| if is_over() { Poll::Ready(()) } else { Poll::Pending }).await;
     }
@@ -201,20 +201,20 @@ impl Cluster {
         self.trace(format_args!("COMMAND init, {} shards, backup {}", self.file.shards, backup.is_some()));
         let checksum = backup.as_ref().map(|backup| backup.keys.len() as u32);
         let init = Init::new(&self.file, checksum, self.rng.u64(..));
-        let record = Record { is_init: true, backup: backup.unwrap_or_default(), ..Record::default() };
+        let record = RunState { is_init: true, backup: backup.unwrap_or_default(), ..RunState::default() };
         self.spawn(record, async |environment| Ending::Init(environment.init(init).await));
     }
 
     pub(super) fn start_cancelling_init(&mut self) {
         self.trace(format_args!("COMMAND init --cancel"));
         let init = Init::cancel(&self.file);
-        self.spawn(Record::default(), async |environment| Ending::Init(environment.init(init).await));
+        self.spawn(RunState::default(), async |environment| Ending::Init(environment.init(init).await));
     }
 
     /// Without `options`, it cancels.
     pub(super) fn start_recover(&mut self, placement: Placement, options: Option<Options>) {
         self.trace(format_args!("COMMAND recover {options:?}"));
-        let record = Record { backup: self.backup.clone().unwrap_or_default(), ..Record::default() };
+        let record = RunState { backup: self.backup.clone().unwrap_or_default(), ..RunState::default() };
         self.spawn(record, async |environment| {
             let command = |options| Command::new(environment, placement, options, PATIENCE, WAIT);
             match options {
@@ -224,7 +224,7 @@ impl Cluster {
         });
     }
 
-    fn spawn<F>(&mut self, record: Record, command: impl FnOnce(Simulated) -> F)
+    fn spawn<F>(&mut self, record: RunState, command: impl FnOnce(Simulated) -> F)
     where
         F: Future<Output = Ending> + 'static,
     {
@@ -256,15 +256,14 @@ impl Cluster {
             }
         }
         // A machine that is paused finds its requests when it wakes. One that is killed loses them.
-        let is_due =
-            |cluster: &Self, it: &InFlight| it.finished_move.max(cluster.machines[it.to].idle_until) <= cluster.now;
+        let is_due = |cluster: &Self, it: &InFlight| it.arrival.max(cluster.machines[it.to].idle_until) <= cluster.now;
         while let Some(place) = self.in_flight.iter().position(|it| is_due(self, it)) {
             let request = self.in_flight.remove(place);
             self.answer(request);
         }
     }
 
-    fn send_requests(&mut self, record: &Rc<RefCell<Record>>) {
+    fn send_requests(&mut self, record: &Rc<RefCell<RunState>>) {
         let round = record.borrow().round;
         let unsent = std::mem::take(&mut record.borrow_mut().unsent);
         for (place, (name, request)) in unsent.into_iter().enumerate() {
@@ -281,8 +280,8 @@ impl Cluster {
             let (hidden_until, is_late) = (self.machines[to].hidden_until, !self.is_healed && self.rng.percent(1));
             if hidden_until <= self.now || self.rng.bool() {
                 let delay = if is_late { self.rng.scaled(Duration::from_secs(4), 4) } else { self.rng.up_to(TICK) };
-                let finished_move = self.now.max(hidden_until) + delay;
-                self.in_flight.push(InFlight { to, finished_move, request, sender: (record.clone(), round, place) });
+                let arrival = self.now.max(hidden_until) + delay;
+                self.in_flight.push(InFlight { to, arrival, request, sender: (record.clone(), round, place) });
             }
         }
     }
@@ -302,7 +301,7 @@ impl Cluster {
         let is_lost = self.machines[to].hidden_until > self.now || (!self.is_healed && self.rng.percent(1));
         if let Some(slot) = record.replies.get_mut(place).filter(|_| record.round == round && !is_lost) {
             if let Some(Reply::Recover(_)) = reply {
-                record.seen.extend(self.held_by(to));
+                record.seen.extend(self.log_ends(to));
             }
             *slot = Some(reply);
         }

@@ -70,7 +70,7 @@ impl Fault {
 }
 
 impl Cluster {
-    pub(super) fn strike(&mut self) {
+    pub(super) fn inject_fault(&mut self) {
         let (fault, id) = (self.rng.weighted(&self.faults).expect("some have a weight"), self.pick_victim());
         if self.placement().is_some_and(|latest| latest.groups().any(|(_, placed)| placed.is_moving())) {
             self.stats.count(Count::FaultsAmidMoves);
@@ -80,16 +80,16 @@ impl Cluster {
         let everyone = 0..self.machines.len();
         let is_hiding = self.machines.iter().any(|machine| machine.loss == Some(Loss::Hidden));
         match fault {
-            Fault::Crash | Fault::Reboot | Fault::Pause | Fault::Relocation => self.inflict(fault, id),
-            Fault::PowerCut => everyone.for_each(|id| self.inflict(fault, id)),
+            Fault::Crash | Fault::Reboot | Fault::Pause | Fault::Relocation => self.inject(fault, id),
+            Fault::PowerCut => everyone.for_each(|id| self.inject(fault, id)),
             Fault::Partition => self.partition(id),
             Fault::Absence => self.keep_down(id),
             Fault::KillCommand => self.kill_a_command(),
             _ if is_hiding => {}
-            Fault::Unmount if self.rng.bool() => everyone.for_each(|id| self.inflict(fault, id)),
-            Fault::Unmount => self.inflict(fault, id),
+            Fault::Unmount if self.rng.bool() => everyone.for_each(|id| self.inject(fault, id)),
+            Fault::Unmount => self.inject(fault, id),
             Fault::EmptyDisk if self.is_any_disk_missing() => {}
-            Fault::EmptyDisk => self.inflict(fault, id),
+            Fault::EmptyDisk => self.inject(fault, id),
             Fault::OldDisk => self.put_back_an_old_disk(id),
             Fault::Disaster => self.disaster(),
             Fault::Rebuild => self.rebuild(),
@@ -115,7 +115,7 @@ impl Cluster {
         self.now + self.rng.scaled(self.file.timing.lease * LONGEST_FAULT, 6)
     }
 
-    fn inflict(&mut self, fault: Fault, id: MachineId) {
+    fn inject(&mut self, fault: Fault, id: MachineId) {
         let until = self.end_of_fault();
         self.trace(format_args!("FAULT {fault:?} of {} for {:?}", self.machines[id].name, until - self.now));
         if fault != Fault::Pause {
@@ -154,7 +154,7 @@ impl Cluster {
     fn partition(&mut self, victim: MachineId) {
         let (side, until, company) = (self.rng.u32(..), self.end_of_fault(), self.rng.pick(&[0, 0, 30, 50]));
         self.stats.count(Count::Partitions);
-        let (is_operator_inside, is_operator_cut) = (self.rng.bool(), self.rng.percent(70));
+        let (is_operator_inside, is_operator_partitioned) = (self.rng.bool(), self.rng.percent(70));
         for id in 0..self.machines.len() {
             let is_inside = id == victim || self.rng.percent(company);
             if is_inside {
@@ -162,7 +162,7 @@ impl Cluster {
                 self.hang_up(id);
                 self.machines[id].side = (side, until);
             }
-            if is_operator_cut && is_inside != is_operator_inside {
+            if is_operator_partitioned && is_inside != is_operator_inside {
                 self.machines[id].hidden_until = until;
             }
         }
@@ -174,7 +174,7 @@ impl Cluster {
         self.stats.count(Count::Disasters);
         for id in latest.holders(group).filter_map(|node| self.machine_named(&node.id)).collect::<Vec<_>>() {
             if self.rng.percent(share) {
-                self.inflict(Fault::EmptyDisk, id);
+                self.inject(Fault::EmptyDisk, id);
             } else if self.rng.bool() {
                 // It knows what the others have forgotten, and is away for long enough to miss a recovery.
                 self.keep_down(id);
@@ -246,8 +246,8 @@ impl Cluster {
     fn keep_a_copy(&mut self) {
         let id = self.any_machine();
         if let Some(node) = self.node(id) {
-            let has_promised = |shard: &Shard| shard.status(node.now(), |_| None).fence_generation > 0;
-            let (cluster, has_fence) = (node.cluster_id, node.shards.borrow().values().any(has_promised));
+            let has_fence_generation = |shard: &Shard| shard.status(node.now(), |_| None).fence_generation > 0;
+            let (cluster, has_fence) = (node.cluster_id, node.shards.borrow().values().any(has_fence_generation));
             let machine = &mut self.machines[id];
             machine.old_disks.push((cluster, machine.disks.data.copy(), has_fence));
         }

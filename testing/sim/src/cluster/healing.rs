@@ -24,16 +24,17 @@ impl Cluster {
         self.machines.iter_mut().for_each(|machine| machine.idle_until = machine.idle_until.min(soon));
         for tick in 1..=HEALING_TICKS {
             if tick % LOOK_EVERY == 0 && self.runs.is_empty() {
-                self.mend();
+                self.intervene();
             }
             self.give_admin_op();
             self.tick();
-            if self.unrest(&[]).is_none() {
+            if self.why_not_converged(&[]).is_none() {
                 return self.read_everything_back();
             }
         }
-        let (unrest, groups) = (self.unrest(&[]), self.audit.as_ref().map_or(0, |audit| audit.groups.len() as u32));
-        self.violations.report(Rule::Progress, || unrest.unwrap_or_default());
+        let (why_not_converged, groups) =
+            (self.why_not_converged(&[]), self.audit.as_ref().map_or(0, |audit| audit.groups.len() as u32));
+        self.violations.report(Rule::Progress, || why_not_converged.unwrap_or_default());
         for group in 0..groups {
             let (quorum_status, is_served) = (self.quorum_status(group), self.leader(group).is_some());
             self.statuses(group).iter().for_each(|status| self.trace(format_args!("{status:?}")));
@@ -43,7 +44,7 @@ impl Cluster {
         }
     }
 
-    fn mend(&mut self) {
+    fn intervene(&mut self) {
         let may_start_over = self.audit.as_ref().is_none_or(|audit| audit.may_need_operator || !audit.has_served());
         let Some(placement) = self.placement() else {
             if may_start_over {
@@ -76,7 +77,7 @@ impl Cluster {
     }
 
     /// Why the cluster has not yet come to rest, if it has not. Nothing is asked of the machines that are `dead`.
-    pub(super) fn unrest(&self, dead: &[MachineId]) -> Option<String> {
+    pub(super) fn why_not_converged(&self, dead: &[MachineId]) -> Option<String> {
         let Some(latest) = self.placement() else { return Some("no node belongs to a cluster".into()) };
         if self.op.is_some() || !self.runs.is_empty() || !self.in_flight.is_empty() {
             return Some("an order or a command has not finished".into());

@@ -41,7 +41,7 @@ use crate::{Count, Stats, Violation};
 
 const TICK: Duration = Duration::from_millis(10);
 /// For how many ticks there are orders and faults.
-const TROUBLED_TICKS: u32 = 3_000;
+const FAULT_TICKS: u32 = 3_000;
 
 /// A machine's place in [`Cluster::machines`]. A node's number will not do: each cluster has its own numbers.
 type MachineId = usize;
@@ -54,7 +54,7 @@ struct Cluster {
     /// The faults of this seed, with their weights.
     faults: Vec<(Fault, u32)>,
     /// In a thousand ticks, how often the operator thinks of running a command that is not needed.
-    whims: u32,
+    needless_command_rate: u32,
     machines: Vec<Machine>,
     /// By receiver and sender.
     connections: BTreeMap<(MachineId, MachineId), Connection>,
@@ -111,7 +111,7 @@ impl Cluster {
         Self {
             machines: file.nodes.iter().map(|node| Machine::new(&node.id)).collect(),
             faults: Fault::draw_weights(&mut rng),
-            whims: rng.pick(&[0, 2, 10]),
+            needless_command_rate: rng.pick(&[0, 2, 10]),
             file,
             now: Time::ZERO,
             rng,
@@ -131,12 +131,12 @@ impl Cluster {
 
     fn play(&mut self) {
         let faults_in_a_thousand = self.rng.pick(&[2, 8, 20]);
-        for _ in 0..TROUBLED_TICKS {
+        for _ in 0..FAULT_TICKS {
             self.operate();
             // A command takes few ticks, and each is a step at which something should fail.
             let chance = if self.runs.iter().any(Run::is_changing_things) { 4 } else { 1 } * faults_in_a_thousand;
             if self.rng.u32(..1_000) < chance {
-                self.strike();
+                self.inject_fault();
             }
             self.tick();
         }

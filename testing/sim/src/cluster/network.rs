@@ -42,8 +42,8 @@ impl Cluster {
         } else if self.connections.contains_key(&(to, from)) || self.connect(from, to).is_some() {
             let connection = self.connections.get_mut(&(to, from)).expect("it was just found or made");
             let sender = &self.machines[from].process().expect("it was just found running").node;
-            let finished_move = self.now + self.rng.up_to(2 * TICK);
-            connection.frames.push_back((finished_move, frame(&mut connection.gossip_cursor, sender)));
+            let arrival = self.now + self.rng.up_to(2 * TICK);
+            connection.frames.push_back((arrival, frame(&mut connection.gossip_cursor, sender)));
         }
     }
 
@@ -92,8 +92,7 @@ impl Cluster {
     pub(super) fn deliver_to(&mut self, id: MachineId) {
         let Some(process) = self.machines[id].process() else { return };
         for (_, connection) in self.connections.range_mut((id, 0)..=(id, MachineId::MAX)) {
-            while let Some((_, frame)) = connection.frames.pop_front_if(|(finished_move, _)| *finished_move <= self.now)
-            {
+            while let Some((_, frame)) = connection.frames.pop_front_if(|(arrival, _)| *arrival <= self.now) {
                 process.receive(connection.caller, frame);
             }
         }

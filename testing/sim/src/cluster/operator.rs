@@ -24,11 +24,11 @@ const SETTINGS: [(&str, &[&str]); 3] = [
 
 impl Cluster {
     pub(super) fn operate(&mut self) {
-        let is_whim = self.runs.len() < 2 && self.rng.u32(..1_000) < self.whims;
+        let is_needless = self.runs.len() < 2 && self.rng.u32(..1_000) < self.needless_command_rate;
         match self.placement() {
-            None if self.audit.is_none() && (self.runs.is_empty() || is_whim) => self.make_a_cluster(),
+            None if self.audit.is_none() && (self.runs.is_empty() || is_needless) => self.make_a_cluster(),
             None => {}
-            Some(placement) if is_whim => self.run_any_command(&placement),
+            Some(placement) if is_needless => self.run_any_command(&placement),
             Some(placement) => {
                 // Now and then the operator gives up on an order, which may or may not have been taken.
                 if self.rng.percent(1) {
@@ -85,12 +85,15 @@ impl Cluster {
         if !self.audit.as_ref().is_some_and(|audit| audit.may_need_operator) {
             return;
         }
-        let outlooks: Vec<QuorumStatus> = placement.groups().map(|(group, _)| self.quorum_status(group)).collect();
+        let quorum_statuses: Vec<QuorumStatus> =
+            placement.groups().map(|(group, _)| self.quorum_status(group)).collect();
         let has_pending =
             placement.groups().any(|(group, _)| self.statuses(group).iter().any(|(_, it)| is_pending(it)));
-        if has_pending && (!outlooks.iter().any(QuorumStatus::is_stuck) || (!self.is_healed && self.rng.percent(40))) {
+        if has_pending
+            && (!quorum_statuses.iter().any(QuorumStatus::is_stuck) || (!self.is_healed && self.rng.percent(40)))
+        {
             self.start_recover(placement.clone(), None);
-        } else if outlooks.iter().any(QuorumStatus::is_stuck) {
+        } else if quorum_statuses.iter().any(QuorumStatus::is_stuck) {
             let has_no_copy = |shard| self.statuses(shard).iter().all(|(_, it)| it.history.is_none());
             let must_choose = (0..placement.meta_group_number()).any(has_no_copy) && self.rng.percent(80);
             let source = if must_choose { self.choose_a_source(placement) } else { Source::Replica };

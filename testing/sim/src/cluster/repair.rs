@@ -36,7 +36,7 @@ impl Cluster {
         let stories = [Self::death, Self::death, Self::flapping, Self::outage, Self::no_room, Self::no_leader];
         self.rng.pick(&stories)(self, &trial);
         self.revive(0..self.machines.len());
-        self.await_rest(&[]);
+        self.await_convergence(&[]);
         self.read_everything_back();
     }
 
@@ -44,7 +44,7 @@ impl Cluster {
         self.op = Some(AdminOp::Pace(2));
         // The detector must have heard the nodes that were the last to return.
         self.pass(REPAIR_AFTER);
-        self.await_rest(&[]);
+        self.await_convergence(&[]);
         let before = self.placement().filter(|placement| placement.copies() > 1)?;
         let active = || before.nodes.iter().filter(|node| node.state == NodeState::Active);
         let others = |of: &Node| Vec::from_iter(active().filter(|it| it.zone == of.zone && it.id != of.id));
@@ -140,7 +140,7 @@ impl Cluster {
         self.wait_until_none(|cluster| is_moving(cluster).then(|| format!("the moves off {name} never end")));
         let left = left(self);
         self.violations.require(left == 0, Rule::Repair, || format!("the moves stop with {left} replicas on {name}"));
-        self.await_rest(&[*victim]);
+        self.await_convergence(&[*victim]);
         let Some(after) = self.placement() else { return };
         let zones =
             |placement: &Placement, group| BTreeSet::from_iter(placement.replicas(group).map(|it| it.zone.clone()));
@@ -161,8 +161,8 @@ impl Cluster {
         self.stats.count(Count::RestraintTrials);
     }
 
-    fn await_rest(&mut self, dead: &[MachineId]) {
-        self.wait_until_none(|cluster| cluster.unrest(dead));
+    fn await_convergence(&mut self, dead: &[MachineId]) {
+        self.wait_until_none(|cluster| cluster.why_not_converged(dead));
     }
 
     fn wait_until_none(&mut self, complaint: impl Fn(&Self) -> Option<String>) {

@@ -93,7 +93,7 @@ impl Host for Node {
         if is_new {
             disk.create(
                 id,
-                (0..scenario.shards as u32).map(|shard| (shard, scenario.founders().collect())),
+                (0..scenario.shards as u32).map(|shard| (shard, scenario.initial_voters().collect())),
                 &mut io.rng,
             );
         }

@@ -70,7 +70,7 @@ pub(super) struct Client {
 
 impl Link {
     /// A slow connection gathers calls for as long as they would queue anyway.
-    fn gathers(&self, now: Time) -> bool {
+    fn should_batch(&self, now: Time) -> bool {
         self.awaited.len() >= 4
             && now - self.awaited[self.awaited.len() - 1] < now - self.awaited[0] - TICK.min(now - self.awaited[0])
     }
@@ -95,7 +95,8 @@ impl Client {
             self.queues[shard as usize].queue.push_back(now);
             outcome.note_made(Call { kind, shard, made_at: now });
         }
-        let gathers: Vec<bool> = self.links.iter().map(|link| kind == Kind::Put && link.gathers(now)).collect();
+        let should_batch: Vec<bool> =
+            self.links.iter().map(|link| kind == Kind::Put && link.should_batch(now)).collect();
         let was_refreshing: Vec<bool> = self.links.iter().map(|link| link.is_refreshing).collect();
         let bytes = CALL_BYTES + if kind == Kind::Put { plan.value_bytes } else { 0 };
         let route = |to| Route { from: self.number, to, is_control: false };
@@ -103,7 +104,7 @@ impl Client {
             while let Some(made_at) = queue.queue.pop_front_if(|made_at| now - *made_at > TIMEOUT) {
                 outcome.note_latency(Call { kind, shard, made_at }, now, self.workload.is_quiet);
             }
-            if queue.refused.is_empty() && now >= queue.retry_at && !gathers[queue.leader] {
+            if queue.refused.is_empty() && now >= queue.retry_at && !should_batch[queue.leader] {
                 while let Some(made_at) = queue.queue.pop_front_if(|_| queue.in_flight < queue.most_in_flight) {
                     queue.in_flight += 1;
                     queue.stuck_since.get_or_insert(now);

@@ -70,7 +70,7 @@ struct Session {
     /// The shards that have refused a put of the batch, and so refuse the rest.
     refusing: Vec<u32>,
     unread: VecDeque<Call>,
-    is_held: bool,
+    is_blocked: bool,
     write_rate: WriteRate,
 }
 
@@ -160,7 +160,7 @@ impl Node {
     /// Runs a connection's calls until one is held.
     fn serve(&mut self, client: usize, io: &mut Io) {
         let (Some(mut session), now) = (self.sessions.remove(&client), io.event_queue.now) else { return };
-        while !session.is_held && session.batch.len() + session.unread.len() > 0 {
+        while !session.is_blocked && session.batch.len() + session.unread.len() > 0 {
             if session.batch.is_empty() {
                 (session.batch, session.began, session.refusing) =
                     (std::mem::take(&mut session.unread), now, Vec::new());
@@ -171,7 +171,7 @@ impl Node {
                 Kind::Sync => self.sync(client, call, Wait::new(DurabilityQuery::Sync(None)), io),
                 Kind::Refresh => self.reply(client, call, true, io),
             }
-            session.batch.pop_front_if(|_| !session.is_held);
+            session.batch.pop_front_if(|_| !session.is_blocked);
         }
         self.sessions.insert(client, session);
     }
@@ -187,7 +187,7 @@ impl Node {
             |shard: &mut Shard| shard.execute(now, &mut Writer::default(), |keys, out| keys.run(set, &arguments, out));
         let outcome = match self.visit(call.shard, now.time, |shard| shard.admit(now, &mut session.write_rate, run)) {
             Err(Throttled) if now.time < until => {
-                (session.is_held, io.outcome.throttled) = (true, io.outcome.throttled + 1);
+                (session.is_blocked, io.outcome.throttled) = (true, io.outcome.throttled + 1);
                 return self.wait(client, call.shard, Awaited::Admission, until, None, now.time);
             }
             outcome => outcome.unwrap_or(Err(Refusal::WindowFull)),
@@ -260,7 +260,7 @@ impl Node {
             if let Some((call, wait)) = sync {
                 self.sync(client, call, wait, io);
             } else {
-                self.sessions.entry(client).or_default().is_held = false;
+                self.sessions.entry(client).or_default().is_blocked = false;
                 self.serve(client, io);
             }
         }

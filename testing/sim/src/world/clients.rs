@@ -121,7 +121,7 @@ impl<H: Host> World<H> {
             trace!(self, "n{id} answers request {number} for shard {shard}: {}", Traced(&reply));
             if let Reply::Synced(_) = reply {
                 self.check_majority(id, self.shards[shard].calls[number].arrived, number);
-                self.ambush(id, Moment::Confirmed);
+                self.target_faults(id, Moment::Confirmed);
             }
             let stop = self.machines[id].process.as_mut().and_then(|process| process.stop.as_mut());
             if let (Some(stop), Reply::Ran(_, receipt)) = (stop, &reply) {

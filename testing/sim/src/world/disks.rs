@@ -18,7 +18,7 @@ pub(super) enum DataLoss {
     /// The machine may take the loss for a reboot.
     Hidden,
     /// The machine was replaced, has come back, and believes that it only restarted.
-    Stray,
+    Returned,
 }
 
 impl<H: Host> World<H> {
@@ -30,8 +30,8 @@ impl<H: Host> World<H> {
         }
     }
 
-    pub(super) fn has_stray(&self) -> bool {
-        self.machines.iter().any(|machine| machine.loss == Some(DataLoss::Stray))
+    pub(super) fn has_returned_machine(&self) -> bool {
+        self.machines.iter().any(|machine| machine.loss == Some(DataLoss::Returned))
     }
 
     fn may_lose_data(&self, id: NodeId) -> bool {
@@ -40,7 +40,7 @@ impl<H: Host> World<H> {
         2 * (others.count() as u32 + 1) < self.scenario.fewest_voters && !self.had_disaster
     }
 
-    pub(super) fn spoil_disk(&mut self, fault: Fault, id: NodeId) {
+    pub(super) fn corrupt_disk(&mut self, fault: Fault, id: NodeId) {
         if self.may_lose_data(id) {
             let must_show = self.io.rng.bool();
             self.lose_data(fault, id, must_show);
@@ -103,7 +103,7 @@ impl<H: Host> World<H> {
     /// removed member, could make a majority with a laggard, and nothing in it could show that it was out of date.
     pub(super) fn replace(&mut self, victim: NodeId) {
         let id = self.replaced.as_ref().map_or(victim, |&(id, _)| id);
-        if !self.may_lose_data(id) || self.has_stray() {
+        if !self.may_lose_data(id) || self.has_returned_machine() {
             return;
         }
         self.crash(id);
@@ -111,10 +111,14 @@ impl<H: Host> World<H> {
         self.forget_moves(id);
         let returning = self.replaced.take().map(|(_, disk)| disk);
         let (count, loss) = match returning {
-            Some(_) => (Count::Returns, DataLoss::Stray),
+            Some(_) => (Count::Returns, DataLoss::Returned),
             None => (Count::EmptyDisks, DataLoss::Evident),
         };
-        trace!(self, "  n{id} is {}", if loss == DataLoss::Stray { "the old machine again" } else { "a new machine" });
+        trace!(
+            self,
+            "  n{id} is {}",
+            if loss == DataLoss::Returned { "the old machine again" } else { "a new machine" }
+        );
         self.io.stats.count(count);
         let machine = &mut self.machines[id];
         machine.loss = Some(loss);
@@ -141,7 +145,7 @@ impl<H: Host> World<H> {
     /// however little it has heard: with no survivor, this would be a new group.
     pub(super) fn disaster(&mut self, shard: usize) {
         let has_hidden_loss = self.machines.iter().any(|machine| machine.loss > Some(DataLoss::Evident));
-        if self.had_disaster || has_hidden_loss || self.scenario.machines != self.scenario.founders {
+        if self.had_disaster || has_hidden_loss || self.scenario.machines != self.scenario.initial_voters {
             return;
         }
         let is_intact = |&id: &NodeId| self.machines[id].loss.is_none();
@@ -149,7 +153,7 @@ impl<H: Host> World<H> {
         self.io.rng.shuffle(&mut intact);
         let committed = |id| self.replica(id, shard).map(|replica| replica.committed_meta().last());
         intact.sort_by_key(|&id| (!self.is_deposed_leader(id, shard), committed(id)));
-        let spared = self.io.rng.u32(1..=(self.scenario.founders / 2).max(1)) as usize;
+        let spared = self.io.rng.u32(1..=(self.scenario.initial_voters / 2).max(1)) as usize;
         if intact.len() <= spared {
             return;
         }
@@ -160,6 +164,6 @@ impl<H: Host> World<H> {
             self.lose_data(fault, id, true);
         }
         // Whoever was cut off comes back to find the others changed.
-        self.links.iter_mut().for_each(|link| (link.cut_until, link.stalled_until) = (Time::ZERO, Time::ZERO));
+        self.links.iter_mut().for_each(|link| (link.partitioned_until, link.stalled_until) = (Time::ZERO, Time::ZERO));
     }
 }

@@ -23,7 +23,7 @@ pub(crate) enum Fault {
     /// Cuts the victim and some others off from the rest.
     Split,
     /// Cuts some of the victim's links and leaves the others.
-    Fray,
+    PartialPartition,
     /// Holds up some of what the victim sends or is sent, and then delivers it.
     Stall,
     Pause,
@@ -64,7 +64,7 @@ impl Fault {
     /// Those that any seed may have. It weighs them in this order, so another order would change what every seed means.
     #[rustfmt::skip]
     pub(crate) const ALL: [Self; 21] = [
-        Self::Isolate, Self::Split, Self::Fray, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
+        Self::Isolate, Self::Split, Self::PartialPartition, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
         Self::Crash, Self::Reboot, Self::PowerCut, Self::OldDisk, Self::EmptyDisk, Self::DamagedDisk, Self::Replace,
         Self::HandOver, Self::ChangeMembers, Self::Disaster, Self::Kill, Self::Backlog, Self::Relocate,
     ];
@@ -72,7 +72,7 @@ impl Fault {
 
 impl<H: Host> World<H> {
     /// Strikes `victim`, or else more likely a leader than another.
-    pub(super) fn strike(&mut self, victim: Option<NodeId>) {
+    pub(super) fn inject_fault(&mut self, victim: Option<NodeId>) {
         let Some(fault) = self.io.rng.weighted(&self.scenario.faults) else { return };
         let shard = self.any_shard();
         let leader = self.any_leader(shard).filter(|_| self.io.rng.percent(40));
@@ -81,7 +81,7 @@ impl<H: Host> World<H> {
         let until = self.event_queue.now + span;
         trace!(self, "FAULT {fault:?} at n{id}, for {span:.1?}");
         match fault {
-            Fault::Isolate | Fault::Split | Fault::Fray | Fault::Stall => self.partition(fault, id, until),
+            Fault::Isolate | Fault::Split | Fault::PartialPartition | Fault::Stall => self.partition(fault, id, until),
             Fault::Pause if self.io.rng.bool() => self.pause(id, until),
             Fault::Pause => self.pause_before_sending = Some((id, span)),
             Fault::Backlog => self.machines[id].behind_until = until,
@@ -112,7 +112,7 @@ impl<H: Host> World<H> {
                 self.io.stats.count(Count::PowerCuts);
                 self.scenario.machines().for_each(|id| self.reboot(id));
             }
-            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => self.spoil_disk(fault, id),
+            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => self.corrupt_disk(fault, id),
             Fault::Replace => self.replace(id),
             Fault::Relocate if self.io.rng.percent(80) => self.relocate(id),
             Fault::Relocate => self.scenario.machines().for_each(|id| self.relocate(id)),
@@ -143,7 +143,7 @@ impl<H: Host> World<H> {
         let side = (1 << victim.0) | if fault == Fault::Split { self.io.rng.u32(..) & self.io.rng.u32(..) } else { 0 };
         let is_inside = |id: NodeId| side >> id.0 & 1 == 1;
         let (outward, inward) = self.io.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
-        let is_partial = fault == Fault::Fray || (fault == Fault::Stall && self.io.rng.bool());
+        let is_partial = fault == Fault::PartialPartition || (fault == Fault::Stall && self.io.rng.bool());
         for inside in self.scenario.machines().filter(|&id| is_inside(id)) {
             for outside in self.scenario.machines().filter(|&id| !is_inside(id)) {
                 if is_partial && self.io.rng.bool() {
@@ -153,7 +153,7 @@ impl<H: Host> World<H> {
                 for (from, to) in directions.into_iter().flatten() {
                     trace!(self, "  n{from} cannot reach n{to}");
                     let link = self.link(from, to);
-                    let end = if fault == Fault::Stall { &mut link.stalled_until } else { &mut link.cut_until };
+                    let end = if fault == Fault::Stall { &mut link.stalled_until } else { &mut link.partitioned_until };
                     *end = until.max(*end);
                 }
             }
@@ -230,7 +230,7 @@ impl<H: Host> World<H> {
             Some(_) => Change::Remove(id),
         };
         // A paused leader would act on this later, when the count of voters may be another.
-        if !self.has_stray() && !self.is_paused(leader) {
+        if !self.has_returned_machine() && !self.is_paused(leader) {
             self.replaced = None;
             self.feed(leader, Input::Change(shard, change));
         }

@@ -35,7 +35,7 @@ impl<H: Host> World<H> {
         self.end_faults();
         self.wait_for_stops();
         for shard in 0..self.scenario.shards {
-            self.demand(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));
+            self.require_progress(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));
             if self.has_stopped(shard) {
                 self.io.stats.count(Count::Stops);
             }
@@ -47,7 +47,7 @@ impl<H: Host> World<H> {
         } else if !self.had_disaster && self.io.rng.percent(25) {
             self.run_for(self.scenario.config.lease * LONGEST_FAULT);
             self.lose_a_minority(shard);
-            self.demand(shard, "go on without a minority", |world| world.serves(shard));
+            self.require_progress(shard, "go on without a minority", |world| world.serves(shard));
         }
     }
 
@@ -63,7 +63,7 @@ impl<H: Host> World<H> {
     }
 
     /// Lets time pass until `is_done`. If that takes more than [`PATIENCE`], the shard has failed at its `task`.
-    pub(super) fn demand(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
+    pub(super) fn require_progress(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
         let limit = self.event_queue.now + self.scenario.config.lease * PATIENCE;
         while self.event_queue.now < limit {
             self.run_for(self.scenario.config.lease / 2);
@@ -86,8 +86,8 @@ impl<H: Host> World<H> {
         for &lost in &voters[..voters.len().saturating_sub(1) / 2] {
             trace!(self, "n{lost} is cut off for good");
             for other in self.scenario.machines() {
-                self.link(lost, other).cut_until = Time::NEVER;
-                self.link(other, lost).cut_until = Time::NEVER;
+                self.link(lost, other).partitioned_until = Time::NEVER;
+                self.link(other, lost).partitioned_until = Time::NEVER;
             }
         }
     }

@@ -35,8 +35,8 @@ pub(super) enum Input<P> {
 }
 
 impl<H: Host> World<H> {
-    pub(super) fn on_input(&mut self, id: NodeId, life: u32, input: Input<H::Packet>) {
-        if self.machines[id].life == life {
+    pub(super) fn on_input(&mut self, id: NodeId, process_number: u32, input: Input<H::Packet>) {
+        if self.machines[id].process_number == process_number {
             self.feed(id, input);
         }
     }
@@ -186,7 +186,7 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn plan_input(&mut self, at: Time, id: NodeId, input: Input<H::Packet>) {
-        let life = self.machines[id].life;
-        self.event_queue.plan(at, Event::Input { id, life, input });
+        let process_number = self.machines[id].process_number;
+        self.event_queue.plan(at, Event::Input { id, process_number, input });
     }
 }

@@ -16,7 +16,7 @@ use crate::rng::RngExt;
 pub(super) struct Machine<H: Host> {
     pub(super) process: Option<Process<H>>,
     /// Counts its processes, so that events meant for one never reach the next.
-    pub(super) life: u32,
+    pub(super) process_number: u32,
     pub(super) disk: H::Disk,
     /// A copy of its disk from some earlier time.
     pub(super) old_disk: Option<H::Disk>,
@@ -57,7 +57,7 @@ impl<H: Host> Machine<H> {
         let (disk, slow_until, behind_until) = Default::default();
         Self {
             process: None,
-            life: 0,
+            process_number: 0,
             disk,
             old_disk: None,
             last_heard: None,
@@ -79,9 +79,9 @@ impl<H: Host> World<H> {
         }
         trace!(self, "n{id} starts");
         self.read_clock(id);
-        let is_new = id.0 < self.scenario.founders && self.machines[id].life == 0;
+        let is_new = id.0 < self.scenario.initial_voters && self.machines[id].process_number == 0;
         let machine = &mut self.machines[id];
-        machine.life += 1;
+        machine.process_number += 1;
         machine.process = Some(Process {
             host: H::start(id, &self.scenario, is_new, &mut machine.disk, &mut self.io),
             paused_until: Time::ZERO,
@@ -97,7 +97,7 @@ impl<H: Host> World<H> {
             (0..self.scenario.shards).for_each(|shard| self.set_target(id, shard, 0));
         }
         self.wake_by(id, self.event_queue.now);
-        self.ambush(id, Moment::Started);
+        self.target_faults(id, Moment::Started);
     }
 
     pub(super) fn kill(&mut self, id: NodeId) {

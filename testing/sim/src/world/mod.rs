@@ -76,7 +76,7 @@ pub(crate) struct World<H: Host> {
     load: Option<Load>,
     had_disaster: bool,
     /// How many times a [`Moment`] has brought on faults.
-    ambushes: u32,
+    targeted_faults: u32,
     is_healed: bool,
     is_traced: bool,
     violations: Violations,
@@ -92,7 +92,7 @@ enum Event<P> {
     /// For one process of one machine.
     Input {
         id: NodeId,
-        life: u32,
+        process_number: u32,
         input: Input<P>,
     },
     /// A machine's link is free to send more.
@@ -127,13 +127,13 @@ impl<H: Host> World<H> {
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
             shards: (0..scenario.shards).map(|_| ShardRecord::default()).collect(),
             placements: (0..scenario.shards)
-                .map(|_| Placements::initial(scenario.founders(), scenario.machines))
+                .map(|_| Placements::initial(scenario.initial_voters(), scenario.machines))
                 .collect(),
             pause_before_sending: None,
             replaced: None,
             load: None,
             had_disaster: false,
-            ambushes: 0,
+            targeted_faults: 0,
             is_healed: false,
             is_traced,
             violations: Violations::default(),
@@ -202,7 +202,7 @@ impl<H: Host> World<H> {
     fn happen(&mut self, event: Event<H::Packet>) {
         match event {
             Event::Arrival { from, to, packet, sent } => self.on_arrival(from, to, packet, sent),
-            Event::Input { id, life, input } => self.on_input(id, life, input),
+            Event::Input { id, process_number, input } => self.on_input(id, process_number, input),
             Event::Turn(id) => self.on_turn(id),
             Event::Load => self.on_load(),
             Event::FreeDisk(id) => self.machines[id].disk.set_free_space(None),
@@ -216,11 +216,11 @@ impl<H: Host> World<H> {
             Event::ReviewMoves => self.review_moves(),
             Event::ChangeMembers(shard) if self.scenario.moves => self.begin_move(shard),
             Event::ChangeMembers(shard) => self.change_members(shard),
-            Event::Fault(victim) => self.strike(victim),
+            Event::Fault(victim) => self.inject_fault(victim),
             Event::RandomFault => {
                 let (id, gap) = (self.any_machine(), self.io.rng.up_to(self.scenario.fault_gap));
                 self.copy_disk(id);
-                self.strike(None);
+                self.inject_fault(None);
                 self.event_queue.plan(self.event_queue.now + gap, Event::RandomFault);
             }
         }

@@ -23,8 +23,8 @@ pub(super) struct Placements {
 }
 
 impl Placements {
-    pub(super) fn initial(founders: impl Iterator<Item = NodeId>, machines: u32) -> Self {
-        let first = Target { members: founders.collect(), ..Target::default() };
+    pub(super) fn initial(initial_voters: impl Iterator<Item = NodeId>, machines: u32) -> Self {
+        let first = Target { members: initial_voters.collect(), ..Target::default() };
         Self { targets: vec![first], heard: PerMachine::new(machines, || 0) }
     }
 

@@ -15,7 +15,7 @@ use crate::rng::RngExt;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Link {
     /// Until then, packets are lost.
-    pub(super) cut_until: Time,
+    pub(super) partitioned_until: Time,
     /// Until then, packets wait, as they do in a TCP connection that has stalled.
     pub(super) stalled_until: Time,
     /// When the latest packet to get through was sent.
@@ -37,7 +37,7 @@ impl<H: Host> World<H> {
     /// Whether some machine cannot hear this one.
     pub(super) fn is_cut_off(&self, id: NodeId) -> bool {
         let mut links = self.links.chunks(self.scenario.machines as usize).nth(id.0 as usize).into_iter().flatten();
-        links.any(|link| self.event_queue.now < link.cut_until.max(link.stalled_until))
+        links.any(|link| self.event_queue.now < link.partitioned_until.max(link.stalled_until))
     }
 
     /// The size of a packet, apart from its header.
@@ -105,7 +105,7 @@ impl<H: Host> World<H> {
         let waits_until = link.stalled_until.max(if packet.is_control() { Time::ZERO } else { link.blocked_until });
         if now < waits_until {
             self.event_queue.plan(waits_until, Event::Arrival { from, to, packet, sent });
-        } else if now >= link.cut_until {
+        } else if now >= link.partitioned_until {
             self.link(from, to).heard = link.heard.max(sent);
             self.link(from, to).delivered += packet.payload_bytes();
             self.feed(to, Input::Packet(from, packet));

@@ -71,7 +71,7 @@ impl World<Node> {
             }
             world.has_recovered(0)
         };
-        self.demand(0, "end with one history", is_done);
+        self.require_progress(0, "end with one history", is_done);
     }
 
     /// A recovery whose history has begun must finish by itself.
@@ -100,7 +100,7 @@ impl World<Node> {
         let (lease, machines) = (self.scenario.config.lease, self.scenario.machines());
         if self.any_leader(0).is_some() && !self.is_healed {
             let until = self.event_queue.now + self.io.rng.scaled(lease * 24, 3);
-            self.links.iter_mut().for_each(|link| link.cut_until = link.cut_until.max(until));
+            self.links.iter_mut().for_each(|link| link.partitioned_until = link.partitioned_until.max(until));
             self.run_for((until - self.event_queue.now) / 2);
         }
         let mut asked: Vec<NodeId> = machines.clone().collect();
@@ -141,8 +141,8 @@ impl World<Node> {
     fn isolate(&mut self, id: NodeId, span: Duration) {
         let until = self.event_queue.now + span;
         for other in self.scenario.machines() {
-            self.link(id, other).cut_until = until;
-            self.link(other, id).cut_until = until;
+            self.link(id, other).partitioned_until = until;
+            self.link(other, id).partitioned_until = until;
         }
     }
 

@@ -72,7 +72,7 @@ impl<H: Host> World<H> {
     /// Waits until every shard has recovered and is led from its home. Returns the leader of `shard`.
     fn wait_for_calm(&mut self, shard: usize) -> Option<NodeId> {
         for shard in 0..self.scenario.shards {
-            self.demand(shard, "go home", |world| world.has_recovered(shard) && world.is_at_home(shard));
+            self.require_progress(shard, "go home", |world| world.has_recovered(shard) && world.is_at_home(shard));
         }
         self.any_leader(shard).filter(|_| !self.violations.has(Rule::Progress))
     }
@@ -107,7 +107,7 @@ impl<H: Host> World<H> {
             self.start(id);
         }
         for shard in 0..self.scenario.shards {
-            self.demand(shard, "recover from the trial", |world| world.has_recovered(shard));
+            self.require_progress(shard, "recover from the trial", |world| world.has_recovered(shard));
         }
     }
 
@@ -190,7 +190,9 @@ impl<H: Host> World<H> {
             let pause = self.io.rng.up_to(gap);
             self.run_for(pause);
         }
-        self.demand(shard, "let its machines stop", |world| machines.iter().all(|&id| !world.is_stopping(id)));
+        self.require_progress(shard, "let its machines stop", |world| {
+            machines.iter().all(|&id| !world.is_stopping(id))
+        });
         machines.iter().for_each(|&id| self.start(id));
     }
 

@@ -8,7 +8,7 @@ use crate::host::Host;
 use crate::rng::RngExt;
 
 /// Faults bring on moments, and moments faults. Without a limit some runs would be one chain reaction.
-const MAX_AMBUSHES: u32 = 60;
+const MAX_TARGETED_FAULTS: u32 = 60;
 
 /// A moment at which a replica is halfway through something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +84,7 @@ impl<H: Host> World<H> {
     pub(super) fn watch(&mut self, id: NodeId) {
         for shard in 0..self.scenario.shards {
             if let Some(moment) = self.watch_replica(id, shard) {
-                self.ambush(id, moment);
+                self.target_faults(id, moment);
                 if moment == Moment::Settled && self.scenario.has(Fault::Disaster) {
                     self.exploit_deposed_leader(shard);
                 }
@@ -164,20 +164,20 @@ impl<H: Host> World<H> {
     }
 
     /// Perhaps plans a few faults for the next moments.
-    pub(super) fn ambush(&mut self, id: NodeId, moment: Moment) {
+    pub(super) fn target_faults(&mut self, id: NodeId, moment: Moment) {
         if matches!(moment, Moment::Voted | Moment::Campaigned) && self.io.rng.percent(80) {
             // The vote is not on the disk yet, so this copy of it is the most treacherous there can be.
             self.copy_disk(id);
         }
-        let chance = self.scenario.ambushes[moment as usize];
+        let chance = self.scenario.targeted_faults[moment as usize];
         // Confirmations are far commoner than the other moments.
-        if self.ambushes == MAX_AMBUSHES
+        if self.targeted_faults == MAX_TARGETED_FAULTS
             || !self.unlucky(chance)
             || (moment == Moment::Confirmed && self.io.rng.percent(80))
         {
             return;
         }
-        self.ambushes += 1;
+        self.targeted_faults += 1;
         let step = self.scenario.latency + self.scenario.flush;
         let mut at = self.event_queue.now;
         for _ in 0..self.io.rng.u32(1..=3) {

@@ -5,7 +5,7 @@ use hashbrown::HashMap;
 use super::evidence::Write;
 use super::suffix::Life;
 use super::{Claim, Verdicts};
-use crate::record::{Call, Nanos, Op, Record, Stranded};
+use crate::record::{Call, Nanos, Op, Record, WithoutMajority};
 
 /// The store measures the window on its own clock, which may run slower than ours by one part in this many.
 const DRIFT: Nanos = 100;
@@ -54,10 +54,10 @@ fn sent_last<'a>(op: &'a Op, other: Option<&'a Op>) -> &'a Op {
 /// Judges the calls that a client both sent and had answered while it had no way to a majority.
 pub(super) fn check_outages(record: &Record, ops: &[Op], verdicts: &mut Verdicts) {
     const CLAIM: Claim = Claim::NothingWithoutMajority;
-    for fault in record.faults.iter().filter(|fault| fault.stranded != Stranded::Nobody) {
+    for fault in record.faults.iter().filter(|fault| fault.without_majority != WithoutMajority::Nobody) {
         let mut puts = Vec::new();
         for op in ops.iter().filter(|op| (fault.from..fault.until).contains(&op.sent)) {
-            if !fault.stranded.includes(op.caller) {
+            if !fault.without_majority.includes(op.caller) {
                 continue;
             }
             verdicts.count(CLAIM, 1);

@@ -17,9 +17,9 @@ use crate::record::{Call, Found, Key, Nanos, Op, OpId};
 pub(super) struct Write<'a> {
     pub(super) op: &'a Op,
     /// The sighting that ended first.
-    pub(super) first_sighting: &'a Op,
+    pub(super) first_observation: &'a Op,
     /// The sighting that began last.
-    pub(super) last_sighting: &'a Op,
+    pub(super) last_observation: &'a Op,
     /// The read that ended first among those that missed it. If there is one, the write was lost before that end.
     pub(super) missed_by: Option<&'a Op>,
 }
@@ -27,12 +27,12 @@ pub(super) struct Write<'a> {
 impl Write<'_> {
     /// A time by which it had taken effect.
     pub(super) fn in_effect(&self) -> Nanos {
-        self.first_sighting.replied
+        self.first_observation.replied
     }
 
     /// The epoch in which the store says that it was first sighted.
     pub(super) fn epoch(&self) -> Option<u64> {
-        self.first_sighting.place().map(|place| place.epoch)
+        self.first_observation.log_position().map(|log_position| log_position.epoch)
     }
 
     fn lost_before(&self, time: Nanos) -> Option<&Op> {
@@ -59,8 +59,8 @@ impl<'a> Evidence<'a> {
 
         for of_key in keyed.chunk_by(|a, b| a.0 == b.0) {
             let ops: Vec<&Op> = of_key.iter().map(|&(_, op)| op).collect();
-            let sightings = evidence.sight(&ops, verdicts);
-            evidence.find_misses(&ops, sightings, verdicts);
+            let observations = evidence.observe(&ops, verdicts);
+            evidence.find_misses(&ops, observations, verdicts);
             check_read_back(&ops, load_ended, verdicts);
         }
         evidence
@@ -75,7 +75,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// The write that an operation made or read.
-    pub(super) fn sighted_by(&self, op: &Op) -> Option<&Write<'a>> {
+    pub(super) fn observed_by(&self, op: &Op) -> Option<&Write<'a>> {
         match op.reading() {
             Some((_, Found::Value(put))) => self.write(put),
             _ => self.write(op.id),
@@ -88,8 +88,8 @@ impl<'a> Evidence<'a> {
     }
 
     /// Notes every sighting among one key's operations, and returns them with the positions of their writes.
-    fn sight(&mut self, ops: &[&'a Op], verdicts: &mut Verdicts) -> Vec<(&'a Op, usize)> {
-        let mut sightings = Vec::new();
+    fn observe(&mut self, ops: &[&'a Op], verdicts: &mut Verdicts) -> Vec<(&'a Op, usize)> {
+        let mut observations = Vec::new();
         for &op in ops {
             let write = match op.reading() {
                 Some((key, found)) => self.source(op, key, found, verdicts),
@@ -97,17 +97,17 @@ impl<'a> Evidence<'a> {
             };
             let Some(write) = write else { continue };
             let position = *self.positions.entry(write.id).or_insert_with(|| {
-                self.writes.push(Write { op: write, first_sighting: op, last_sighting: op, missed_by: None });
+                self.writes.push(Write { op: write, first_observation: op, last_observation: op, missed_by: None });
                 self.writes.len() - 1
             });
             let write = &mut self.writes[position];
-            write.last_sighting = op;
+            write.last_observation = op;
             if op.replied < write.in_effect() {
-                write.first_sighting = op;
+                write.first_observation = op;
             }
-            sightings.push((op, position));
+            observations.push((op, position));
         }
-        sightings
+        observations
     }
 
     /// The put whose value a read returned, provided that such a put can have been applied to that key by then.
@@ -116,7 +116,7 @@ impl<'a> Evidence<'a> {
         let put = match found {
             Found::Value(put) => self.op(put),
             Found::Garbage => None,
-            Found::Absent | Found::Unasked => return None,
+            Found::Absent | Found::NotRead => return None,
         };
         let possible = |put: &Op| put.written_key() == Some(key) && !is_delete(put) && put.sent <= read.replied;
         match put {
@@ -134,18 +134,18 @@ impl<'a> Evidence<'a> {
     }
 
     /// Goes through one key's reads in the order in which they were sent, and notes the writes that each one missed.
-    fn find_misses(&mut self, ops: &[&'a Op], mut sightings: Vec<(&'a Op, usize)>, verdicts: &mut Verdicts) {
-        sightings.sort_unstable_by_key(|(op, _)| op.replied);
-        let mut sightings = sightings.into_iter().peekable();
-        let mut sighted = Sighted::default();
+    fn find_misses(&mut self, ops: &[&'a Op], mut observations: Vec<(&'a Op, usize)>, verdicts: &mut Verdicts) {
+        observations.sort_unstable_by_key(|(op, _)| op.replied);
+        let mut observations = observations.into_iter().peekable();
+        let mut observed = Observed::default();
         let mut deletes = Deletes::of(ops);
 
         for &read in ops {
             let Some((_, found)) = read.reading() else { continue };
-            while let Some((sighting, position)) = sightings.next_if(|(op, _)| op.replied < read.sent) {
-                sighted.note(position, sighting.sent);
+            while let Some((observation, position)) = observations.next_if(|(op, _)| op.replied < read.sent) {
+                observed.note(position, observation.sent);
             }
-            let returned = self.sighted_by(read);
+            let returned = self.observed_by(read);
             if let Some((write, miss)) = returned.and_then(|write| Some((write, write.lost_before(read.sent)?))) {
                 let steps =
                     [("A put", write.op), ("It was gone by this read", miss), ("Yet a later read found it", read)];
@@ -157,13 +157,13 @@ impl<'a> Evidence<'a> {
                 _ => returned.map_or(Nanos::MAX, Write::in_effect),
             };
             let returned = returned.map(|write| write.op.id);
-            let mut missed = sighted.after(state_since);
+            let mut missed = observed.after(state_since);
             missed.retain(|&position| Some(self.writes[position].op.id) != returned);
             verdicts.count(Claim::LostStaysLost, usize::from(!missed.is_empty()));
             for position in missed {
                 let write = &mut self.writes[position];
                 if write.lost_before(read.sent).is_some() {
-                    sighted.forget(position); // No later read can prove its loss any sooner.
+                    observed.forget(position); // No later read can prove its loss any sooner.
                 } else if write.lost_before(read.replied).is_none() {
                     write.missed_by = Some(read);
                 }
@@ -174,12 +174,12 @@ impl<'a> Evidence<'a> {
 
 /// The writes of one key, ordered by the start of their latest finished sighting.
 #[derive(Default)]
-struct Sighted {
+struct Observed {
     latest: HashMap<usize, Nanos>,
     ordered: BTreeSet<(Nanos, usize)>,
 }
 
-impl Sighted {
+impl Observed {
     fn note(&mut self, position: usize, began: Nanos) {
         let began = self.forget(position).map_or(began, |earlier| earlier.max(began));
         self.latest.insert(position, began);

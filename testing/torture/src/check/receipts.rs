@@ -4,12 +4,12 @@ use hashbrown::HashMap;
 
 use super::evidence::{Evidence, Write};
 use super::{Claim, Verdicts};
-use crate::record::{Call, Op, Outcome, Place};
+use crate::record::{Call, LogPosition, Op, Outcome};
 
 /// No two epochs serve at once, and the log's order is the order in time.
 pub(super) fn check_order(ops: &[Op], verdicts: &mut Verdicts) {
-    let answered = || ops.iter().filter_map(|op| Some((op, op.place()?)));
-    let epochs = answered().map(|(op, place)| (op, place.epoch));
+    let answered = || ops.iter().filter_map(|op| Some((op, op.log_position()?)));
+    let epochs = answered().map(|(op, log_position)| (op, log_position.epoch));
     if let Some((earlier, later)) = find_regress(epochs.collect(), |earlier, later| later < earlier) {
         let steps = [("One epoch answered", earlier), ("And afterwards an older epoch did", later)];
         verdicts.refute(Claim::OneHistory, &steps);
@@ -49,8 +49,8 @@ pub(super) fn check_fates(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdic
 
 /// The answer that said where `write`'s epoch was cut, and whether by that answer the write survived.
 fn cut_of<'a>(write: &Write, cuts: &Cuts<'a>) -> Option<(&'a Op, bool)> {
-    let place = write.op.place()?;
-    cuts.get(&place.epoch).map(|&(cut, last)| (cut, place.index <= last))
+    let log_position = write.op.log_position()?;
+    cuts.get(&log_position.epoch).map(|&(cut, last)| (cut, log_position.index <= last))
 }
 
 /// Each answer to `ED.FATE` must agree with the reads, and with what was said of the put's epoch.
@@ -64,7 +64,7 @@ fn check_answered_fates(ops: &[Op], evidence: &Evidence, cuts: &Cuts, verdicts: 
         let cut = cut_of(write, cuts);
         let objection = match op.outcome {
             Outcome::Done(..) => write.missed_by.or(cut.filter(|&(_, survived)| !survived).map(|(cut, _)| cut)),
-            Outcome::Lost(_) if write.last_sighting.sent > op.replied => Some(write.last_sighting),
+            Outcome::Lost(_) if write.last_observation.sent > op.replied => Some(write.last_observation),
             Outcome::Lost(_) => cut.map_or(Some(op), |(cut, survived)| survived.then_some(cut)),
             _ => continue,
         };
@@ -80,7 +80,7 @@ fn check_answered_fates(ops: &[Op], evidence: &Evidence, cuts: &Cuts, verdicts: 
 fn check_cuts(evidence: &Evidence, cuts: &Cuts, verdicts: &mut Verdicts) {
     for write in &evidence.writes {
         let Some((cut, survived)) = cut_of(write, cuts) else { continue };
-        let seen_since = Some(write.last_sighting).filter(|sighting| sighting.sent > cut.replied);
+        let seen_since = Some(write.last_observation).filter(|observation| observation.sent > cut.replied);
         if let Some(read) = if survived { write.missed_by } else { seen_since } {
             let steps = [("A write", write.op), ("Where its epoch was cut", cut), ("This read says otherwise", read)];
             verdicts.refute(Claim::FatesAreTrue, &steps);
@@ -92,7 +92,7 @@ fn check_cuts(evidence: &Evidence, cuts: &Cuts, verdicts: &mut Verdicts) {
 fn announced_cuts<'a>(ops: &'a [Op], verdicts: &mut Verdicts) -> Cuts<'a> {
     let mut cuts = HashMap::new();
     for op in ops {
-        let Outcome::Lost(Place { epoch, index }) = op.outcome else { continue };
+        let Outcome::Lost(LogPosition { epoch, index }) = op.outcome else { continue };
         let (first, last) = cuts.entry(epoch).or_insert((op, index));
         if *last != index {
             verdicts.refute(Claim::FatesAreTrue, &[("An epoch's cut", first), ("The same cut, elsewhere", op)]);

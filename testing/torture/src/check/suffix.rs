@@ -26,7 +26,7 @@ pub(super) struct Life {
 
 /// The life of each write, in the order of `writes`.
 pub(super) fn lives(writes: &[Write]) -> Vec<Life> {
-    let own_life = |(proof, write): (usize, &Write)| Life { until: write.last_sighting.sent, proof };
+    let own_life = |(proof, write): (usize, &Write)| Life { until: write.last_observation.sent, proof };
     let mut lives: Vec<Life> = writes.iter().enumerate().map(own_life).collect();
 
     // Going backwards in time, `later` and `later_in_epoch` hold the writes sent after the one in hand took effect.
@@ -58,14 +58,14 @@ pub(super) fn check(writes: &[Write], lives: &[Life], verdicts: &mut Verdicts) {
     for (write, life) in writes.iter().zip(lives) {
         let Some(miss) = write.missed_by else { continue };
         verdicts.count(Claim::LossIsSuffix, 1);
-        let reappeared = write.last_sighting.sent > miss.replied; // That is promise 3's business.
+        let reappeared = write.last_observation.sent > miss.replied; // That is promise 3's business.
         if life.until > miss.replied && !reappeared {
             let survivor = &writes[life.proof];
             let steps = [
                 ("A write", write.op),
                 ("A later write, made before any failure took the first", survivor.op),
                 ("The first was gone by this read", miss),
-                ("Yet the second was still there afterwards", survivor.last_sighting),
+                ("Yet the second was still there afterwards", survivor.last_observation),
             ];
             verdicts.refute(Claim::LossIsSuffix, &steps);
         }

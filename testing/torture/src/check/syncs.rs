@@ -22,15 +22,17 @@ impl Sync<'_> {
     }
 
     fn start_epoch(&self) -> u64 {
-        self.start.map_or(0, |start| start.place().map_or(u64::MAX, |place| place.epoch))
+        self.start.map_or(0, |start| start.log_position().map_or(u64::MAX, |log_position| log_position.epoch))
     }
 
     fn starts_before(&self, write: &Write) -> bool {
-        self.start_time() < write.last_sighting.sent || write.epoch().is_some_and(|epoch| self.start_epoch() <= epoch)
+        self.start_time() < write.last_observation.sent
+            || write.epoch().is_some_and(|epoch| self.start_epoch() <= epoch)
     }
 
     fn refute(&self, claim: Claim, write: &Write, miss: &Op, verdicts: &mut Verdicts) {
-        let mut steps = vec![("A write", write.op), ("It had taken effect by the end of this", write.first_sighting)];
+        let mut steps =
+            vec![("A write", write.op), ("It had taken effect by the end of this", write.first_observation)];
         steps.extend(self.start.map(|start| ("The sync's starting point", start)));
         steps.extend([("A sync that covers the write succeeded", self.op), ("Yet this read missed the write", miss)]);
         verdicts.refute(claim, &steps);
@@ -82,7 +84,7 @@ fn earliest_from_each<'a>(syncs: &[Sync<'a>], start: impl Fn(&Sync<'a>) -> u64) 
 /// A sync covers the very value that its starting operation wrote or read. Billing charges on the strength of that.
 /// `durably` covers that value and nothing else.
 fn check_own_start(sync: &Sync, evidence: &Evidence, verdicts: &mut Verdicts) {
-    let Some(write) = sync.start.and_then(|start| evidence.sighted_by(start)) else { return };
+    let Some(write) = sync.start.and_then(|start| evidence.observed_by(start)) else { return };
     let is_charge = matches!(sync.op.caller, Caller::Billing(_));
     verdicts.count(Claim::NoChargeForVanished, usize::from(is_charge));
     let Some(miss) = write.missed_by else { return };

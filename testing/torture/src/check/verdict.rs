@@ -50,7 +50,7 @@ impl Claim {
             Self::LostStaysLost => ("3. A lost put never reappears", "reads that missed a write"),
             Self::OneHistory => ("4. One history, and no sync succeeds over a loss", "reads"),
             Self::NothingWithoutMajority => {
-                ("5. No false confirmation without a majority", "calls by stranded clients")
+                ("5. No false confirmation without a majority", "calls by clients without a majority")
             }
             Self::NoChargeForVanished => ("No charge for a record that vanished", "charges"),
             Self::FatesAreTrue => ("Fates are true and never change", "verdicts"),

@@ -131,7 +131,7 @@ impl Load {
             let shared = shared.clone();
             thread::spawn(move || work_at(shared, thread_share, serve))
         };
-        Self { threads: shared.seats().into_iter().map(spawn).collect(), shared }
+        Self { threads: shared.thread_shares().into_iter().map(spawn).collect(), shared }
     }
 
     /// The time on the record's clock.
@@ -217,13 +217,13 @@ impl Shared {
     }
 
     /// The load is shared among the zones as the busy shards are, for clients work near their shards' home.
-    fn seats(&self) -> Vec<ThreadShare> {
-        let seats_of = |zone| {
+    fn thread_shares(&self) -> Vec<ThreadShare> {
+        let shares_of = |zone| {
             let share = self.keys.busy_share(zone);
             let threads = (share * f64::from(self.workload.puts) / f64::from(PUTS_PER_THREAD)).ceil().max(1.0);
             (0..threads as usize).map(move |thread| ThreadShare { zone, is_first: thread == 0, share: share / threads })
         };
-        (0..self.file.zones().len()).flat_map(seats_of).collect()
+        (0..self.file.zones().len()).flat_map(shares_of).collect()
     }
 
     /// A new client in `zone`. It waits for a cluster that is down.

@@ -18,7 +18,7 @@ use tokio::time::{interval, sleep, timeout};
 
 use super::keys::pick_near;
 use super::recent_writes::Answered;
-use super::recorder::{Heard, OpenOp, Recorder, error_reply, found_by_delete};
+use super::recorder::{CallResult, OpenOp, Recorder, error_reply, found_by_delete};
 use super::{RETRY_PAUSE, Shared};
 use crate::record::{Call, Caller, Found, Outcome, nanos};
 
@@ -157,14 +157,14 @@ impl Pinned {
     }
 
     fn conclude(&self, open: OpenOp, reply: &Reply) {
-        let heard = self.understand(open.op.call, reply);
-        if let Ok((_, Some(receipt))) = heard {
+        let call_result = self.understand(open.op.call, reply);
+        if let Ok((_, Some(receipt))) = call_result {
             self.latest.borrow_mut().insert(open.shard, Answered { id: open.op.id, receipt });
         }
-        self.recorder.close(open, heard);
+        self.recorder.close(open, call_result);
     }
 
-    fn understand(&self, call: Call, reply: &Reply) -> Heard {
+    fn understand(&self, call: Call, reply: &Reply) -> CallResult {
         let (value, receipt) = match (reply, reply.as_array()) {
             (Reply::Error(error), _) => return Err(error_reply(error)),
             (_, Some([value, receipt])) => (value, receipt),
@@ -173,7 +173,7 @@ impl Pinned {
         let found = match call {
             Call::Get(_) => self.recorder.shared.keys.recognise(value.as_bytes()),
             Call::Delete(_) => found_by_delete(*value == Reply::Int(1)),
-            _ => Found::Unasked,
+            _ => Found::NotRead,
         };
         Ok((found, receipt.as_str().and_then(|text| text.parse::<Receipt>().ok())))
     }

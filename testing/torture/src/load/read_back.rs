@@ -16,7 +16,7 @@ use super::recent_writes::Answered;
 use super::recorder::Recorder;
 use super::services::ask_fate;
 use super::{RETRY_PAUSE, Shared, ThreadShare, work_at};
-use crate::record::{Call, Caller, Found, Key, Op, Place};
+use crate::record::{Call, Caller, Found, Key, LogPosition, Op};
 
 /// How many gets each shard has under way at once.
 const READERS_PER_SHARD: usize = 128;
@@ -27,7 +27,7 @@ struct UnreadKeys {
     client: Client,
     shard: u32,
     /// Each key, with the place of its put if it is a trip that was acknowledged.
-    keys: RefCell<Vec<(Key, Option<Place>)>>,
+    keys: RefCell<Vec<(Key, Option<LogPosition>)>>,
     last_answer: Cell<Instant>,
 }
 
@@ -53,14 +53,14 @@ pub(super) fn everything(shared: &Arc<Shared>, shards: &[Vec<Op>]) -> Vec<Result
         })
     };
     thread::scope(|scope| {
-        let seats = shared.seats().into_iter().filter(|thread_share| thread_share.is_first);
-        let threads: Vec<_> = seats.map(|thread_share| scope.spawn(move || read_zone(thread_share))).collect();
+        let thread_shares = shared.thread_shares().into_iter().filter(|thread_share| thread_share.is_first);
+        let threads: Vec<_> = thread_shares.map(|thread_share| scope.spawn(move || read_zone(thread_share))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic))).collect()
     })
 }
 
-fn written_keys(ops: &[Op]) -> Vec<(Key, Option<Place>)> {
-    let entry = |op: &Op| op.written_key().map(|key| (key, op.place().filter(|_| matches!(key, Key::Trip(_)))));
+fn written_keys(ops: &[Op]) -> Vec<(Key, Option<LogPosition>)> {
+    let entry = |op: &Op| op.written_key().map(|key| (key, op.log_position().filter(|_| matches!(key, Key::Trip(_)))));
     let mut keys: Vec<_> = ops.iter().filter_map(entry).collect();
     keys.sort_unstable();
     keys.dedup();
@@ -71,19 +71,21 @@ impl UnreadKeys {
     async fn read(self: Rc<Self>) {
         let Self { recorder, client, shard, .. } = &*self;
         while self.last_answer.get().elapsed() < recorder.shared.workload.patience {
-            let Some((key, place)) = self.keys.borrow_mut().pop() else { return };
+            let Some((key, log_position)) = self.keys.borrow_mut().pop() else { return };
             let open = recorder.open(Caller::ReadBack, *shard, Call::Get(key));
-            let answer = recorder.heard_value(client.get(recorder.shared.keys.name(*shard, key)).await);
+            let answer = recorder.get_result(client.get(recorder.shared.keys.name(*shard, key)).await);
             recorder.close(open, answer);
             let Ok(answer) = answer else {
-                self.keys.borrow_mut().push((key, place));
+                self.keys.borrow_mut().push((key, log_position));
                 tokio::time::sleep(RETRY_PAUSE).await;
                 continue;
             };
             self.last_answer.set(Instant::now());
 
             // The store must own up to each loss that we have found for ourselves.
-            if let (Key::Trip(id), Some(Place { epoch, index }), (Found::Absent, Some(ours))) = (key, place, answer) {
+            if let (Key::Trip(id), Some(LogPosition { epoch, index }), (Found::Absent, Some(ours))) =
+                (key, log_position, answer)
+            {
                 let receipt = Receipt { epoch, index, ..ours };
                 ask_fate(recorder, client, Caller::ReadBack, Answered { id, receipt }).await;
             }

@@ -12,14 +12,14 @@ use tokio::task::spawn_local;
 
 use super::recent_writes::Answered;
 use super::{Shared, ThreadShare};
-use crate::record::{Call, Caller, Found, Key, Op, OpId, Outcome, Place};
+use crate::record::{Call, Caller, Found, Key, LogPosition, Op, OpId, Outcome};
 
 /// A thread that falls further behind its schedule than this skips calls. The report shows the rate that was reached.
 const MAX_LAG: Duration = Duration::from_millis(100);
 const TICK: Duration = Duration::from_millis(1);
 
 /// A success, or the outcome that came instead.
-pub(super) type Heard = Result<(Found, Option<Receipt>), Outcome>;
+pub(super) type CallResult = Result<(Found, Option<Receipt>), Outcome>;
 
 pub(super) struct Recorder {
     pub(super) shared: Arc<Shared>,
@@ -84,15 +84,15 @@ impl Recorder {
     }
 
     /// Stops an operation's clock, and writes it down.
-    pub(super) fn close(&self, OpenOp { shard, op }: OpenOp, heard: Heard) {
-        let outcome = match heard {
+    pub(super) fn close(&self, OpenOp { shard, op }: OpenOp, call_result: CallResult) {
+        let outcome = match call_result {
             Ok((found, receipt)) => {
-                Outcome::Done(found, receipt.map(|Receipt { epoch, index, .. }| Place { epoch, index }))
+                Outcome::Done(found, receipt.map(|Receipt { epoch, index, .. }| LogPosition { epoch, index }))
             }
             Err(outcome) => outcome,
         };
         self.ops.borrow_mut()[shard as usize].push(Op { replied: self.shared.now(), outcome, ..op });
-        match (op.call, heard) {
+        match (op.call, call_result) {
             _ if op.caller == Caller::ReadBack => {}
             (Call::Put(Key::Trip(id)), Ok((_, Some(receipt)))) => {
                 self.shared.recent_writes.note_acknowledged(shard, Answered { id, receipt });
@@ -102,8 +102,8 @@ impl Recorder {
         }
     }
 
-    pub(super) fn heard_value(&self, answer: Result<Answer<Option<Vec<u8>>>, Error>) -> Heard {
-        heard(answer, |value| self.shared.keys.recognise(value.as_deref()))
+    pub(super) fn get_result(&self, answer: Result<Answer<Option<Vec<u8>>>, Error>) -> CallResult {
+        call_result(answer, |value| self.shared.keys.recognise(value.as_deref()))
     }
 
     /// Calls `act` so many times a second, until the load stops.
@@ -122,12 +122,12 @@ impl Recorder {
     }
 }
 
-pub(super) fn heard<T>(answer: Result<Answer<T>, Error>, found: impl FnOnce(T) -> Found) -> Heard {
+pub(super) fn call_result<T>(answer: Result<Answer<T>, Error>, found: impl FnOnce(T) -> Found) -> CallResult {
     answer.map(|answer| (found(answer.value), Some(answer.receipt))).map_err(failure)
 }
 
 pub(super) fn found_by_delete(existed: bool) -> Found {
-    if existed { Found::Unasked } else { Found::Absent }
+    if existed { Found::NotRead } else { Found::Absent }
 }
 
 /// What an error of the client library tells its caller.
@@ -153,5 +153,5 @@ pub(super) fn error_reply(reply: &ErrorReply) -> Outcome {
 }
 
 pub(super) fn loss(loss: Loss) -> Outcome {
-    Outcome::Lost(Place { epoch: loss.epoch, index: loss.last_index })
+    Outcome::Lost(LogPosition { epoch: loss.epoch, index: loss.last_index })
 }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::RETRY_PAUSE;
 use super::recent_writes::Answered;
-use super::recorder::{Heard, OpenOp, Recorder, failure, found_by_delete, heard, loss};
+use super::recorder::{CallResult, OpenOp, Recorder, call_result, failure, found_by_delete, loss};
 use crate::record::{Call, Caller, Found, Key, Outcome};
 
 /// The puts a second that a quiet shard gets: fewer than one in each default window.
@@ -70,10 +70,10 @@ async fn track(recorder: Rc<Recorder>, client: Client, open: OpenOp) {
     let name = |key| keys.name(open.shard, key);
     let put = |key, durable| client.put_with(name(key), keys.value(open.op.id), Put { durable, ..Put::default() });
     let answer = match open.op.call {
-        Call::Put(key) => heard(put(key, false).await, |()| Found::Unasked),
-        Call::DurablePut(key) => heard(put(key, true).await, |()| Found::Unasked),
-        Call::Delete(key) => heard(client.del(name(key)).await, found_by_delete),
-        Call::Get(key) => recorder.heard_value(client.get(name(key)).await),
+        Call::Put(key) => call_result(put(key, false).await, |()| Found::NotRead),
+        Call::DurablePut(key) => call_result(put(key, true).await, |()| Found::NotRead),
+        Call::Delete(key) => call_result(client.del(name(key)).await, found_by_delete),
+        Call::Get(key) => recorder.get_result(client.get(name(key)).await),
         Call::Mark | Call::Sync(_) | Call::Fate(_) | Call::Durably(_) => unreachable!("it only writes and reads"),
     };
     recorder.close(open, answer);
@@ -85,7 +85,7 @@ async fn charge(recorder: Rc<Recorder>, scope: Scope) {
     let Some(put) = recorder.shared.recent_writes.pick_recent(shard) else { return };
     let trip = Key::Trip(put.id);
     let get = recorder.open(caller, shard, Call::Get(trip));
-    let (start, answer) = (get.op.id, recorder.heard_value(scope.get(recorder.shared.keys.name(shard, trip)).await));
+    let (start, answer) = (get.op.id, recorder.get_result(scope.get(recorder.shared.keys.name(shard, trip)).await));
     recorder.close(get, answer);
     if let Ok((Found::Value(_), _)) = answer {
         pause_up_to(recorder.shared.workload.billing_pause).await;
@@ -100,18 +100,18 @@ async fn charge_durably(recorder: Rc<Recorder>, client: Client) {
     let (caller, shard) = (Caller::Billing(recorder.thread_share.zone as u16), recorder.pick_shard());
     let Some(trip) = recorder.shared.recent_writes.pick_recent(shard).map(|put| Key::Trip(put.id)) else { return };
     let (recorder, attempt) = (&recorder, &Cell::new(None));
-    let end_attempt = |heard| attempt.take().map(|open| recorder.close(open, heard));
+    let end_attempt = |call_result| attempt.take().map(|open| recorder.close(open, call_result));
     let charged = client.durably(|reads| async move {
         let is_first = end_attempt(Err(Outcome::Unknown)).is_none();
         let get = recorder.open(caller, shard, Call::Get(trip));
         let (id, answer) = (get.op.id, reads.get(recorder.shared.keys.name(shard, trip)).await);
-        recorder.close(get, recorder.heard_value(answer.clone()));
+        recorder.close(get, recorder.get_result(answer.clone()));
         answer?;
         if is_first {
             pause_up_to(recorder.shared.workload.billing_pause).await;
         }
         attempt.set(Some(recorder.open(caller, shard, Call::Durably(id))));
-        Ok((Found::Unasked, None))
+        Ok((Found::NotRead, None))
     });
     end_attempt(charged.await.map_err(failure));
 }
@@ -121,10 +121,10 @@ async fn audit(recorder: Rc<Recorder>, client: Client, shard: u32) {
     let (caller, tag) = (Caller::Auditor(recorder.thread_share.zone as u16), recorder.shared.keys.tag(shard));
     while !recorder.shared.is_stopped() {
         let sync = recorder.open(caller, shard, Call::Sync(None));
-        recorder.close(sync, heard(client.sync_whole_history(tag).await, |()| Found::Unasked));
+        recorder.close(sync, call_result(client.sync_whole_history(tag).await, |()| Found::NotRead));
 
         let (scope, mark) = (client.scope(), recorder.open(caller, shard, Call::Mark));
-        let (start, mut answer) = (mark.op.id, heard(scope.mark(tag).await, |()| Found::Unasked));
+        let (start, mut answer) = (mark.op.id, call_result(scope.mark(tag).await, |()| Found::NotRead));
         recorder.close(mark, answer);
         if answer.is_err() {
             sleep(RETRY_PAUSE).await;
@@ -151,14 +151,14 @@ async fn follow_up(recorder: Rc<Recorder>, client: Client) {
 pub(super) async fn ask_fate(recorder: &Recorder, client: &Client, caller: Caller, put: Answered) {
     let open = recorder.open(caller, put.receipt.shard, Call::Fate(put.id));
     let answer = client.fate(put.receipt).await.map_err(failure).and_then(|fate| match fate.value {
-        Fate::Durable => Ok((Found::Unasked, None)),
+        Fate::Durable => Ok((Found::NotRead, None)),
         Fate::Lost(cut) => Err(loss(cut)),
     });
     recorder.close(open, answer);
 }
 
-async fn synced(scope: &Scope) -> Heard {
-    scope.sync().await.map(|()| (Found::Unasked, None)).map_err(failure)
+async fn synced(scope: &Scope) -> CallResult {
+    scope.sync().await.map(|()| (Found::NotRead, None)).map_err(failure)
 }
 
 async fn pause_up_to(longest: Duration) {

@@ -128,7 +128,7 @@ impl fmt::Display for Report {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::{Fault, Found, Key, Stranded};
+    use crate::record::{Fault, Found, Key, WithoutMajority};
 
     #[test]
     fn a_broken_promise_is_told_with_its_counterexample_in_text_and_on_the_page() {
@@ -137,9 +137,13 @@ mod tests {
             Op { id, caller: Caller::Tracker(0), sent, replied: sent + 500, call, outcome: Outcome::Done(found, None) }
         };
         let ops =
-            vec![op(1, Call::DurablePut(Key::Trip(1)), Found::Unasked), op(9, Call::Get(Key::Trip(1)), Found::Absent)];
-        let faults =
-            vec![Fault { what: "kill <a0>".into(), from: 2_000_000, until: 3_000_000, stranded: Stranded::Nobody }];
+            vec![op(1, Call::DurablePut(Key::Trip(1)), Found::NotRead), op(9, Call::Get(Key::Trip(1)), Found::Absent)];
+        let faults = vec![Fault {
+            what: "kill <a0>".into(),
+            from: 2_000_000,
+            until: 3_000_000,
+            without_majority: WithoutMajority::Nobody,
+        }];
         let report =
             Report::of(Record { load_ended: 5_000_000, faults, shards: vec![vec![], ops], ..Record::default() });
 

@@ -17,24 +17,24 @@ use crate::load::AckedWrites;
 pub(super) const MAX_REPEATS: usize = 10;
 
 impl Harness<'_> {
-    /// Parts `node` from its followers with `cut`, and leaves it so during `hold`. Returns the puts that it took
+    /// Parts `node` from its followers with `partition`, and leaves it so during `hold`. Returns the puts that it took
     /// meanwhile, of which there is at least one. The node must be the home of some shards.
     pub(super) fn trap_puts(
         &mut self,
         node: &Node,
-        cut: impl Fn(&Self),
+        partition: impl Fn(&Self),
         hold: impl Fn(&mut Self) -> Result<()>,
     ) -> Result<AckedWrites> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let epochs = self.await_put(node)?;
-            cut(self);
+            partition(self);
             let trapped = AckedWrites { epochs, since: self.load.next_id() };
             hold(self)?;
             if self.load.recent_writes().has_acknowledged(&trapped) {
                 return Ok(trapped);
             }
-            ensure!(Instant::now() < deadline, "{} took no put behind any cut for {PATIENCE:?}", node.id());
+            ensure!(Instant::now() < deadline, "{} took no put behind any partition for {PATIENCE:?}", node.id());
             self.cluster.heal();
         }
     }

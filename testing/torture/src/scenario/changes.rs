@@ -9,7 +9,7 @@ use edkv_lab::{Cluster, Node, wait_for, wait_until};
 use super::aim::MAX_REPEATS;
 use super::{Harness, Setup, expect, processes};
 use crate::load::AckedWrites;
-use crate::record::Stranded;
+use crate::record::WithoutMajority;
 use crate::report::Line;
 
 /// Each zone has a node to spare. Repair is off, or it could finish what an operator's order should have.
@@ -35,20 +35,20 @@ pub(super) fn drain(harness: &mut Harness) -> Result<()> {
     let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
     let elsewhere = || elections(&cluster.nodes()[1..]);
     let before = elsewhere()?;
-    if harness.lease > harness.spell {
+    if harness.lease > harness.period {
         // A new replica counts only after a lease, so with a long one the moves had better go side by side.
         cluster.admin(&AdminOp::Pace(u32::MAX))?;
     }
 
     let new = cluster.add_node(old.zone())?;
-    await_order(harness, format!("{} is added", new.id()))?;
+    await_admin_op(harness, format!("{} is added", new.id()))?;
     cluster.admin(&AdminOp::Drain(old.id().to_owned()))?;
-    await_order(harness, format!("{} is drained", old.id()))?;
+    await_admin_op(harness, format!("{} is drained", old.id()))?;
     old.restart()?;
     cluster.admin(&AdminOp::Undrain(old.id().to_owned()))?;
-    await_order(harness, format!("{} has been restarted, and fills again", old.id()))?;
+    await_admin_op(harness, format!("{} has been restarted, and fills again", old.id()))?;
     cluster.admin(&AdminOp::Remove(new.id().to_owned()))?;
-    await_order(harness, format!("{} is removed", new.id()))?;
+    await_admin_op(harness, format!("{} is removed", new.id()))?;
 
     let won = elsewhere()? - before;
     harness.expect(move |_| Line::new("Leaders stay in their zone", won == 0, format!("other zones won {won} terms")));
@@ -57,7 +57,7 @@ pub(super) fn drain(harness: &mut Harness) -> Result<()> {
 
 /// An addition, and then drains that are each undone by the next. Moves are struck at both ends.
 pub(super) fn interrupted(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
     let shift = |from: &Node, to: &Node| {
         cluster.admin(&AdminOp::Undrain(to.id().to_owned()))?;
@@ -81,16 +81,16 @@ pub(super) fn interrupted(harness: &mut Harness) -> Result<()> {
     shift(old, new)?;
     await_moves(cluster)?;
     cluster.kill_all();
-    harness.hold("The power fails during a drain".to_owned(), Stranded::Everybody, harness.spell)?;
+    harness.hold("The power fails during a drain".to_owned(), WithoutMajority::Everybody, harness.period)?;
     cluster.members().into_iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
     cluster.admin(&AdminOp::Pace(4))?;
     cluster.admin(&AdminOp::Remove(old.id().to_owned()))?;
-    await_order(harness, format!("{} is removed", old.id()))
+    await_admin_op(harness, format!("{} is removed", old.id()))
 }
 
 /// A node dies for good. Its replacement crashes too, and then the old machine comes back after all.
 pub(super) fn replace(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
     let trapped = harness.isolate_and_kill(old, harness.lease / 2)?;
     // Healing may deliver what the dead node had sent, and before a failover that would save the puts that it took.
@@ -99,15 +99,15 @@ pub(super) fn replace(harness: &mut Harness) -> Result<()> {
     let new = cluster.start_spare(old.zone())?;
     cluster.admin(&AdminOp::Replace { old: old.id().to_owned(), new: new.entry() })?;
     crash_amid_moves(harness, new, "is killed as it replaces a dead node", |_| Ok(()))?;
-    harness.note(format!("{} is replaced", old.id()), Stranded::Nobody, || {
+    harness.record_fault(format!("{} is replaced", old.id()), WithoutMajority::Nobody, || {
         wait_for("the replacement to finish", || cluster.check_ready())
     })?;
 
     old.start()?;
     let refused = || old.wait_for_exit().map(drop);
-    harness.note(
+    harness.record_fault(
         format!("{} returns with its disk and its freshness marker, and is refused", old.id()),
-        Stranded::Nobody,
+        WithoutMajority::Nobody,
         refused,
     )?;
     harness.heal()
@@ -116,37 +116,37 @@ pub(super) fn replace(harness: &mut Harness) -> Result<()> {
 /// The node that leads the meta group dies, and nobody gives an order. Once it has been repaired, a minority of the other
 /// zones dies too. It returns, and then crashes while it takes over from a node that is frozen.
 pub(super) fn repair(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     let (cluster, first) = (harness.cluster, &harness.nodes()[0]);
     let second = cluster.add_node(first.zone())?;
-    await_order(harness, format!("{} is added", second.id()))?;
+    await_admin_op(harness, format!("{} is added", second.id()))?;
 
     let trapped = harness.isolate_and_kill(first, harness.lease / 2)?;
     wait_until("another leader to take a put", || Ok(harness.load.recent_writes().has_left_behind(&trapped)))?;
     cluster.heal();
-    harness.note(format!("{} is dead, and is repaired", first.id()), Stranded::Nobody, || {
+    harness.record_fault(format!("{} is dead, and is repaired", first.id()), WithoutMajority::Nobody, || {
         cluster.wait_repaired(&[first])
     })?;
 
     harness.nodes()[1..=harness.minority()].iter().try_for_each(|node| harness.kill(node))?;
-    harness.note("A minority of the other zones dies too".to_owned(), Stranded::Nobody, || {
+    harness.record_fault("A minority of the other zones dies too".to_owned(), WithoutMajority::Nobody, || {
         (0..cluster.file().shards).try_for_each(|shard| cluster.wait_for_leader(shard).map(drop))
     })?;
-    harness.hold("The rebuilt replicas complete each majority".to_owned(), Stranded::Nobody, harness.spell)?;
+    harness.hold("The rebuilt replicas complete each majority".to_owned(), WithoutMajority::Nobody, harness.period)?;
     harness.revive()?;
 
     second.pause();
     crash_amid_moves(harness, first, "is killed as it takes over from a frozen node", |_| Ok(()))?;
-    harness.note(format!("{} is frozen, and is repaired", second.id()), Stranded::Nobody, || {
+    harness.record_fault(format!("{} is frozen, and is repaired", second.id()), WithoutMajority::Nobody, || {
         cluster.wait_repaired(&[second])
     })?;
     second.resume();
-    await_order(harness, format!("{} wakes, and is given work again", second.id()))
+    await_admin_op(harness, format!("{} wakes, and is given work again", second.id()))
 }
 
 /// Every shard is given one home, and then another. The leaders die on their way.
 pub(super) fn home(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     let shards: Vec<u32> = (0..harness.cluster.file().shards).collect();
     for pair in harness.nodes().windows(2).take(2) {
         let (old, new) = (&pair[0], &pair[1]);
@@ -173,10 +173,10 @@ fn crash_amid_moves(harness: &mut Harness, node: &Node, how: &str, harm: fn(&Nod
     let epochs = harness.epochs_served_by(node).unwrap_or_default();
     harness.isolate(&[node]);
     let trapped = AckedWrites { epochs, since: harness.load.next_id() };
-    harness.hold(format!("{} is cut off", node.id()), Stranded::Nobody, harness.lease / 2)?;
+    harness.hold(format!("{} is cut off", node.id()), WithoutMajority::Nobody, harness.lease / 2)?;
     harness.kill(node)?;
     harm(node)?;
-    harness.hold(format!("{} {how}", node.id()), Stranded::Nobody, harness.spell)?;
+    harness.hold(format!("{} {how}", node.id()), WithoutMajority::Nobody, harness.period)?;
     let has_trapped_puts = harness.load.recent_writes().has_left_behind(&trapped);
     harness.cluster.heal();
     node.start()?;
@@ -191,9 +191,9 @@ fn await_moves(cluster: &Cluster) -> Result<()> {
 }
 
 /// Waits until the last order has been carried out, and then for a spell.
-fn await_order(harness: &mut Harness, what: String) -> Result<()> {
+fn await_admin_op(harness: &mut Harness, what: String) -> Result<()> {
     let cluster = harness.cluster;
-    harness.note(what, Stranded::Nobody, || cluster.wait_ready())?;
+    harness.record_fault(what, WithoutMajority::Nobody, || cluster.wait_ready())?;
     harness.heal()
 }
 

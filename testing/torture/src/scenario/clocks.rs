@@ -9,7 +9,7 @@ use edkv_wire::{key_for_shard, shard_of, slot};
 
 use super::Harness;
 use super::harness::names;
-use crate::record::Stranded;
+use crate::record::WithoutMajority;
 use crate::report::Line;
 
 const TWO_HOURS: i64 = 7200;
@@ -22,17 +22,21 @@ pub(super) fn wrong(harness: &mut Harness) -> Result<()> {
         let wrong: Vec<&Node> = nodes.iter().skip(first).take(harness.minority()).collect();
         save_keys(harness.cluster, &mut keys)?;
         wrong.iter().try_for_each(|node| node.set_clock_offset(offset))?;
-        harness.hold(format!("The clock of {} jumps by {offset} s", names(&wrong)), Stranded::Nobody, harness.spell)?;
+        harness.hold(
+            format!("The clock of {} jumps by {offset} s", names(&wrong)),
+            WithoutMajority::Nobody,
+            harness.period,
+        )?;
         save_keys(harness.cluster, &mut keys)?;
 
         for victim in [harness.all_but(&wrong)[0], wrong[0]] {
             harness.kill(victim)?;
-            harness.hold_through_failover(format!("{} is killed", victim.id()), Stranded::Nobody, &[victim])?;
+            harness.hold_through_failover(format!("{} is killed", victim.id()), WithoutMajority::Nobody, &[victim])?;
             save_keys(harness.cluster, &mut keys)?;
             harness.revive()?;
         }
         wrong.iter().try_for_each(|node| node.set_clock_offset(0))?;
-        harness.hold("The clocks are corrected".to_owned(), Stranded::Nobody, Duration::ZERO)?;
+        harness.hold("The clocks are corrected".to_owned(), WithoutMajority::Nobody, Duration::ZERO)?;
         harness.heal()?;
     }
 

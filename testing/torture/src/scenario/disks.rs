@@ -9,7 +9,7 @@ use edkv_lab::{DiskFile, Node, wait_until};
 
 use super::harness::{ids, names};
 use super::{Harness, expect};
-use crate::record::Stranded;
+use crate::record::WithoutMajority;
 
 pub(super) fn empty(harness: &mut Harness) -> Result<()> {
     twice(harness, "has an empty disk", |harness, node, _| {
@@ -22,7 +22,9 @@ pub(super) fn old(harness: &mut Harness) -> Result<()> {
     for round in [Round::Alone, Round::Trap] {
         let victim = round.victim(harness);
         harness.kill(victim)?;
-        harness.note(format!("{}'s disk is copied", victim.id()), Stranded::Nobody, || victim.save_disk())?;
+        harness.record_fault(format!("{}'s disk is copied", victim.id()), WithoutMajority::Nobody, || {
+            victim.save_disk()
+        })?;
         harness.revive()?;
     }
     twice(harness, "has an old copy of its disk", |harness, node, round| {
@@ -65,13 +67,13 @@ pub(super) fn filling(harness: &mut Harness) -> Result<()> {
         victims.iter().try_for_each(|node| wait_until_full(node, true))?;
         if is_killed {
             victims.iter().try_for_each(|node| harness.kill(node))?;
-            harness.note("Every node starts on a full disk".into(), Stranded::Everybody, || {
+            harness.record_fault("Every node starts on a full disk".into(), WithoutMajority::Everybody, || {
                 victims.iter().try_for_each(|node| node.start())
             })?;
             harness.heal()?;
         }
         let what = format!("Another program has filled the disk of {}", names(victims));
-        let span = harness.hold(what, Stranded::Nobody, harness.spell * 3)?;
+        let span = harness.hold(what, WithoutMajority::Nobody, harness.period * 3)?;
         harness.expect(expect::only_puts_are_refused(span));
         victims.iter().try_for_each(|node| node.set_disk_size(DISK_BYTES, 0))?;
         victims.iter().try_for_each(|node| wait_until_full(node, false))?;
@@ -94,10 +96,10 @@ impl Round {
     }
 }
 
-/// `spoil` must leave the node down.
-fn twice(harness: &mut Harness, how: &str, spoil: impl Fn(&Harness, &Node, Round) -> Result<()>) -> Result<()> {
+/// `corrupt` must leave the node down.
+fn twice(harness: &mut Harness, how: &str, corrupt: impl Fn(&Harness, &Node, Round) -> Result<()>) -> Result<()> {
     let victim = Round::Alone.victim(harness);
-    spoil(harness, victim, Round::Alone)?;
+    corrupt(harness, victim, Round::Alone)?;
     harness.fail_over_and_revive(victim, how)?;
 
     let nodes: Vec<&Node> = harness.nodes().iter().collect();
@@ -109,7 +111,7 @@ fn twice(harness: &mut Harness, how: &str, spoil: impl Fn(&Harness, &Node, Round
         harness.pinned_to(laggards),
         laggards,
     )?;
-    spoil(harness, victim, Round::Trap)?;
+    corrupt(harness, victim, Round::Trap)?;
 
     // In one step, so that the laggards never hear from the holders.
     harness.cluster.change_network(|network| {
@@ -118,6 +120,6 @@ fn twice(harness: &mut Harness, how: &str, spoil: impl Fn(&Harness, &Node, Round
     });
     victim.start()?;
     let what = format!("{} {how}. The only other full copies are out of reach: {}", victim.id(), names(holders));
-    harness.hold(what, harness.pinned_to(holders), harness.lease * 4 + harness.spell * 3)?;
+    harness.hold(what, harness.pinned_to(holders), harness.lease * 4 + harness.period * 3)?;
     harness.heal()
 }

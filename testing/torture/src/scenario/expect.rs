@@ -7,7 +7,7 @@ use crate::record::{Call, Caller, Found, Key, Nanos, Op, OpId, Outcome};
 use crate::report::{Line, Report};
 
 /// A store that lost nothing would keep every promise about losses without trying.
-pub(super) fn faults_bite(report: &Report) -> Line {
+pub(super) fn writes_are_lost(report: &Report) -> Line {
     let (writes, errors) = (report.findings.lost_writes(), report.lost_errors());
     Line::new(
         "Puts are lost, and LOST is returned",
@@ -118,8 +118,11 @@ fn charges_stopped(ops: &[Op]) -> usize {
     let doomed_gets: HashSet<OpId> = ops.iter().filter(reads_vanished).map(|get| get.id).collect();
 
     let mut first_answers: BTreeMap<u64, Nanos> = BTreeMap::new();
-    for (op, place) in ops.iter().filter_map(|op| Some((op, op.place()?))) {
-        first_answers.entry(place.epoch).and_modify(|first| *first = op.replied.min(*first)).or_insert(op.replied);
+    for (op, log_position) in ops.iter().filter_map(|op| Some((op, op.log_position()?))) {
+        first_answers
+            .entry(log_position.epoch)
+            .and_modify(|first| *first = op.replied.min(*first))
+            .or_insert(op.replied);
     }
     let is_stopped = |op: &&Op| match (op.caller, op.call, op.outcome) {
         (Caller::Billing(_), Call::Sync(Some(get)), Outcome::Lost(cut)) if doomed_gets.contains(&get) => {

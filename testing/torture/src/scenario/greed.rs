@@ -14,7 +14,7 @@ use edkv_wire::key_for_shard;
 use edkv_wire::resp::{Reply, encode_request};
 
 use super::{Harness, Setup, expect};
-use crate::record::Stranded;
+use crate::record::WithoutMajority;
 use crate::report::Line;
 
 const MIB: usize = 1 << 20;
@@ -47,33 +47,40 @@ pub(super) fn greedy(harness: &mut Harness) -> Result<()> {
 }
 
 fn play(harness: &mut Harness, target: &Target, limit: usize) -> Result<()> {
-    let (from, time) = (harness.load.now(), harness.spell * 4);
-    harness.note("a client stores a large hash, a large value and long keys".to_owned(), Stranded::Nobody, || {
-        target.stock()
-    })?;
+    let (from, time) = (harness.load.now(), harness.period * 4);
+    harness.record_fault(
+        "a client stores a large hash, a large value and long keys".to_owned(),
+        WithoutMajority::Nobody,
+        || target.stock(),
+    )?;
     for (what, requests) in
         [("huge commands and transactions", target.huge_commands()), ("slow scans", target.slow_scans())]
     {
-        harness.note(format!("clients send {what}"), Stranded::Nobody, || target.repeat(&requests, time))?;
+        harness
+            .record_fault(format!("clients send {what}"), WithoutMajority::Nobody, || target.repeat(&requests, time))?;
     }
     // Either crowd would take twice the node's memory.
     let (value, mget) = (target.key("value"), target.mget());
     let unread = [mget, request(&["GET", &value]).repeat(64)];
     let unread = unread.iter().cycle().take(8 + 2 * limit / (128 * MIB));
-    harness.note("clients read none of their replies".to_owned(), Stranded::Nobody, || target.abandon(unread, time))?;
+    harness.record_fault("clients read none of their replies".to_owned(), WithoutMajority::Nobody, || {
+        target.abandon(unread, time)
+    })?;
     let mut half = request(&[b"SET", value.as_bytes(), &vec![b'x'; 7 * MIB]]);
     half.truncate(6 * MIB);
     let halves = std::iter::repeat_n(&half, 2 * limit / half.len());
-    harness
-        .note("clients leave large requests half sent".to_owned(), Stranded::Nobody, || target.abandon(halves, time))?;
+    harness.record_fault("clients leave large requests half sent".to_owned(), WithoutMajority::Nobody, || {
+        target.abandon(halves, time)
+    })?;
     harness.expect(expect::all_are_served("Ordinary clients are served meanwhile", from..harness.load.now(), true));
 
-    let spell = harness.spell;
-    let full = harness.note("a client fills the memory".to_owned(), Stranded::Nobody, || target.fill(limit, spell))?;
+    let period = harness.period;
+    let full = harness
+        .record_fault("a client fills the memory".to_owned(), WithoutMajority::Nobody, || target.fill(limit, period))?;
     harness.expect(expect::all_are_served("While memory is full, only puts are refused", full, false));
     harness.heal()?;
     let from = harness.load.now();
-    thread::sleep(spell * 2);
+    thread::sleep(period * 2);
     harness.expect(expect::all_are_served("Once it is freed, puts are served again", from..harness.load.now(), true));
     Ok(())
 }

@@ -9,7 +9,7 @@ use edkv_lab::{Cluster, Node, wait_for};
 
 use super::Setup;
 use crate::load::{Load, Workload};
-use crate::record::{Caller, Fault, Nanos, Record, Stranded};
+use crate::record::{Caller, Fault, Nanos, Record, WithoutMajority};
 use crate::report::{Line, Report};
 
 /// Judges something about a run once its record has been checked.
@@ -18,7 +18,7 @@ type Expectation = Box<dyn FnOnce(&Report) -> Line>;
 pub(super) struct Harness<'a> {
     pub(super) cluster: &'a Cluster,
     /// As in [`Setup`].
-    pub(super) spell: Duration,
+    pub(super) period: Duration,
     pub(super) lease: Duration,
     pub(super) busy_machine: bool,
     workload: Workload,
@@ -28,10 +28,10 @@ pub(super) struct Harness<'a> {
 }
 
 impl<'a> Harness<'a> {
-    pub(super) fn set(cluster: &'a Cluster, setup: &Setup) -> Result<Self> {
+    pub(super) fn new(cluster: &'a Cluster, setup: &Setup) -> Result<Self> {
         Ok(Self {
             cluster,
-            spell: setup.spell,
+            period: setup.period,
             lease: setup.cluster.timing.lease,
             busy_machine: setup.busy_machine,
             workload: setup.workload,
@@ -42,7 +42,7 @@ impl<'a> Harness<'a> {
     }
 
     pub(super) fn play(mut self, script: fn(&mut Harness) -> Result<()>, title: String) -> Result<Report> {
-        thread::sleep(self.spell);
+        thread::sleep(self.period);
         let played = script(&mut self);
         let record = Record { faults: self.faults, ..self.load.finish(title)? };
         let trouble = played.and_then(|()| self.cluster.check_none_exited()).err().map(|error| format!("{error:#}"));
@@ -83,31 +83,41 @@ impl<'a> Harness<'a> {
     }
 
     /// Enters in the record a fault that has just been applied, and leaves it in force until `hold` returns.
-    pub(super) fn note(
+    pub(super) fn record_fault(
         &mut self,
         what: String,
-        stranded: Stranded,
+        without_majority: WithoutMajority,
         hold: impl FnOnce() -> Result<()>,
     ) -> Result<Range<Nanos>> {
         let from = self.load.now();
         let held = hold();
         let until = self.load.now();
-        self.faults.push(Fault { what, from, until, stranded });
+        self.faults.push(Fault { what, from, until, without_majority });
         held.map(|()| from..until)
     }
 
     /// Leaves a fault in force for a given time.
-    pub(super) fn hold(&mut self, what: String, stranded: Stranded, time: Duration) -> Result<Range<Nanos>> {
-        self.note(what, stranded, || {
+    pub(super) fn hold(
+        &mut self,
+        what: String,
+        without_majority: WithoutMajority,
+        time: Duration,
+    ) -> Result<Range<Nanos>> {
+        self.record_fault(what, without_majority, || {
             thread::sleep(time);
             Ok(())
         })
     }
 
     /// Leaves a fault in force until the nodes that are not `away` serve every shard, and then for a spell.
-    pub(super) fn hold_through_failover(&mut self, what: String, stranded: Stranded, away: &[&Node]) -> Result<()> {
+    pub(super) fn hold_through_failover(
+        &mut self,
+        what: String,
+        without_majority: WithoutMajority,
+        away: &[&Node],
+    ) -> Result<()> {
         let others = self.all_but(away);
-        let (shards, spell) = (self.cluster.file().shards as usize, self.spell);
+        let (shards, period) = (self.cluster.file().shards as usize, self.period);
         let serving = |node: &&Node| Ok(node.serving()?.len());
         let hold = || {
             wait_for("the other nodes to serve every shard", || {
@@ -115,10 +125,10 @@ impl<'a> Harness<'a> {
                 ensure!(served >= shards, "they serve {served} of {shards}");
                 Ok(())
             })?;
-            thread::sleep(spell);
+            thread::sleep(period);
             Ok(())
         };
-        self.note(what, stranded, hold).map(drop)
+        self.record_fault(what, without_majority, hold).map(drop)
     }
 
     /// `kill -9`, to the node and its watchdog.
@@ -140,7 +150,7 @@ impl<'a> Harness<'a> {
 
     /// Leaves a node that is down so until the others have taken over, and then brings it back.
     pub(super) fn fail_over_and_revive(&mut self, node: &Node, how: &str) -> Result<()> {
-        self.hold_through_failover(format!("{} {how}", node.id()), Stranded::Nobody, &[node])?;
+        self.hold_through_failover(format!("{} {how}", node.id()), WithoutMajority::Nobody, &[node])?;
         self.revive()
     }
 
@@ -159,20 +169,20 @@ impl<'a> Harness<'a> {
 
     fn wait_until_ready(&self) -> Result<()> {
         self.cluster.wait_ready()?;
-        thread::sleep(self.spell);
+        thread::sleep(self.period);
         self.cluster.check_none_exited()
     }
 
     /// The clients that talk to these nodes only.
-    pub(super) fn pinned_to(&self, nodes: &[&Node]) -> Stranded {
-        Stranded::These(nodes.iter().map(|node| self.pinned_client(node)).collect())
+    pub(super) fn pinned_to(&self, nodes: &[&Node]) -> WithoutMajority {
+        WithoutMajority::These(nodes.iter().map(|node| self.pinned_client(node)).collect())
     }
 
     /// Every client in this node's zone.
-    pub(super) fn clients_beside(&self, node: &Node) -> Stranded {
+    pub(super) fn clients_beside(&self, node: &Node) -> WithoutMajority {
         let zones = self.cluster.file().zones();
         let zone = zones.partition_point(|&zone| zone < node.zone()) as u16;
-        Stranded::These(vec![
+        WithoutMajority::These(vec![
             self.pinned_client(node),
             Caller::Tracker(zone),
             Caller::Billing(zone),
@@ -186,11 +196,11 @@ impl<'a> Harness<'a> {
 }
 
 fn start_load(cluster: &Cluster, workload: Workload) -> Result<Load> {
-    let detours_of = |zone| {
-        let dial_overrides = cluster.client_detours(zone)?;
+    let overrides_of = |zone| {
+        let dial_overrides = cluster.client_dial_overrides(zone)?;
         Ok(dial_overrides.iter().map(|(address, way)| (address.to_string(), way.to_string())).collect())
     };
-    let dial_overrides = cluster.file().zones().into_iter().map(detours_of).collect::<Result<_>>()?;
+    let dial_overrides = cluster.file().zones().into_iter().map(overrides_of).collect::<Result<_>>()?;
     Ok(Load::start(cluster.file(), 0..cluster.file().shards, dial_overrides, cluster.credentials(), workload))
 }
 

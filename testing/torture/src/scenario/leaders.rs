@@ -11,7 +11,7 @@ use edkv_lab::{Cluster, Flushes, LinkLimit, Node, wait_until};
 use edkv_wire::key_for_shard;
 
 use super::{Harness, Setup, expect};
-use crate::record::{Call, Caller, Nanos, Op, Outcome, Stranded};
+use crate::record::{Call, Caller, Nanos, Op, Outcome, WithoutMajority};
 use crate::report::{Line, Report};
 
 const LARGE_VALUE_BYTES: usize = 256 << 10;
@@ -47,7 +47,7 @@ fn do_planned_work(harness: &mut Harness) -> Result<()> {
     let await_lead = |node: &Node| wait_until("shard 0 to go home", || Ok(node.serving()?.contains(&0)));
     let mut step = |what: String, work: &dyn Fn() -> Result<()>| {
         wait_until("shard 0's window to fill", || is_window_half_full(cluster))?;
-        harness.note(what, Stranded::Nobody, work).map(drop)
+        harness.record_fault(what, WithoutMajority::Nobody, work).map(drop)
     };
 
     step(format!("{} is sent SIGTERM", home.id()), &|| home.stop())?;
@@ -91,20 +91,20 @@ pub(super) fn sick_leader(harness: &mut Harness) -> Result<()> {
     };
     let small = LinkLimit { largest_write: Some(1400), ..LinkLimit::default() };
     let narrow = LinkLimit { bytes_per_second: Some(16 << 10), ..LinkLimit::default() };
-    harness.expect(expect::faults_bite);
-    ride_out(harness, &nodes[0], "disk hangs", |node| node.set_flushes(Flushes::Hung))?;
-    ride_out(harness, &nodes[1], "disk crawls", |node| node.set_flushes(crawl))?;
-    ride_out(harness, &nodes[2], "links pass only small packets", |node| limit_links(node, small))?;
-    ride_out(harness, &nodes[0], "links are very narrow", |node| limit_links(node, narrow))
+    harness.expect(expect::writes_are_lost);
+    outlast(harness, &nodes[0], "disk hangs", |node| node.set_flushes(Flushes::Hung))?;
+    outlast(harness, &nodes[1], "disk crawls", |node| node.set_flushes(crawl))?;
+    outlast(harness, &nodes[2], "links pass only small packets", |node| limit_links(node, small))?;
+    outlast(harness, &nodes[0], "links are very narrow", |node| limit_links(node, narrow))
 }
 
 /// Leaves a `fault` in force until the others have taken over all that `node` led, and have kept it for a while.
-fn ride_out(harness: &mut Harness, node: &Node, what: &str, fault: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
+fn outlast(harness: &mut Harness, node: &Node, what: &str, fault: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
     let (led, limit) = (node.serving()?, harness.lease * LONGEST_OUTAGE);
     let others = harness.all_but(&[node]);
     let cluster = harness.cluster;
     fault(node)?;
-    let span = harness.note(format!("{}'s {what}", node.id()), Stranded::Nobody, || {
+    let span = harness.record_fault(format!("{}'s {what}", node.id()), WithoutMajority::Nobody, || {
         // A light load may fit through a bad link. One large put in each shard does not.
         let (mut connection, value) = (node.connect()?, "x".repeat(LARGE_VALUE_BYTES));
         for &shard in &led {

@@ -57,7 +57,7 @@ pub static ALL: [Scenario; 28] = [
         leaders::sick_leader,
     ),
     Scenario::new("partitions", "One-way and partial partitions", network::partitions),
-    Scenario::new("zone-cut", "A zone is cut off along with its clients", network::zone_cut),
+    Scenario::new("zone-partition", "A zone is cut off along with its clients", network::zone_partition),
     Scenario::new("no-majority", "No majority is left at all", network::no_majority),
     Scenario::new("wrong-clocks", "A minority's wall clocks are hours ahead, and then behind", clocks::wrong),
     Scenario::new("empty-disk", "A node returns with an empty disk", disks::empty),
@@ -88,7 +88,7 @@ pub struct Setup {
     /// The load.
     pub workload: Workload,
     /// How long the cluster is left to work between faults, and the unit of how long faults last.
-    pub spell: Duration,
+    pub period: Duration,
     /// Whether other work may stall the nodes for a second or so. Scenarios that expect *no* failover or backpressure
     /// then lengthen the lease and the window, so that only their own faults can cause one.
     pub busy_machine: bool,
@@ -101,14 +101,14 @@ impl Setup {
         // A report quotes the last lines of a node that dies, and a backtrace would push the reason out of them.
         let env = vec![("RUST_BACKTRACE".to_owned(), "0".to_owned())];
         let cluster = edkv_lab::Options { replicas, rtt, env, ..edkv_lab::Options::new(server) };
-        Self { cluster, workload: Workload::FULL, spell: Duration::from_millis(1500), busy_machine: false }
+        Self { cluster, workload: Workload::FULL, period: Duration::from_millis(1500), busy_machine: false }
     }
 
     /// The same faults in less time, under a load that two shared cores can carry.
     pub fn short(server: impl Into<PathBuf>, replicas: usize) -> Self {
         let cluster =
             edkv_lab::Options { shards: 16, threads: Threads::Each(2), ..Self::full(server, replicas).cluster };
-        Self { cluster, workload: Workload::LIGHT, spell: Duration::from_millis(400), busy_machine: true }
+        Self { cluster, workload: Workload::LIGHT, period: Duration::from_millis(400), busy_machine: true }
     }
 }
 
@@ -134,6 +134,6 @@ impl Scenario {
         let cluster = Cluster::start(setup.cluster.clone())?;
         cluster.wait_ready()?;
         let title = format!("{} ({}, {} replicas)", self.summary, self.name, setup.cluster.replicas);
-        Harness::set(&cluster, &setup)?.play(self.script, title)
+        Harness::new(&cluster, &setup)?.play(self.script, title)
     }
 }

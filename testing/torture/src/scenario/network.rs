@@ -7,7 +7,7 @@ use edkv_lab::{Cluster, Congestion, Node, Slowness};
 
 use super::harness::names;
 use super::{Harness, Setup, expect};
-use crate::record::Stranded;
+use crate::record::WithoutMajority;
 use crate::report::Line;
 
 /// How much more memory a leader may take than a healthy follower with the same data, while another follower lags.
@@ -33,8 +33,11 @@ pub(super) fn slow(harness: &mut Harness) -> Result<()> {
     let trickle = Congestion { bytes_per_second: Some(64 << 10), ..delay };
 
     laggard.slow(Slowness { congestion: trickle, ..Slowness::default() })?;
-    let span =
-        harness.hold(format!("{} is slow", laggard.id()), Stranded::Nobody, (harness.spell * 16).max(age * 3))?;
+    let span = harness.hold(
+        format!("{} is slow", laggard.id()),
+        WithoutMajority::Nobody,
+        (harness.period * 16).max(age * 3),
+    )?;
     harness.expect(expect::no_backpressure(span));
     let excess = leader.usage()?.rss_bytes.saturating_sub(healthy.usage()?.rss_bytes);
     let basis = format!("{} MiB above a healthy follower's, of {} allowed", excess >> 20, LEADER_ALLOWANCE >> 20);
@@ -48,12 +51,12 @@ pub(super) fn slow(harness: &mut Harness) -> Result<()> {
     congest(delay);
     let span = harness.hold(
         format!("{} too: a slow majority", names(&more)),
-        Stranded::Nobody,
-        (harness.spell * 2).max(age * 3),
+        WithoutMajority::Nobody,
+        (harness.period * 2).max(age * 3),
     )?;
     harness.expect(expect::backpressure(span));
 
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     harness.isolate_and_kill(leader, age)?;
     congest(Congestion::default());
     laggard.resume();
@@ -64,7 +67,7 @@ pub(super) fn partitions(harness: &mut Harness) -> Result<()> {
     let nodes = harness.nodes();
     let (mute, deaf, bridge) = (&nodes[0], &nodes[1], &nodes[2]);
     let cluster = harness.cluster;
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
 
     let what = format!("{} hears, but is not heard", mute.id());
     harness.trap_puts(
@@ -85,7 +88,7 @@ pub(super) fn partitions(harness: &mut Harness) -> Result<()> {
     cluster.change_network(|network| network.partition(mute.id(), deaf.id()));
     harness.hold_through_failover(
         format!("{} cannot reach each other", names(&[mute, deaf])),
-        Stranded::Nobody,
+        WithoutMajority::Nobody,
         &[],
     )?;
     harness.heal()?;
@@ -94,8 +97,8 @@ pub(super) fn partitions(harness: &mut Harness) -> Result<()> {
     silence(cluster, &spokes, &spokes);
     harness.hold(
         format!("Every node reaches {} only", bridge.id()),
-        Stranded::Nobody,
-        harness.lease * 2 + harness.spell * 2,
+        WithoutMajority::Nobody,
+        harness.lease * 2 + harness.period * 2,
     )?;
     harness.heal()
 }
@@ -108,8 +111,8 @@ fn silence(cluster: &Cluster, senders: &[&Node], receivers: &[&Node]) {
     }
 }
 
-pub(super) fn zone_cut(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+pub(super) fn zone_partition(harness: &mut Harness) -> Result<()> {
+    harness.expect(expect::writes_are_lost);
     for node in harness.nodes() {
         let what = format!("Zone {} is cut off, with its clients", node.zone());
         harness.trap_puts(
@@ -124,14 +127,14 @@ pub(super) fn zone_cut(harness: &mut Harness) -> Result<()> {
 
 pub(super) fn no_majority(harness: &mut Harness) -> Result<()> {
     let nodes: Vec<&Node> = harness.nodes().iter().collect();
-    let outage = harness.cluster.file().window.age + harness.lease + harness.spell * 2;
+    let outage = harness.cluster.file().window.age + harness.lease + harness.period * 2;
 
     nodes.chunks(harness.minority()).for_each(|side| harness.isolate(side));
-    harness.hold("The cluster is split into minorities".to_owned(), Stranded::Everybody, outage)?;
+    harness.hold("The cluster is split into minorities".to_owned(), WithoutMajority::Everybody, outage)?;
     harness.heal()?;
 
     let majority = &nodes[harness.minority()..];
     majority.iter().try_for_each(|node| harness.kill(node))?;
-    harness.hold(format!("{} are killed", names(majority)), Stranded::Everybody, outage)?;
+    harness.hold(format!("{} are killed", names(majority)), WithoutMajority::Everybody, outage)?;
     harness.revive()
 }

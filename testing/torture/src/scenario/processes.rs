@@ -7,7 +7,7 @@ use edkv_lab::Node;
 
 use super::aim::MAX_REPEATS;
 use super::{Harness, Setup, expect};
-use crate::record::Stranded;
+use crate::record::WithoutMajority;
 use crate::report::Line;
 
 /// A machine that dies takes with it what had not yet left its buffers. On loopback everything has left at once, so
@@ -24,19 +24,23 @@ pub(super) fn sigterm(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::nothing_is_lost);
     harness.expect(expect::no_sync_fails);
     for node in harness.nodes() {
-        harness.note(format!("{} is sent SIGTERM, and hands over", node.id()), Stranded::Nobody, || node.stop())?;
+        harness.record_fault(
+            format!("{} is sent SIGTERM, and hands over", node.id()),
+            WithoutMajority::Nobody,
+            || node.stop(),
+        )?;
         harness.fail_over_and_revive(node, "is down")?;
     }
     Ok(())
 }
 
 pub(super) fn kill(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     for node in harness.nodes() {
         harness.kill(node)?;
         harness.hold(
             format!("{} is killed, and started again at once", node.id()),
-            Stranded::Nobody,
+            WithoutMajority::Nobody,
             Duration::ZERO,
         )?;
         harness.revive()?;
@@ -61,7 +65,7 @@ pub(super) fn death_notice(harness: &mut Harness) -> Result<()> {
         }
     }
     let figure = format!("{used} elections began within a dead leader's lease");
-    harness.expect(move |_| Line::new("A death notice is sent, and spares its heirs the lease", used > 0, figure));
+    harness.expect(move |_| Line::new("A death notice is sent, and followers skip the lease", used > 0, figure));
     Ok(())
 }
 
@@ -77,11 +81,15 @@ fn kill_thrice(harness: &mut Harness, node: &Node) -> Result<u64> {
     harness.fail_over_and_revive(node, "is killed, and its death notice is sent")?;
 
     harness.kill_by(node, Node::kill_sparing_watchdog)?;
-    harness.hold(format!("{} is killed, and races its death notice", node.id()), Stranded::Nobody, Duration::ZERO)?;
+    harness.hold(
+        format!("{} is killed, and races its death notice", node.id()),
+        WithoutMajority::Nobody,
+        Duration::ZERO,
+    )?;
     harness.revive()?;
 
     node.pause();
-    harness.hold(format!("{} is paused for its lease", node.id()), Stranded::Nobody, harness.lease)?;
+    harness.hold(format!("{} is paused for its lease", node.id()), WithoutMajority::Nobody, harness.lease)?;
     harness.kill_by(node, Node::kill_sparing_watchdog)?;
     harness.fail_over_and_revive(node, "is killed, and its death notice comes late")?;
     Ok(death_notices_used()? - before)
@@ -90,7 +98,7 @@ fn kill_thrice(harness: &mut Harness, node: &Node) -> Result<u64> {
 /// A leader that is cut off flushes puts that will be lost. When it returns they are in its log, and must stay lost
 /// even though leadership comes home to it.
 pub(super) fn divergent_tail(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     for node in harness.nodes() {
         harness.isolate_and_kill(node, harness.lease)?;
         harness.fail_over_and_revive(node, "is killed, with a tail on its disk")?;
@@ -104,7 +112,7 @@ pub(super) fn pause(harness: &mut Harness) -> Result<()> {
         node.pause();
         harness.hold_through_failover(
             format!("{} is paused until it is replaced", node.id()),
-            Stranded::Nobody,
+            WithoutMajority::Nobody,
             &[node],
         )?;
         node.resume();
@@ -114,7 +122,7 @@ pub(super) fn pause(harness: &mut Harness) -> Result<()> {
         node.pause();
         harness.hold(
             format!("{} is paused for a little over its lease", node.id()),
-            Stranded::Nobody,
+            WithoutMajority::Nobody,
             harness.lease * 5 / 4,
         )?;
         node.resume();
@@ -124,11 +132,11 @@ pub(super) fn pause(harness: &mut Harness) -> Result<()> {
 }
 
 pub(super) fn kill_all(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     let kill_everyone = |harness: &mut Harness, what: &str| {
         harness.cluster.check_none_exited()?;
         harness.cluster.kill_all();
-        harness.hold(what.to_owned(), Stranded::Everybody, harness.spell)
+        harness.hold(what.to_owned(), WithoutMajority::Everybody, harness.period)
     };
     kill_everyone(harness, "Every node is killed")?;
     harness.revive()?;
@@ -154,7 +162,7 @@ pub(super) fn for_billing(setup: &mut Setup) {
 }
 
 pub(super) fn billing(harness: &mut Harness) -> Result<()> {
-    harness.expect(expect::faults_bite);
+    harness.expect(expect::writes_are_lost);
     harness.expect(expect::a_charge_is_stopped);
     harness.expect(expect::durable_reads_meet_no_loss);
     let mut trapped = Vec::new();

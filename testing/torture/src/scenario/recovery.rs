@@ -13,7 +13,7 @@ use edkv_wire::resp::Reply;
 use edkv_wire::{Receipt, key_for_shard};
 
 use super::Harness;
-use crate::record::Stranded;
+use crate::record::WithoutMajority;
 use crate::report::Line;
 
 /// Backups neither disturb the clients' promises nor miss anything that was synced before they began.
@@ -21,7 +21,7 @@ pub(super) fn backup(harness: &mut Harness) -> Result<()> {
     let cluster = harness.cluster;
     let early = DurablePuts::make(cluster, "early")?;
     let crawling = Tool::start(cluster, &["backup", "abandoned", "--rate=1B"])?;
-    harness.hold("A backup is under way, and is then killed".to_owned(), Stranded::Nobody, harness.spell)?;
+    harness.hold("A backup is under way, and is then killed".to_owned(), WithoutMajority::Nobody, harness.period)?;
     drop(crawling);
     ensure!(!cluster.dir().join("abandoned").exists(), "half of a backup passes for a whole one");
 
@@ -78,7 +78,7 @@ pub(super) fn recover(harness: &mut Harness) -> Result<()> {
     let early = DurablePuts::make(cluster, "early")?;
     wait_for("the survivor to hold them", || early.check_held_by(survivor))?;
     harness.isolate(&[survivor]);
-    harness.hold_through_failover(format!("{} is cut off", survivor.id()), Stranded::Nobody, &[survivor])?;
+    harness.hold_through_failover(format!("{} is cut off", survivor.id()), WithoutMajority::Nobody, &[survivor])?;
     let late = DurablePuts::make(cluster, "late")?;
 
     // The survivor too, or the packets that the cut has held up would reach it.
@@ -126,10 +126,10 @@ fn interrupt(harness: &Harness, args: &[&str], victims: &[&Node]) -> Result<()> 
 /// The new history must keep every promise from its first moment, while old replicas return and a leader dies.
 fn go_on(harness: &mut Harness, early: &DurablePuts, late: &DurablePuts) -> Result<()> {
     harness.start_afresh()?;
-    harness.hold("The new history serves".to_owned(), Stranded::Nobody, harness.spell)?;
+    harness.hold("The new history serves".to_owned(), WithoutMajority::Nobody, harness.period)?;
     harness.nodes().iter().try_for_each(Node::start)?;
     let (nodes, mut confirmed) = (harness.nodes(), 0);
-    harness.note("Any node that was down returns".to_owned(), Stranded::Nobody, || {
+    harness.record_fault("Any node that was down returns".to_owned(), WithoutMajority::Nobody, || {
         for node in nodes.iter().rev() {
             confirmed += wait_for("a node to listen", || Ok(early.confirmed_by(node)? + late.confirmed_by(node)?))?;
         }
@@ -150,13 +150,13 @@ struct DurablePuts(Vec<(String, String)>);
 
 impl DurablePuts {
     fn make(cluster: &Cluster, name: &str) -> Result<Self> {
-        let pledge = |shard| {
+        let durable_put = |shard| {
             let key = format!("{{{}}}:{name}", key_for_shard(shard, cluster.file().shards));
             let reply = call(cluster, shard, &["ED.SET", &key, "pledged", "DURABLE"])?;
             let receipt = reply.as_array().and_then(|pair| pair.last()?.as_str()).context("there is no receipt")?;
             Ok((key, receipt.to_owned()))
         };
-        (0..cluster.file().shards).map(pledge).collect::<Result<_>>().map(Self)
+        (0..cluster.file().shards).map(durable_put).collect::<Result<_>>().map(Self)
     }
 
     fn check_held_by(&self, node: &Node) -> Result<()> {

@@ -1,7 +1,7 @@
 //! The checker must be able to fail, and must not fail a correct store.
 
+mod handwritten;
 mod model;
-mod stories;
 
 use super::{Claim, check};
 use crate::record::{Nanos, Record};

@@ -5,7 +5,7 @@ use fastrand::Rng;
 
 use super::{WINDOW_AGE, blank, broken};
 use crate::check::check;
-use crate::record::{Call, Caller, Found, Key, Nanos, Op, OpId, Outcome, Place, Record};
+use crate::record::{Call, Caller, Found, Key, LogPosition, Nanos, Op, OpId, Outcome, Record};
 
 const STEPS: OpId = 1_500;
 
@@ -51,7 +51,7 @@ impl Store {
     }
 
     fn done(&self, found: Found) -> Outcome {
-        Outcome::Done(found, Some(Place { epoch: self.cuts.len() as u64, index: self.log.len() as u64 }))
+        Outcome::Done(found, Some(LogPosition { epoch: self.cuts.len() as u64, index: self.log.len() as u64 }))
     }
 
     fn write(&mut self, key: Key, value: Found, now: Nanos) -> Outcome {
@@ -60,16 +60,18 @@ impl Store {
             return Outcome::Backpressure;
         }
         self.log.push(Entry { key, value, written: now });
-        self.done(Found::Unasked)
+        self.done(Found::NotRead)
     }
 
     /// Commits everything, unless `from`'s epoch was cut at an index for which `is_lost` holds.
-    fn settle(&mut self, from: Place, is_lost: impl Fn(u64) -> bool) -> Outcome {
+    fn settle(&mut self, from: LogPosition, is_lost: impl Fn(u64) -> bool) -> Outcome {
         match self.cuts.get(from.epoch as usize) {
-            Some(&index) if is_lost(index) && self.flaw != Flaw::HidesCuts => Outcome::Lost(Place { index, ..from }),
+            Some(&index) if is_lost(index) && self.flaw != Flaw::HidesCuts => {
+                Outcome::Lost(LogPosition { index, ..from })
+            }
             _ => {
                 self.committed = self.log.len();
-                self.done(Found::Unasked)
+                self.done(Found::NotRead)
             }
         }
     }
@@ -79,7 +81,7 @@ impl Store {
         let key = if self.rng.bool() { Key::Hot(self.rng.u32(..2)) } else { Key::Driver(self.rng.u32(..20)) };
         let recent =
             earlier.iter().rev().skip(self.rng.usize(..100)).find(|op| op.replied + 100 < now && op.succeeded());
-        match (self.rng.u8(..200), recent.and_then(|op| Some((op, op.place()?)))) {
+        match (self.rng.u8(..200), recent.and_then(|op| Some((op, op.log_position()?)))) {
             (0, Some((op, from))) => (Call::Sync(Some(op.id)), self.settle(from, |_| true)),
             (1..4, Some((op @ Op { call: Call::Put(_), .. }, from))) => {
                 (Call::Fate(op.id), self.settle(from, |last| from.index > last))

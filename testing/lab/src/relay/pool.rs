@@ -30,12 +30,12 @@ const DESCRIPTORS_PER_CONNECTION: u64 = 4;
 const MAX_CONNECTIONS: u64 = 5_000;
 
 #[derive(Serialize, Deserialize)]
-enum Order {
+enum Instruction {
     Listen(SocketAddr, Route),
     Imitate(Network),
 }
 
-pub(crate) struct Fleet {
+pub(crate) struct RelayPool {
     own: Relay,
     binary: PathBuf,
     /// How many connections one process is given.
@@ -49,7 +49,7 @@ struct Overflow {
     room: usize,
 }
 
-impl Fleet {
+impl RelayPool {
     /// `binary` is the `edkv` program.
     pub(crate) fn start(network: Network, binary: &Path) -> Result<Self> {
         // The usual soft limit is only 1,024. Our children inherit the raised one.
@@ -78,7 +78,7 @@ impl Fleet {
         }
         overflow.room = overflow.room.saturating_sub(connections);
         match overflow.processes.last_mut() {
-            Some(process) => process.obey(&Order::Listen(address, route))?.context("the relay named no address"),
+            Some(process) => process.send(&Instruction::Listen(address, route))?.context("the relay named no address"),
             None => Ok(self.own.listen(address, route)?),
         }
     }
@@ -92,7 +92,9 @@ impl Fleet {
         let mut overflow = self.overflow.lock();
         self.own.change(change);
         for process in &mut overflow.processes {
-            process.obey(&Order::Imitate(self.network().clone())).expect("a relay process lives as long as its lab");
+            process
+                .send(&Instruction::Imitate(self.network().clone()))
+                .expect("a relay process lives as long as its lab");
         }
     }
 }
@@ -110,13 +112,13 @@ impl RelayProcess {
         let mut child = command.spawn().context("cannot start another relay process")?;
         let answers = BufReader::new(child.stdout.take().expect("it was asked for"));
         let mut process = Self { child, answers };
-        process.obey(&Order::Imitate(network))?;
+        process.send(&Instruction::Imitate(network))?;
         Ok(process)
     }
 
-    fn obey(&mut self, order: &Order) -> Result<Option<SocketAddr>> {
-        let orders = self.child.stdin.as_mut().expect("it was asked for");
-        orders.write_all((serde_json::to_string(order)? + "\n").as_bytes())?;
+    fn send(&mut self, instruction: &Instruction) -> Result<Option<SocketAddr>> {
+        let instructions = self.child.stdin.as_mut().expect("it was asked for");
+        instructions.write_all((serde_json::to_string(instruction)? + "\n").as_bytes())?;
         let mut answer = String::new();
         self.answers.read_line(&mut answer)?;
         let outcome: Result<_, String> = serde_json::from_str(&answer).context("a relay process has died")?;
@@ -136,8 +138,10 @@ pub fn serve_relay() -> Result<()> {
     let relay = start_relay(Network::default())?;
     for line in io::stdin().lines() {
         let outcome = match serde_json::from_str(&line?)? {
-            Order::Listen(address, route) => relay.listen(address, route).map(Some).map_err(|error| error.to_string()),
-            Order::Imitate(new) => {
+            Instruction::Listen(address, route) => {
+                relay.listen(address, route).map(Some).map_err(|error| error.to_string())
+            }
+            Instruction::Imitate(new) => {
                 relay.change(|network| *network = new);
                 Ok(None)
             }

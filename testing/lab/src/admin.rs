@@ -26,7 +26,7 @@ impl Cluster {
         ensure!(self.file().zones().contains(&zone), "there is no zone {zone:?}");
         let spare = self.spares().iter().find(|node| node.zone() == zone && node.state() == State::Unstarted);
         let spare = spare.with_context(|| format!("zone {zone:?} has no spare node left"))?;
-        self.enlist(spare).map(|()| spare)
+        self.launch_spare(spare).map(|()| spare)
     }
 
     /// Starts the next spare of `zone`, and adds it to the cluster.
@@ -36,15 +36,15 @@ impl Cluster {
     }
 
     /// Gives an operation until it is durable. [`Cluster::wait_ready`] waits until it has been carried out.
-    pub fn admin(&self, order: &AdminOp) -> Result<()> {
-        let order = serde_json::to_string(order)?;
-        let verdict = |node: &&Node| match node.ask(&["ED.PLACE", &order]) {
+    pub fn admin(&self, op: &AdminOp) -> Result<()> {
+        let op = serde_json::to_string(op)?;
+        let verdict = |node: &&Node| match node.ask(&["ED.PLACE", &op]) {
             Ok(Reply::Int(version)) => Some(Ok(version.unsigned_abs())),
             Ok(Reply::Error(ErrorReply::Err(why))) => Some(Err(anyhow!(why))),
             _ => None,
         };
         let give = || self.members().iter().find_map(verdict).context("no node has confirmed it");
-        self.ordered.fetch_max(wait_for(&format!("the operation {order}"), give)??, Ordering::Relaxed);
+        self.admin_version.fetch_max(wait_for(&format!("the operation {op}"), give)??, Ordering::Relaxed);
         Ok(())
     }
 
@@ -58,11 +58,11 @@ impl Cluster {
 
     /// The placement as the first node to answer has it, of those that have heard of every operation.
     pub fn current_placement(&self) -> Result<Placement> {
-        let ordered = self.ordered.load(Ordering::Relaxed);
+        let admin_version = self.admin_version.load(Ordering::Relaxed);
         let mut trouble = anyhow!("it has no node");
         for node in self.members() {
             match node.placement() {
-                Ok(placement) if placement.version >= ordered => return Ok(placement),
+                Ok(placement) if placement.version >= admin_version => return Ok(placement),
                 Ok(_) => trouble = anyhow!("{} has not heard of the last operation", node.id()),
                 Err(error) => trouble = error,
             }
@@ -85,7 +85,7 @@ impl Cluster {
     }
 
     /// Starts a spare, with room in the relay for as many peers as it could come to have.
-    pub(crate) fn enlist(&self, spare: &Node) -> Result<()> {
+    pub(crate) fn launch_spare(&self, spare: &Node) -> Result<()> {
         let peers = self.nodes.len().min(self.options().shards as usize * self.options().replicas);
         self.open_peer_address(spare, peers)?;
         spare.start()
