@@ -1,8 +1,8 @@
-//! Faults that somebody else injected, as they wrote them down.
+//! Parsing a list of faults that were injected by hand or by another tool.
 //!
-//! Each line is `FROM UNTIL [no-majority] WORDS`, with times in seconds since 1970 on the clock of the machine that ran
-//! the load, as `date +%s.%N` prints them. `no-majority` asserts that no shard had a majority at any moment between the
-//! two, and so puts promise 5 to the test. Empty lines, and lines that begin with `#`, are skipped.
+//! Each line is `FROM UNTIL [no-majority] WORDS`. Times are Unix seconds on the clock of the machine that ran the load,
+//! as `date +%s.%N` prints them. `no-majority` asserts that no shard had a majority at any moment between the two
+//! times, which enables the check of promise 5. Empty lines, and lines that begin with `#`, are skipped.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::record::{Fault, WithoutMajority, nanos};
 
-/// Reads a list of faults, for a record that [`began`](crate::record::Record::began) then.
+/// Parses a list of faults, for a record with the given [`began`](crate::record::Record::began) time.
 pub fn parse(text: &str, began: Duration) -> Result<Vec<Fault>> {
     let lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
     let fault =

@@ -1,8 +1,8 @@
-//! Holds a real cluster to its promises.
+//! Fault injection for real clusters, with a checker for the five promises.
 //!
-//! The clients of [`load`] work the cluster while a [`scenario`] hurts it, and write down everything that they send
-//! and get back: the [`record`]. Then [`check`] judges the record. It never asks the store what it lost: it works that
-//! out from the reads. A [`report`] tells the result.
+//! The clients of [`load`] use the cluster while a [`scenario`] injects faults. Everything that the clients send and
+//! receive goes into a [`record`]. [`check`] then checks the record. The checker does not trust the store to say what
+//! was lost: it derives that from the reads. A [`report`] presents the result.
 //!
 //! Only [`scenario`] needs the cluster to be on this machine, and [`check`] needs no cluster at all.
 

@@ -1,8 +1,8 @@
-//! What every client sent and got back, and when.
+//! The record: what every client sent and received, and when.
 //!
-//! All times come from one monotonic clock. An operation's `sent` is read before its request can have left, and its
-//! `replied` after the answer has arrived, so the store acted at some instant between the two. Nothing else about
-//! time is assumed.
+//! All times come from one monotonic clock. An operation's `sent` is read before the request can have left, and
+//! `replied` after the answer has arrived, so the store acted at some instant between the two. Nothing else is assumed
+//! about time.
 
 use std::fmt;
 use std::fs::{self, File};
@@ -13,55 +13,55 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-/// Nanoseconds since the load began, or a span of them.
+/// Nanoseconds since the load began, or a duration in nanoseconds.
 pub type Nanos = u64;
 
-/// Names one operation. A put writes its own id as its value, so a read names the very put that it saw.
+/// Identifies one operation. A put writes its own id in its value, so a read identifies the exact put that it saw.
 pub type OpId = u32;
 
 /// The first bytes of a saved record. The number changes whenever the types below do.
 const MAGIC: &[u8] = b"edkv torture record 1\n";
 
-/// One run, complete enough to be judged on another day and another machine.
+/// One run, with everything needed to check the run later on another machine.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
-    /// What the run was, for people.
+    /// A description of the run.
     pub title: String,
-    /// The cluster's bound on the age of what it has acknowledged but not committed.
+    /// The cluster's bound on the age of acknowledged but uncommitted writes.
     pub window_age: Nanos,
     /// The cluster's bound on the number of such entries in a shard.
     pub window_entries: u64,
-    /// When the load began, by the calendar: the time since 1970. It places faults that others injected.
+    /// When the load began, as Unix time. Used to place faults from a [`fault_list`](crate::fault_list).
     pub began: Duration,
-    /// When the load ended, and the reading back of every key began.
+    /// When the load ended and the read-back began.
     pub load_ended: Nanos,
-    /// What was done to the cluster.
+    /// The faults injected.
     pub faults: Vec<Fault>,
     /// The operations on each shard, in no particular order.
     pub shards: Vec<Vec<Op>>,
 }
 
-/// Something done to the cluster. It was in full force from `from` to `until`, and may have been a little longer.
+/// An injected fault. The fault was fully in effect from `from` to `until`, and may have lasted slightly longer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
-    /// What it was, for people.
+    /// A description of the fault.
     pub what: String,
-    /// A time after it had been applied.
+    /// A time after the fault was applied.
     pub from: Nanos,
-    /// A time before its repair began.
+    /// A time before the fault began to be undone.
     pub until: Nanos,
-    /// The clients that it left with no way to a majority of any shard.
+    /// The clients that the fault left with no route to a majority of any shard.
     pub without_majority: WithoutMajority,
 }
 
-/// A set of clients.
+/// The set of clients that cannot reach a majority.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WithoutMajority {
-    /// None of them.
+    /// No client.
     Nobody,
-    /// Just these.
+    /// Only these clients.
     These(Vec<Caller>),
-    /// All of them.
+    /// Every client.
     Everybody,
 }
 
@@ -76,16 +76,16 @@ impl WithoutMajority {
     }
 }
 
-/// Which client made a call. Each zone has its own services, and they carry its number.
+/// Which client made a call. Each zone has its own services, identified by the zone's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Caller {
     /// The service that writes and reads at full rate, following each shard's leader.
     Tracker(u16),
-    /// The service that reads what the tracker wrote, syncs, and then charges. Its charges share one client.
+    /// The service that reads what the tracker wrote, syncs, and then charges. All its charges share one client.
     Billing(u16),
     /// Marks shards, syncs from the marks, and asks for the fate of puts.
     Auditor(u16),
-    /// Talks to the node with this number and no other, as a client does that is cut off along with it.
+    /// Talks only to the node with this number, like a client that is partitioned together with the node.
     Pinned(u16),
     /// Reads every key once the load has ended.
     ReadBack,
@@ -96,26 +96,26 @@ pub enum Caller {
 pub struct Op {
     /// Unique within the record.
     pub id: OpId,
-    /// Who asked.
+    /// The client that made the call.
     pub caller: Caller,
     /// A time before the request left.
     pub sent: Nanos,
     /// A time after the answer came, or after the client gave up.
     pub replied: Nanos,
-    /// What was asked.
+    /// The request.
     pub call: Call,
-    /// What came back.
+    /// The answer.
     pub outcome: Outcome,
 }
 
 /// A key of some shard. Every key is absent when the run begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Key {
-    /// Put once only, by the operation with this id: if it is absent later, that put was lost.
+    /// Written only once, by the operation with this id. If the key is absent later, that put was lost.
     Trip(OpId),
-    /// Overwritten now and then.
+    /// Overwritten occasionally.
     Driver(u32),
-    /// Overwritten and deleted all the time, by several clients at once.
+    /// Overwritten and deleted constantly, by several clients at once.
     Hot(u32),
 }
 
@@ -132,35 +132,36 @@ pub enum Call {
     Get(Key),
     /// `ED.MARK`.
     Mark,
-    /// `ED.SYNC`, which must cover all since this operation was answered; or with none, the shard's whole history.
+    /// `ED.SYNC`, which must cover everything since this operation was answered, or with `None`, the shard's whole
+    /// history.
     Sync(Option<OpId>),
     /// `ED.FATE` of this put's receipt.
     Fate(OpId),
-    /// The end of an attempt of the client's `durably`, which must not return this get's value unless that is durable.
+    /// The end of an attempt of the client's `durably`, which may return this get's value only if the value is durable.
     Durably(OpId),
 }
 
 /// An answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Success, with the receipt if the client was shown one.
+    /// Success, with the receipt's position if the client received a receipt.
     Done(Found, Option<LogPosition>),
-    /// `LOST`, with the last place that survived the cut.
+    /// `LOST`, with the last log position that survived the cut.
     Lost(LogPosition),
     /// Certainly not applied, because the shard's window was full.
     Backpressure,
-    /// Certainly not applied, for want of a leader.
+    /// Certainly not applied, because no leader was available.
     Refused,
-    /// Certainly not applied, because the store took the request for a bad one, or had no room for it.
+    /// Certainly not applied, because the store rejected the request as invalid, or had no memory or disk space for it.
     Rejected,
-    /// No verdict: the request may take effect at any later time, or never.
+    /// Unknown: the request may take effect at any later time, or never.
     Unknown,
 }
 
-/// What a successful call learnt of its key.
+/// What a successful call found at its key.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Found {
-    /// Nothing to tell: the call was not a get, nor a delete of an absent key.
+    /// The call did not read the key: it was neither a get, nor a delete of an absent key.
     NotRead,
     /// The key was absent.
     Absent,
@@ -170,7 +171,7 @@ pub enum Found {
     Garbage,
 }
 
-/// The part of a receipt that says where in a shard's log it points. It is the store's word, so never trusted.
+/// The log position in a receipt. It comes from the store, so the checker never relies on it to excuse an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPosition {
     /// The epoch that answered.
@@ -185,7 +186,7 @@ impl Op {
         matches!(self.outcome, Outcome::Done(..))
     }
 
-    /// The receipt that came with a success.
+    /// The log position in the receipt of a successful operation.
     pub fn log_position(&self) -> Option<LogPosition> {
         match self.outcome {
             Outcome::Done(_, log_position) => log_position,
@@ -205,7 +206,7 @@ impl Op {
         }
     }
 
-    /// The key that this operation read, and what it found there.
+    /// The key that this operation read, and the state found.
     pub fn reading(&self) -> Option<(Key, Found)> {
         match (self.call, self.outcome) {
             (Call::Get(key) | Call::Delete(key), Outcome::Done(found, _)) if found != Found::NotRead => {
@@ -244,12 +245,12 @@ impl Record {
     }
 }
 
-/// A span as the record keeps it.
+/// Converts a duration to the record's unit.
 pub fn nanos(span: Duration) -> Nanos {
     span.as_nanos() as Nanos
 }
 
-/// A time or a span, in seconds.
+/// Converts a time or a duration to seconds.
 pub fn seconds(nanos: Nanos) -> f64 {
     nanos as f64 / 1e9
 }

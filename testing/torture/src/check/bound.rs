@@ -1,4 +1,5 @@
-//! The bound on speculation: what one failure may erase, and promise 5, what may be confirmed without a majority.
+//! Checks the bound on speculation: how much one failure may erase, and (promise 5) what may be acknowledged without a
+//! majority.
 
 use hashbrown::HashMap;
 
@@ -7,7 +8,7 @@ use super::suffix::Life;
 use super::{Claim, Verdicts};
 use crate::record::{Call, Nanos, Op, Record, WithoutMajority};
 
-/// The store measures the window on its own clock, which may run slower than ours by one part in this many.
+/// The store measures the window on its own clock, which may run slower than the record's by one part in this many.
 const DRIFT: Nanos = 100;
 
 /// Whether `later` was certainly applied more than the window's age after `time`.
@@ -15,10 +16,11 @@ fn beyond_window(record: &Record, time: Nanos, later: &Op) -> bool {
     later.sent.saturating_sub(time) > record.window_age + record.window_age / DRIFT
 }
 
-/// A lost write never committed. So for as long as it lived, the window was at least as old as it, and once that
-/// age had passed the shard should have taken no further write.
+/// Checks that no failure erased more than the window's age. A lost write never committed, so while the write was
+/// alive, the window was at least as old as the write. Once that age reached the bound, the shard should have accepted
+/// no more writes.
 pub(super) fn check_window(record: &Record, writes: &[Write], lives: &[Life], verdicts: &mut Verdicts) {
-    // Of the writes in effect by any given time, and of those in each epoch, we need the one that was sent last.
+    // Find the write that was sent last: among the writes in effect by each point in time, and within each epoch.
     let mut by_effect: Vec<&Write> = writes.iter().collect();
     by_effect.sort_unstable_by_key(|write| write.in_effect());
     let mut last_sent_so_far: Vec<&Op> = Vec::with_capacity(writes.len());
@@ -51,7 +53,7 @@ fn sent_last<'a>(op: &'a Op, other: Option<&'a Op>) -> &'a Op {
     other.filter(|other| other.sent > op.sent).unwrap_or(op)
 }
 
-/// Judges the calls that a client both sent and had answered while it had no way to a majority.
+/// Checks the calls that were both sent and answered while their client had no route to a majority.
 pub(super) fn check_outages(record: &Record, ops: &[Op], verdicts: &mut Verdicts) {
     const CLAIM: Claim = Claim::NothingWithoutMajority;
     for fault in record.faults.iter().filter(|fault| fault.without_majority != WithoutMajority::Nobody) {

@@ -1,10 +1,13 @@
-//! Works out from the reads which writes took effect, and which were lost.
+//! Derives from the reads which writes took effect, and which writes were lost.
 //!
-//! A write is *sighted* by its acknowledgement, and by each read that returns its value: at some instant during that
-//! operation it was its key's latest write. A read *misses* a write if it returns an older state of the key: one that
-//! had taken effect before a sighting of the write began, although that sighting ended before the read was sent. A
-//! correct store does so only if it lost the write. A stale read looks the same, and is exposed when the write, or one
-//! that depends on it, is seen again.
+//! A write is *observed* by its acknowledgement, and by each read that returns its value: at some instant during that
+//! operation, the write was the latest for its key. A read *misses* a write if both of these hold:
+//!
+//! - an observation of the write ended before the read was sent;
+//! - the read returned an older state of the key, one that had taken effect before that observation began.
+//!
+//! A correct store misses a write only if the write was lost. A stale read looks the same at first, and is exposed when
+//! the write, or a write that depends on it, is observed again.
 
 use std::collections::{BTreeSet, BinaryHeap};
 
@@ -16,21 +19,21 @@ use crate::record::{Call, Found, Key, Nanos, Op, OpId};
 /// A write that certainly took effect.
 pub(super) struct Write<'a> {
     pub(super) op: &'a Op,
-    /// The sighting that ended first.
+    /// The observation that ended first.
     pub(super) first_observation: &'a Op,
-    /// The sighting that began last.
+    /// The observation that began last.
     pub(super) last_observation: &'a Op,
-    /// The read that ended first among those that missed it. If there is one, the write was lost before that end.
+    /// The first read to finish that missed the write. If there is one, the write was lost before that read ended.
     pub(super) missed_by: Option<&'a Op>,
 }
 
 impl Write<'_> {
-    /// A time by which it had taken effect.
+    /// A time by which the write had taken effect.
     pub(super) fn in_effect(&self) -> Nanos {
         self.first_observation.replied
     }
 
-    /// The epoch in which the store says that it was first sighted.
+    /// The epoch of the first observation, according to the store's receipt.
     pub(super) fn epoch(&self) -> Option<u64> {
         self.first_observation.log_position().map(|log_position| log_position.epoch)
     }
@@ -44,12 +47,12 @@ impl Write<'_> {
 pub(super) struct Evidence<'a> {
     pub(super) writes: Vec<Write<'a>>,
     ops: HashMap<OpId, &'a Op>,
-    /// Where each write is in `writes`.
+    /// The index of each write in `writes`.
     positions: HashMap<OpId, usize>,
 }
 
 impl<'a> Evidence<'a> {
-    /// Gathers the evidence, and on the way judges what can be judged key by key.
+    /// Gathers the evidence, and checks the claims that concern one key at a time.
     pub(super) fn gather(ops: &'a [Op], load_ended: Nanos, verdicts: &mut Verdicts) -> Self {
         let by_id = ops.iter().map(|op| (op.id, op)).collect();
         let mut evidence = Self { writes: Vec::new(), ops: by_id, positions: HashMap::new() };
@@ -82,12 +85,13 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// Each lost write, with the read that proves it.
+    /// Each lost write, with the read that proves the loss.
     pub(super) fn lost(&self) -> impl Iterator<Item = (&Write<'a>, &'a Op)> {
         self.writes.iter().filter_map(|write| Some((write, write.missed_by?)))
     }
 
-    /// Notes every sighting among one key's operations, and returns them with the positions of their writes.
+    /// Records every observation among one key's operations. Returns the observations, each with the index of its
+    /// write.
     fn observe(&mut self, ops: &[&'a Op], verdicts: &mut Verdicts) -> Vec<(&'a Op, usize)> {
         let mut observations = Vec::new();
         for &op in ops {
@@ -110,7 +114,8 @@ impl<'a> Evidence<'a> {
         observations
     }
 
-    /// The put whose value a read returned, provided that such a put can have been applied to that key by then.
+    /// The put whose value a read returned. Reports a violation unless that put could have been applied to that key by
+    /// then.
     fn source(&self, read: &Op, key: Key, found: Found, verdicts: &mut Verdicts) -> Option<&'a Op> {
         verdicts.count(Claim::OneHistory, 1);
         let put = match found {
@@ -133,7 +138,7 @@ impl<'a> Evidence<'a> {
         None
     }
 
-    /// Goes through one key's reads in the order in which they were sent, and notes the writes that each one missed.
+    /// Goes through one key's reads in the order sent, and records the writes that each read missed.
     fn find_misses(&mut self, ops: &[&'a Op], mut observations: Vec<(&'a Op, usize)>, verdicts: &mut Verdicts) {
         observations.sort_unstable_by_key(|(op, _)| op.replied);
         let mut observations = observations.into_iter().peekable();
@@ -172,7 +177,7 @@ impl<'a> Evidence<'a> {
     }
 }
 
-/// The writes of one key, ordered by the start of their latest finished sighting.
+/// The writes of one key, ordered by the start of their latest finished observation.
 #[derive(Default)]
 struct Observed {
     latest: HashMap<usize, Nanos>,
@@ -195,11 +200,13 @@ impl Observed {
     }
 }
 
-/// The deletes of one key. They all leave the same state, so a read of nil gets the benefit of the doubt.
+/// The deletes of one key. All deletes leave the same state, so a read of nil is attributed to the latest delete that
+/// could explain it.
 struct Deletes<'a> {
-    /// Those not yet sent, the earliest last.
+    /// The deletes not yet sent, the earliest last.
     unsent: Vec<&'a Op>,
-    /// Those sent, by when they had taken effect. One of unknown outcome may take effect at any time.
+    /// The deletes sent, ordered by when they had taken effect. A delete of unknown outcome may take effect at any
+    /// time.
     sent: BinaryHeap<(Nanos, OpId)>,
 }
 
@@ -209,7 +216,8 @@ impl<'a> Deletes<'a> {
         Self { unsent, sent: BinaryHeap::new() }
     }
 
-    /// The latest time at which the absence that `read` found can have begun. Reads must come in the order sent.
+    /// The latest time at which the key can have become absent, for a `read` of nil. Reads must be passed in the order
+    /// sent.
     fn absent_since(&mut self, read: &Op, evidence: &Evidence) -> Nanos {
         while let Some(delete) = self.unsent.pop_if(|delete| delete.sent < read.sent) {
             self.sent.push((if delete.succeeded() { delete.replied } else { Nanos::MAX }, delete.id));

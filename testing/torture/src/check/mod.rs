@@ -1,18 +1,18 @@
-//! Judges a record against each promise.
+//! Checks a record against each promise.
 //!
-//! A store that may lose puts cannot be judged by searching for a linearization: no ordinary one exists. So the
-//! checker reasons from evidence, shard by shard. First `evidence` works out from the reads alone which
-//! writes were lost, and by when. Then `suffix` works out how long each write must have lived. Each rule then looks
-//! for a few operations that no correct store could have answered as this one did, and those are its counterexample.
+//! A linearizability checker does not apply, because a store that may lose puts has no ordinary linearization. So this
+//! checker reasons from evidence, one shard at a time. First `evidence` derives, from the reads alone, which writes
+//! were lost and by when. Then `suffix` derives how long each write must have stayed alive. Each rule then searches for
+//! a counterexample: a few operations that no correct store could have answered as this store did.
 //!
 //! Two properties hold throughout:
 //!
-//! - **No false alarms.** One operation counts as before another only if its reply came before the other was sent. A
-//!   write of unknown outcome counts only once a read has shown it.
-//! - **Receipts can accuse but never excuse.** Every rule about the promises is first applied with no receipts at
-//!   all. Where a receipt admits more, such as that two puts were in one epoch, that only widens the rule.
+//! - **No false alarms.** One operation counts as before another only if its reply arrived before the other was sent. A
+//!   write of unknown outcome counts only once a read has returned its value.
+//! - **A receipt can reveal a violation, but never hide one.** Every rule is first applied without receipts. Extra
+//!   facts from receipts, such as that two puts were in one epoch, only make a rule cover more cases.
 //!
-//! The work is O(n log n) in a shard's operations, times at worst the number that overlap on one key.
+//! The work is O(n log n) in a shard's operations, times at worst the number of operations that overlap on one key.
 
 mod bound;
 mod evidence;
@@ -31,31 +31,31 @@ use self::evidence::Evidence;
 pub use self::verdict::{Claim, Counterexample, Verdict, Verdicts};
 use crate::record::{Nanos, Op, Record};
 
-/// All that the checker makes of a record.
+/// The checker's result for one record.
 #[derive(Debug, Default)]
 pub struct Findings {
     /// A verdict on each claim.
     pub verdicts: Verdicts,
-    /// What the reads show to have been lost.
+    /// The losses that the reads reveal.
     pub losses: Vec<Loss>,
 }
 
-/// The acknowledged writes that one shard lost from one epoch, as far as reads show. A write that was overwritten
-/// before anyone looked is not counted.
+/// The acknowledged writes that one shard lost from one epoch, as far as the reads show. A write that was overwritten
+/// before any read of its key is not counted.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Loss {
     /// The shard.
     pub shard: usize,
-    /// How many.
+    /// How many writes were lost.
     pub writes: u64,
-    /// When the first of them was acknowledged.
+    /// When the first lost write was acknowledged.
     pub first_acknowledged: Nanos,
-    /// When the last of them was sent.
+    /// When the last lost write was sent.
     pub last_sent: Nanos,
 }
 
 impl Loss {
-    /// The least time that can have passed in the store between the first of the writes and the last.
+    /// A lower bound on the time between the first lost write and the last, inside the store.
     pub fn span(&self) -> Nanos {
         self.last_sent.saturating_sub(self.first_acknowledged)
     }
@@ -68,7 +68,7 @@ impl Findings {
     }
 }
 
-/// Judges a record.
+/// Checks a record.
 pub fn check(record: &Record) -> Findings {
     let shards = record.shards.par_iter().enumerate().map(|(shard, ops)| check_shard(record, shard, ops));
     shards.reduce(Findings::default, |mut all, more| {

@@ -1,4 +1,4 @@
-//! Holds the store to its own word: receipts, fates and `LOST` errors must agree with each other and with the reads.
+//! Checks that the store's receipts, fates and `LOST` errors agree with each other and with the reads.
 
 use hashbrown::HashMap;
 
@@ -6,7 +6,7 @@ use super::evidence::{Evidence, Write};
 use super::{Claim, Verdicts};
 use crate::record::{Call, LogPosition, Op, Outcome};
 
-/// No two epochs serve at once, and the log's order is the order in time.
+/// Checks that no two epochs serve at once, and that the log's order matches the order in real time.
 pub(super) fn check_order(ops: &[Op], verdicts: &mut Verdicts) {
     let answered = || ops.iter().filter_map(|op| Some((op, op.log_position()?)));
     let epochs = answered().map(|(op, log_position)| (op, log_position.epoch));
@@ -21,7 +21,7 @@ pub(super) fn check_order(ops: &[Op], verdicts: &mut Verdicts) {
     }
 }
 
-/// Finds an operation whose rank `regresses` from that of one which ended before it began.
+/// Finds an operation whose rank `regresses` from the rank of an operation that ended before it began.
 fn find_regress<R: Ord + Copy>(mut ranked: Vec<(&Op, R)>, regresses: fn(R, R) -> bool) -> Option<(&Op, &Op)> {
     let mut by_reply = ranked.clone();
     by_reply.sort_unstable_by_key(|(op, _)| op.replied);
@@ -38,7 +38,7 @@ fn find_regress<R: Ord + Copy>(mut ranked: Vec<(&Op, R)>, regresses: fn(R, R) ->
     })
 }
 
-/// For each epoch that some `LOST` named: the first such answer, and the last index that it said survived.
+/// For each epoch that a `LOST` named: the first such answer, and the last surviving index that the answer gave.
 type Cuts<'a> = HashMap<u64, (&'a Op, u64)>;
 
 pub(super) fn check_fates(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdicts) {
@@ -47,13 +47,13 @@ pub(super) fn check_fates(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdic
     check_cuts(evidence, &cuts, verdicts);
 }
 
-/// The answer that said where `write`'s epoch was cut, and whether by that answer the write survived.
+/// The answer that reported where `write`'s epoch was cut, and whether the write survived according to that answer.
 fn cut_of<'a>(write: &Write, cuts: &Cuts<'a>) -> Option<(&'a Op, bool)> {
     let log_position = write.op.log_position()?;
     cuts.get(&log_position.epoch).map(|&(cut, last)| (cut, log_position.index <= last))
 }
 
-/// Each answer to `ED.FATE` must agree with the reads, and with what was said of the put's epoch.
+/// Each answer to `ED.FATE` must agree with the reads, and with the reported cut of the put's epoch.
 fn check_answered_fates(ops: &[Op], evidence: &Evidence, cuts: &Cuts, verdicts: &mut Verdicts) {
     for op in ops {
         if let (Call::Sync(_) | Call::Fate(_), Outcome::Rejected) = (op.call, op.outcome) {
@@ -76,7 +76,7 @@ fn check_answered_fates(ops: &[Op], evidence: &Evidence, cuts: &Cuts, verdicts: 
     }
 }
 
-/// A cut is a verdict on every write of its epoch at once.
+/// A reported cut decides the fate of every write of its epoch, so check each write against the reads.
 fn check_cuts(evidence: &Evidence, cuts: &Cuts, verdicts: &mut Verdicts) {
     for write in &evidence.writes {
         let Some((cut, survived)) = cut_of(write, cuts) else { continue };
@@ -88,7 +88,7 @@ fn check_cuts(evidence: &Evidence, cuts: &Cuts, verdicts: &mut Verdicts) {
     }
 }
 
-/// All answers about one epoch must cut it at the same index.
+/// Collects the reported cuts. All answers about one epoch must give the same index.
 fn announced_cuts<'a>(ops: &'a [Op], verdicts: &mut Verdicts) -> Cuts<'a> {
     let mut cuts = HashMap::new();
     for op in ops {

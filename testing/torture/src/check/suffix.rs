@@ -1,11 +1,11 @@
-//! Promise 2: a failure that takes a write takes every later one.
+//! Checks promise 2: a failure that loses a write also loses every later write.
 //!
-//! Turn the promise round. If `b` was written after `a`, while `a` was still alive, then `a` lives for as long as `b`
-//! does. So sightings of `b` prolong the proven life of `a`, which may bring in a later write `c`, and so on. The
-//! promise is broken if a write's proven life reaches past the read that missed it.
+//! The check uses the contrapositive. If `b` was written after `a`, while `a` was still alive, then `a` stays alive for
+//! as long as `b` does. So an observation of `b` extends the proven life of `a`. The longer life may overlap a later
+//! write `c`, and so on. The promise is broken if a write's proven life extends past a read that missed the write.
 //!
-//! That `a` was still alive is known in two ways: from a sighting, which needs no trust, or because the store itself
-//! put both writes in one epoch.
+//! There are two ways to know that `a` was still alive: an observation, which needs no trust in the store, or the
+//! store's own receipts placing both writes in one epoch.
 
 use std::cmp::Reverse;
 
@@ -15,12 +15,12 @@ use super::evidence::Write;
 use super::{Claim, Verdicts};
 use crate::record::Nanos;
 
-/// How long a write must have lived, if losses form a suffix.
+/// How long a write must have stayed alive, if losses form a suffix.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Life {
-    /// It had not been lost by this time.
+    /// The write had not been lost by this time.
     pub(super) until: Nanos,
-    /// The position of the write whose last sighting proves that.
+    /// The index of the write whose last observation proves `until`.
     proof: usize,
 }
 
@@ -29,7 +29,7 @@ pub(super) fn lives(writes: &[Write]) -> Vec<Life> {
     let own_life = |(proof, write): (usize, &Write)| Life { until: write.last_observation.sent, proof };
     let mut lives: Vec<Life> = writes.iter().enumerate().map(own_life).collect();
 
-    // Going backwards in time, `later` and `later_in_epoch` hold the writes sent after the one in hand took effect.
+    // Go backwards in time. `later` and `later_in_epoch` hold the writes sent after the current write took effect.
     let mut by_sending = positions_by(writes, |write| write.op.sent);
     let mut later = LongestLives::new(writes);
     let mut later_in_epoch: HashMap<u64, Life> = HashMap::new();
@@ -46,7 +46,7 @@ pub(super) fn lives(writes: &[Write]) -> Vec<Life> {
         if let Some(in_epoch) = write.epoch().and_then(|epoch| later_in_epoch.get(&epoch)) {
             *life = (*life).max(*in_epoch);
         }
-        // A longer life takes in more of the later writes, and one of those may prolong it again.
+        // A longer life overlaps more of the later writes, and one of those may extend the life again.
         while let Some(longer) = Some(later.in_effect_before(life.until)).filter(|longer| longer.until > life.until) {
             *life = longer;
         }
@@ -80,7 +80,7 @@ fn positions_by<K: Ord>(writes: &[Write], key: impl Fn(&Write) -> K) -> Vec<usiz
 
 /// Finds the longest life among the inserted writes that took effect before a given time: a Fenwick tree of maxima.
 struct LongestLives {
-    /// The times at which all writes took effect, in order. A write's rank among them is its leaf.
+    /// The times at which the writes took effect, sorted. A write's rank in this list is its leaf.
     times: Vec<Nanos>,
     tree: Vec<Life>,
 }

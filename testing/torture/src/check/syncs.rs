@@ -1,8 +1,9 @@
-//! Promises 1 and 4, and billing's need: no successful sync covers a write that was lost, whether before or after.
+//! Checks promises 1 and 4, and billing's requirement: no successful sync covers a write that was lost, before or after
+//! the sync.
 //!
-//! A sync starts from an earlier operation, and covers every client's writes that were alive at or after that
-//! operation and had taken effect before the sync was sent. As in [`super::suffix`], "alive" is known from a sighting,
-//! or else from the store's own admission: the write's epoch is no earlier than the start's.
+//! A sync starts from an earlier operation. The sync covers every client's writes that were alive at or after that
+//! operation, and that had taken effect before the sync was sent. As in [`super::suffix`], a write is known to be alive
+//! from an observation, or from receipts showing that the write's epoch is no earlier than the starting operation's.
 
 use super::evidence::{Evidence, Write};
 use super::{Claim, Verdicts};
@@ -12,7 +13,7 @@ use crate::record::{Call, Caller, Nanos, Op};
 #[derive(Clone, Copy)]
 struct Sync<'a> {
     op: &'a Op,
-    /// Where it starts from, or `None` for the shard's birth.
+    /// The operation that the sync starts from, or `None` for the start of the shard's history.
     start: Option<&'a Op>,
 }
 
@@ -38,7 +39,7 @@ impl Sync<'_> {
         verdicts.refute(claim, &steps);
     }
 
-    /// The promise that this sync broke, if it covers a write that `miss` missed.
+    /// The promise that this sync broke, if the sync covers a write that `miss` missed.
     fn promise(&self, miss: &Op) -> Claim {
         if miss.replied < self.op.replied { Claim::OneHistory } else { Claim::SyncedSurvives }
     }
@@ -58,7 +59,7 @@ pub(super) fn check(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdicts) {
     verdicts.count(Claim::SyncedSurvives, syncs.len());
     syncs.iter().for_each(|sync| check_own_start(sync, evidence, verdicts));
 
-    // Of the syncs sent after a write took effect, only those that start earliest need be tried.
+    // Of the syncs sent after a write took effect, only those with the earliest start need to be checked.
     syncs.sort_unstable_by_key(|sync| sync.op.sent);
     let earliest = [earliest_from_each(&syncs, Sync::start_time), earliest_from_each(&syncs, Sync::start_epoch)];
     for (write, miss) in evidence.lost() {
@@ -70,7 +71,7 @@ pub(super) fn check(ops: &[Op], evidence: &Evidence, verdicts: &mut Verdicts) {
     }
 }
 
-/// For each position, the sync at or after it that has the least `start`.
+/// For each index, the sync with the least `start` among the syncs at or after that index.
 fn earliest_from_each<'a>(syncs: &[Sync<'a>], start: impl Fn(&Sync<'a>) -> u64) -> Vec<Sync<'a>> {
     let mut earliest = syncs.to_vec();
     for position in (1..earliest.len()).rev() {
@@ -81,7 +82,7 @@ fn earliest_from_each<'a>(syncs: &[Sync<'a>], start: impl Fn(&Sync<'a>) -> u64) 
     earliest
 }
 
-/// A sync covers the very value that its starting operation wrote or read. Billing charges on the strength of that.
+/// Checks that a sync covers the value that its starting operation wrote or read, which is what billing relies on.
 /// `durably` covers that value and nothing else.
 fn check_own_start(sync: &Sync, evidence: &Evidence, verdicts: &mut Verdicts) {
     let Some(write) = sync.start.and_then(|start| evidence.observed_by(start)) else { return };

@@ -1,4 +1,4 @@
-//! The claims that the checker judges, and its verdicts on them.
+//! The claims that the checker tests, and its verdict on each.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,13 +18,13 @@ pub enum Claim {
     OneHistory,
     /// Promise 5.
     NothingWithoutMajority,
-    /// What billing needs, and promises 1 and 4 imply.
+    /// Billing's requirement, which follows from promises 1 and 4.
     NoChargeForVanished,
-    /// Verdicts of `DURABLE` and `LOST` agree with the reads, and with each other.
+    /// Answers of `DURABLE` and `LOST` agree with the reads, and with each other.
     FatesAreTrue,
-    /// The window bounds the damage of a failure.
+    /// The window bounds how much one failure loses.
     LossWithinWindow,
-    /// Without this the other verdicts would rest on too little.
+    /// Every written key is read after the load. Otherwise the other verdicts would rest on too little evidence.
     EverythingReadBack,
 }
 
@@ -42,7 +42,7 @@ impl Claim {
         Self::EverythingReadBack,
     ];
 
-    /// The claim in words, and what [`Verdict::cases`] counts for it.
+    /// A description of the claim, and of what [`Verdict::cases`] counts for the claim.
     pub fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::SyncedSurvives => ("1. What was synced survives", "successful syncs and durable puts"),
@@ -60,10 +60,10 @@ impl Claim {
     }
 }
 
-/// How one claim fared.
+/// The result for one claim.
 #[derive(Debug, Default)]
 pub struct Verdict {
-    /// How many times the run put the claim to the test. With none, "kept" says little.
+    /// How many times the run tested the claim. If this is zero, "kept" means little.
     pub cases: u64,
     /// How many violations were found. One bug may cause very many.
     pub violations: u64,
@@ -71,12 +71,12 @@ pub struct Verdict {
     pub counterexample: Option<Counterexample>,
 }
 
-/// A few operations that no correct store could have answered so.
+/// A few operations that no correct store could have answered in this way.
 #[derive(Debug)]
 pub struct Counterexample {
-    /// The shard that answered them.
+    /// The shard that answered the operations.
     pub shard: usize,
-    /// Each operation, and its part in the story.
+    /// Each operation, with a description of its role in the violation.
     pub steps: Vec<(&'static str, Op)>,
 }
 
@@ -105,7 +105,7 @@ impl Verdicts {
         self.0.entry(claim).or_default().cases += cases as u64;
     }
 
-    /// Notes a violation. An operation that plays two parts in a row is shown once.
+    /// Records a violation. An operation that has two consecutive roles is shown once.
     pub(super) fn refute(&mut self, claim: Claim, steps: &[(&'static str, &Op)]) {
         let verdict = self.0.entry(claim).or_default();
         verdict.violations += 1;
@@ -116,7 +116,7 @@ impl Verdicts {
         });
     }
 
-    /// Says which shard all these verdicts are about.
+    /// Sets the shard of every counterexample.
     pub(super) fn locate(&mut self, shard: usize) {
         self.0.values_mut().flat_map(|verdict| &mut verdict.counterexample).for_each(|example| example.shard = shard);
     }

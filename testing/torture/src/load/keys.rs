@@ -1,4 +1,4 @@
-//! Which shards and keys the clients choose, and the bytes of keys and values.
+//! How the clients choose shards and keys, and the bytes of keys and values.
 
 use std::ops::Range;
 
@@ -8,21 +8,21 @@ use fastrand::Rng;
 
 use crate::record::{Found, Key, OpId};
 
-/// One shard in this many is quiet: it gets a few puts a second and no syncs, so nothing hurries its replication.
+/// One shard in this many is quiet: it gets a few puts a second and no syncs, so nothing forces early replication.
 const QUIET_ONE_IN: u32 = 8;
-/// One call in this many goes to any busy shard, not to one that is at home in the caller's zone.
+/// One call in this many goes to any busy shard, instead of one whose home is the caller's zone.
 const FAR_ONE_IN: u8 = 10;
 const HOT_KEYS_PER_SHARD: u32 = 2;
 const VALUE_BYTES: std::ops::RangeInclusive<usize> = 64..=256;
 
 pub(super) struct Keys {
-    /// Makes the keys and values of this run unlike those of any other.
+    /// A random id that makes this run's keys and values differ from those of any other run.
     run: u32,
-    /// For each shard, a hash tag that routes to it.
+    /// For each shard, a hash tag that maps to the shard.
     tags: Vec<String>,
-    /// The shards in use begin with these, and the rest are quiet.
+    /// The busy shards, which come first among the shards in use. The rest are quiet.
     busy: Range<u32>,
-    /// For each zone, the shards in use that are at home there.
+    /// For each zone, the shards in use whose home is that zone.
     homes: Vec<Vec<u32>>,
     drivers_per_shard: u32,
 }
@@ -40,7 +40,7 @@ impl Keys {
         }
     }
 
-    /// The busy shards that are at home in `zone`, and the quiet ones.
+    /// The shards whose home is `zone`: the busy ones, and the quiet ones.
     pub(super) fn at_home(&self, zone: usize) -> (&[u32], &[u32]) {
         let shards = &self.homes[zone];
         shards.split_at(shards.partition_point(|&shard| self.is_busy(shard)))
@@ -67,7 +67,7 @@ impl Keys {
         Key::Hot(fastrand::u32(..HOT_KEYS_PER_SHARD))
     }
 
-    /// A key that routes a call about the whole shard.
+    /// A key that routes a whole-shard call to `shard`.
     pub(super) fn tag(&self, shard: u32) -> &str {
         &self.tags[shard as usize]
     }
@@ -76,7 +76,7 @@ impl Keys {
         format!("torture-{:x}{{{}}}{key}", self.run, self.tag(shard))
     }
 
-    /// The value of a put: its id, and then noise that the id determines.
+    /// The value of a put: the put's id, followed by pseudo-random bytes that the id determines.
     pub(super) fn value(&self, put: OpId) -> Vec<u8> {
         let mut noise = Rng::with_seed(u64::from(self.run) << 32 | u64::from(put));
         let mut value = vec![0; noise.usize(VALUE_BYTES)];
@@ -85,7 +85,7 @@ impl Keys {
         value
     }
 
-    /// What a get's answer amounts to.
+    /// Identifies the put that wrote a value.
     pub(super) fn recognise(&self, value: Option<&[u8]>) -> Found {
         let Some(value) = value else { return Found::Absent };
         let put = value.first_chunk().map(|&id| OpId::from_le_bytes(id));
@@ -93,7 +93,7 @@ impl Keys {
     }
 }
 
-/// One of `near`, except when it is the turn of a shard that may be far.
+/// Picks one of `near`. Returns `None` one time in [`FAR_ONE_IN`], so that the caller picks any shard.
 pub(super) fn pick_near(near: &[u32]) -> Option<u32> {
     fastrand::choice(near).copied().filter(|_| fastrand::u8(..FAR_ONE_IN) != 0)
 }

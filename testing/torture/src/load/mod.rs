@@ -1,11 +1,11 @@
-//! The clients: they load a cluster, and record what they send and get back.
+//! The clients, which put load on a cluster and record what they send and receive.
 //!
-//! Each zone has a thread or more, and on each run the `services` that use the real client library, and a
-//! `pinned` client for each of the zone's nodes. Every call goes through the thread's `recorder`, which times it and
-//! writes it down. The threads share a clock and a `recent_writes` of what was lately written, so that one client reads what
-//! another wrote. When the load ends, `read_back` reads every key that was ever written.
+//! Each zone has one or more threads. Each thread runs the `services`, which use the real client library. Each zone
+//! also has one `pinned` client for each of its nodes. Every call goes through the thread's `recorder`, which times and
+//! records the call. The threads share a clock and a list of `recent_writes`, so that one client can read what another
+//! wrote. When the load ends, `read_back` reads every key that was ever written.
 //!
-//! The load is open: calls are made on schedule, whether or not earlier ones have been answered.
+//! The load is open-loop: calls are made on schedule, whether or not earlier calls have been answered.
 
 mod keys;
 mod pinned;
@@ -34,24 +34,24 @@ use self::recent_writes::RecentWrites;
 use self::recorder::Recorder;
 use crate::record::{Nanos, Op, OpId, Record, nanos};
 
-/// As many puts a second as one thread makes with ease, together with their gets.
+/// The puts a second that one thread can easily make, together with as many gets.
 const PUTS_PER_THREAD: u32 = 30_000;
 
-/// How long to wait before asking again a cluster that has said no.
+/// The pause before retrying after a refusal.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// How much the clients do.
+/// The rates and sizes of the load.
 #[derive(Clone, Copy, Debug)]
 pub struct Workload {
     /// Puts a second. There are as many gets.
     pub puts: u32,
     /// How many times a second billing reads a trip and syncs.
     pub charges: u32,
-    /// How many keys are overwritten now and then.
+    /// How many driver keys there are. Each is overwritten occasionally.
     pub drivers: u32,
     /// Billing waits for up to this long between its get and its sync.
     pub billing_pause: Duration,
-    /// How long the cluster may stay silent, at the start or while keys are read back, before the clients give up.
+    /// How long the cluster may be unresponsive, at the start or during the read-back, before the clients give up.
     pub patience: Duration,
 }
 
@@ -69,10 +69,10 @@ impl Workload {
     pub const LIGHT: Self = Self { puts: 2_000, charges: 200, drivers: 2_000, ..Self::FULL };
 }
 
-/// Where the clients of each zone dial, for each client address that they cannot dial as it stands.
+/// For the clients of each zone, the address to dial in place of each node's client address.
 pub type DialOverrides = Vec<HashMap<String, String>>;
 
-/// Clients at work. Dropping it stops them.
+/// The running clients. Dropping this value stops them.
 pub struct Load {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<Result<Vec<Vec<Op>>>>>,
@@ -93,20 +93,19 @@ struct Shared {
     stopped: AtomicBool,
 }
 
-/// One thread's place among the others.
+/// One thread's zone and share of the load.
 #[derive(Clone, Copy)]
 struct ThreadShare {
-    /// The position of its zone in [`ClusterFile::zones`].
+    /// The index of the thread's zone in [`ClusterFile::zones`].
     zone: usize,
-    /// Whether it is its zone's first thread, which does the work that is not shared out.
+    /// Whether this is the zone's first thread, which also does the zone's unshared work.
     is_first: bool,
-    /// Its part of the whole load.
+    /// The thread's fraction of the whole load.
     share: f64,
 }
 
 impl Load {
-    /// Starts the clients, who spread `workload` over `shards`. They use keys of their own, which no other run or
-    /// application has.
+    /// Starts the clients, which spread `workload` over `shards`. The keys are unique to this run.
     pub fn start(
         file: &ClusterFile,
         shards: Range<u32>,
@@ -153,7 +152,7 @@ impl Load {
         &self.shared.recent_writes
     }
 
-    /// Stops the load, waits for the calls under way, and reads every key back.
+    /// Stops the load, waits for the calls in flight, and reads every key back.
     pub fn finish(mut self, title: String) -> Result<Record> {
         let shared = self.shared.clone();
         shared.stopped.store(true, Ordering::Relaxed);
@@ -186,7 +185,7 @@ fn append(record: &mut Record, shards: Vec<Vec<Op>>) {
     record.shards.iter_mut().zip(shards).for_each(|(all, more)| all.extend(more));
 }
 
-/// Runs `work`, and all the tasks that it spawns, on this thread. Returns the calls that they made of each shard.
+/// Runs `work`, and all the tasks that it spawns, on this thread. Returns the recorded operations, by shard.
 fn work_at(
     shared: Arc<Shared>,
     thread_share: ThreadShare,
@@ -216,7 +215,8 @@ impl Shared {
         self.stopped.load(Ordering::Relaxed)
     }
 
-    /// The load is shared among the zones as the busy shards are, for clients work near their shards' home.
+    /// Divides the load among zones in proportion to their busy shards, since clients mostly use shards in their own
+    /// zone.
     fn thread_shares(&self) -> Vec<ThreadShare> {
         let shares_of = |zone| {
             let share = self.keys.busy_share(zone);
@@ -226,7 +226,7 @@ impl Shared {
         (0..self.file.zones().len()).flat_map(shares_of).collect()
     }
 
-    /// A new client in `zone`. It waits for a cluster that is down.
+    /// Connects a new client in `zone`, retrying while the cluster is down.
     async fn connect(&self, zone: usize) -> Result<Client> {
         let dial_overrides = self.dial_overrides.get(zone).cloned().unwrap_or_default();
         let dial =

@@ -1,7 +1,8 @@
-//! Clients that talk to one node only, whatever it tells them and however long it is silent.
+//! Clients that talk to one node only, whatever the node replies and however long the node is silent.
 //!
-//! The client library soon leaves a node that is paused or cut off, and would never see it serve what is stale. These
-//! go on sending. They speak RESP themselves, and so they also see each refusal that the library would wait out.
+//! The client library soon abandons a paused or partitioned node, and so would never catch that node serving stale
+//! data. Pinned clients keep sending. They speak RESP directly, so they also record each refusal that the library would
+//! retry.
 
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
@@ -25,13 +26,13 @@ use crate::record::{Call, Caller, Found, Outcome, nanos};
 /// The time between two calls on one connection.
 const IMMEDIATE_GAP: Duration = Duration::from_millis(4);
 const WAITING_GAP: Duration = Duration::from_millis(20);
-/// With more nodes than this in a zone, the gaps widen in proportion, or these calls would crowd out all others.
+/// With more nodes than this in a zone, the gaps grow in proportion, so that pinned calls do not crowd out the others.
 const NODES_AT_FULL_RATE: usize = 4;
-/// A connection is given up when a call has waited this long. That also bounds the calls that wait on it.
+/// A connection is closed when a call has waited this long. This also bounds the number of unanswered calls.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Replies come in order, so calls that wait for a quorum have a connection of their own.
+/// The kind of call that a connection carries. Replies arrive in order, so syncs have their own connection.
 #[derive(Clone, Copy)]
 enum Calls {
     /// Writes and reads.
@@ -44,12 +45,12 @@ struct Pinned {
     recorder: Rc<Recorder>,
     caller: Caller,
     address: String,
-    /// The busy shards that the node holds, and those of them that are at home there.
+    /// The busy shards that the node holds. `at_home` lists those for which the node is the home.
     held: Vec<u32>,
     at_home: Vec<u32>,
-    /// How many times as long as usual its gaps are.
+    /// The factor by which this client's gaps are lengthened.
     stretch: u32,
-    /// The node's latest answer about each shard: where the next sync starts.
+    /// The node's latest answer for each shard, from which the next sync starts.
     latest: RefCell<HashMap<u32, Answered>>,
 }
 
@@ -80,7 +81,7 @@ impl Pinned {
     async fn keep_calling(self: Rc<Self>, calls: Calls) {
         while !self.recorder.shared.is_stopped() {
             let mut unanswered = VecDeque::new();
-            // However the connection ends, the record's account of it is the same: these calls have no verdict.
+            // However the connection ended, the unanswered calls are recorded as unknown.
             let _ = self.converse(calls, &mut unanswered).await;
             unanswered.into_iter().for_each(|open| self.recorder.close(open, Err(Outcome::Unknown)));
             sleep(RETRY_PAUSE).await;
@@ -119,8 +120,8 @@ impl Pinned {
         Ok(())
     }
 
-    /// Puts in `outbox` the requests that open a connection, and returns how many they are. The calls do not wait for
-    /// their replies, or a paused node would be sent none.
+    /// Appends the connection's opening requests to `outbox`, and returns their number. Calls do not wait for these
+    /// replies, or a paused node would be sent no calls.
     fn greet(&self, outbox: &mut Vec<u8>) -> usize {
         let password = &self.recorder.shared.credentials.password;
         if let Some(password) = password {
@@ -130,7 +131,7 @@ impl Pinned {
         1 + usize::from(password.is_some())
     }
 
-    /// Makes up a call, and puts its request in `outbox`.
+    /// Generates a call, and appends its request to `outbox`.
     fn call(&self, calls: Calls, outbox: &mut Vec<u8>) -> Option<OpenOp> {
         let (recorder, keys) = (&self.recorder, &self.recorder.shared.keys);
         let shard = pick_near(&self.at_home).or_else(|| fastrand::choice(&self.held).copied())?;
@@ -179,7 +180,8 @@ impl Pinned {
     }
 }
 
-/// Writes some of `outbox`, and says how much. If that is empty, it sends what TLS has kept back. It may be cancelled.
+/// Writes part of `outbox`, and returns the length written. If `outbox` is empty, flushes what TLS has buffered.
+/// Cancel-safe.
 async fn push(writer: &mut (impl AsyncWriteExt + Unpin), outbox: &[u8]) -> io::Result<usize> {
     if outbox.is_empty() { writer.flush().await.map(|()| 0) } else { writer.write(outbox).await }
 }

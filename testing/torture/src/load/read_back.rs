@@ -1,4 +1,4 @@
-//! After the load: reads every key that was or may have been written, to see what is really there.
+//! The read-back: after the load, reads every key that was or may have been written.
 
 use std::cell::{Cell, RefCell};
 use std::panic::resume_unwind;
@@ -18,24 +18,24 @@ use super::services::ask_fate;
 use super::{RETRY_PAUSE, Shared, ThreadShare, work_at};
 use crate::record::{Call, Caller, Found, Key, LogPosition, Op};
 
-/// How many gets each shard has under way at once.
+/// How many gets are in flight for each shard.
 const READERS_PER_SHARD: usize = 128;
 
-/// What is left to read of one shard.
+/// The keys of one shard that remain to be read.
 struct UnreadKeys {
     recorder: Rc<Recorder>,
     client: Client,
     shard: u32,
-    /// Each key, with the place of its put if it is a trip that was acknowledged.
+    /// Each key. An acknowledged trip also has the log position of its put.
     keys: RefCell<Vec<(Key, Option<LogPosition>)>>,
     last_answer: Cell<Instant>,
 }
 
-/// Reads each shard from its home zone. Returns each zone's operations.
+/// Reads each shard from its home zone. Returns the operations of each zone.
 pub(super) fn everything(shared: &Arc<Shared>, shards: &[Vec<Op>]) -> Vec<Result<Vec<Vec<Op>>>> {
     let read_zone = |thread_share: ThreadShare| {
         work_at(shared.clone(), thread_share, async |recorder: Rc<Recorder>| {
-            // With no cluster to read from, the record is still worth checking, and will say what was not read.
+            // If the cluster is down, the record is still worth checking, and the check will report the unread keys.
             let Ok(client) = shared.connect(thread_share.zone).await else { return Ok(()) };
             let (busy, quiet) = shared.keys.at_home(thread_share.zone);
             for &shard in busy.iter().chain(quiet) {
@@ -82,7 +82,7 @@ impl UnreadKeys {
             };
             self.last_answer.set(Instant::now());
 
-            // The store must own up to each loss that we have found for ourselves.
+            // For each missing trip, ask for the fate: the store must report the loss too.
             if let (Key::Trip(id), Some(LogPosition { epoch, index }), (Found::Absent, Some(ours))) =
                 (key, log_position, answer)
             {

@@ -1,7 +1,8 @@
-//! Where clients tell each other of the trips that they wrote, as Kestrel's services would through a queue.
+//! The trips that clients wrote recently, shared among the clients as Kestrel's services would share them through a
+//! queue.
 //!
-//! Reads find bugs only if they look where a failure strikes: at what was written moments ago, and at what has gone
-//! missing and must stay so.
+//! Reads find bugs only if they target the keys that a failure affects: keys written moments ago, and keys that were
+//! lost and must stay lost.
 
 use std::collections::VecDeque;
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::record::OpId;
 
-/// How many trips of each kind a shard's recent writes remembers.
+/// The length of each of a shard's lists.
 const REMEMBERED: usize = 4096;
 
 /// An operation that was answered, and its receipt.
@@ -20,22 +21,23 @@ pub(super) struct Answered {
     pub(super) receipt: Receipt,
 }
 
-/// The trips that one leader takes from some moment on. If it was cut off by then, they are lost when it is replaced.
+/// Selects the trips that one leader acknowledges from some moment on. If the leader is partitioned by then, those
+/// trips are lost when the leader is replaced.
 pub(crate) struct AckedWrites {
-    /// The shards that it serves, each with its epoch.
+    /// The shards that the leader serves, each with its epoch.
     pub(crate) epochs: Vec<(u32, u64)>,
-    /// The first operation that counts.
+    /// The id of the first operation that counts.
     pub(crate) since: OpId,
 }
 
 pub(crate) struct RecentWrites(Vec<Mutex<Trips>>);
 
-/// The lists have the newest first.
+/// One shard's lists, each with the newest trip first.
 #[derive(Default)]
 struct Trips {
     acknowledged: VecDeque<Answered>,
     vanished: VecDeque<OpId>,
-    /// Those that billing read, and went on to sync only once a later epoch had begun.
+    /// The trips that billing read, and then synced only after a later epoch had begun.
     synced_late: VecDeque<Answered>,
 }
 
@@ -55,7 +57,7 @@ impl RecentWrites {
         }
     }
 
-    /// Billing has read the trip of `put`, and is about to sync.
+    /// Records that billing has read the trip of `put`, and is about to sync.
     pub(super) fn note_sync(&self, put: Answered) {
         let mut trips = self.0[put.receipt.shard as usize].lock();
         if trips.has_moved_on_from(put.receipt.epoch) {
@@ -63,7 +65,8 @@ impl RecentWrites {
         }
     }
 
-    /// An acknowledged trip: as likely to be the newest as one of the next two, or of the four after them, and so on.
+    /// Picks an acknowledged trip. The newest is about as likely as the next two together, or the four after those, and
+    /// so on.
     pub(super) fn pick_recent(&self, shard: u32) -> Option<Answered> {
         let acknowledged = &self.0[shard as usize].lock().acknowledged;
         let age = ((acknowledged.len() + 1) as f64).powf(fastrand::f64()) as usize - 1;
@@ -76,19 +79,19 @@ impl RecentWrites {
     }
 }
 
-/// How far a fault has got, as clients see it. None of these asks what the store then made of it.
+/// Queries with which a scenario checks that its fault has had an effect. They use only what clients saw.
 impl RecentWrites {
     /// Whether one of `acked_writes` has been acknowledged.
     pub(crate) fn has_acknowledged(&self, acked_writes: &AckedWrites) -> bool {
         self.has_any(acked_writes, |trips, _| Some(&trips.acknowledged))
     }
 
-    /// The same, on a shard that another leader has served since.
+    /// Whether one of `acked_writes` has been acknowledged on a shard that another leader has served since.
     pub(crate) fn has_left_behind(&self, acked_writes: &AckedWrites) -> bool {
         self.has_any(acked_writes, |trips, epoch| trips.has_moved_on_from(epoch).then_some(&trips.acknowledged))
     }
 
-    /// Whether billing has read one of them, and sent its sync only after another leader had begun.
+    /// Whether billing read one of `acked_writes`, and sent the sync only after another leader had taken over.
     pub(crate) fn has_synced_late(&self, acked_writes: &AckedWrites) -> bool {
         self.has_any(acked_writes, |trips, _| Some(&trips.synced_late))
     }

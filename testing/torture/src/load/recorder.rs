@@ -1,4 +1,4 @@
-//! Each thread of the load has a recorder, through which its clients make up calls, time them, and write them down.
+//! The per-thread recorder, through which clients generate, time and record their calls.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -14,11 +14,11 @@ use super::recent_writes::Answered;
 use super::{Shared, ThreadShare};
 use crate::record::{Call, Caller, Found, Key, LogPosition, Op, OpId, Outcome};
 
-/// A thread that falls further behind its schedule than this skips calls. The report shows the rate that was reached.
+/// A thread that falls further behind schedule than this skips calls. The report shows the rate achieved.
 const MAX_LAG: Duration = Duration::from_millis(100);
 const TICK: Duration = Duration::from_millis(1);
 
-/// A success, or the outcome that came instead.
+/// What a successful call found and its receipt, or the outcome of a failed call.
 pub(super) type CallResult = Result<(Found, Option<Receipt>), Outcome>;
 
 pub(super) struct Recorder {
@@ -28,7 +28,7 @@ pub(super) struct Recorder {
     ops: RefCell<Vec<Vec<Op>>>,
 }
 
-/// An operation whose clock is running. It must be taken before the request is made, and given to [`Recorder::close`].
+/// An operation being timed. Create this before making the request, and then pass it to [`Recorder::close`].
 #[must_use]
 pub(super) struct OpenOp {
     pub(super) shard: u32,
@@ -52,14 +52,14 @@ impl Recorder {
         self.open_with(caller, shard, |_| call)
     }
 
-    /// For a call that depends on its own id.
+    /// Like [`open`](Self::open), for a call that depends on its own id.
     pub(super) fn open_with(&self, caller: Caller, shard: u32, call: impl FnOnce(OpId) -> Call) -> OpenOp {
         let id = self.shared.next_id.fetch_add(1, Ordering::Relaxed);
         let sent = self.shared.now();
         OpenOp { shard, op: Op { id, caller, sent, replied: sent, call: call(id), outcome: Outcome::Unknown } }
     }
 
-    /// A write from the usual mix. Half are of fresh keys, so that no loss can hide behind a later put.
+    /// Opens a random write. Half are to fresh keys, so that a later put cannot hide a loss.
     pub(super) fn open_write(&self, caller: Caller, shard: u32) -> OpenOp {
         let keys = &self.shared.keys;
         self.open_with(caller, shard, |id| match fastrand::u16(..1000) {
@@ -71,7 +71,7 @@ impl Recorder {
         })
     }
 
-    /// A get from the usual mix.
+    /// Opens a random get, most often of a recently written trip.
     pub(super) fn open_read(&self, caller: Caller, shard: u32) -> OpenOp {
         let Shared { keys, recent_writes, .. } = &*self.shared;
         let key = match fastrand::u8(..100) {
@@ -83,7 +83,7 @@ impl Recorder {
         self.open(caller, shard, Call::Get(key.unwrap_or_else(|| keys.pick_driver())))
     }
 
-    /// Stops an operation's clock, and writes it down.
+    /// Records an operation's end time and outcome.
     pub(super) fn close(&self, OpenOp { shard, op }: OpenOp, call_result: CallResult) {
         let outcome = match call_result {
             Ok((found, receipt)) => {
@@ -106,7 +106,7 @@ impl Recorder {
         call_result(answer, |value| self.shared.keys.recognise(value.as_deref()))
     }
 
-    /// Calls `act` so many times a second, until the load stops.
+    /// Calls `act` `rate` times a second, until the load stops.
     pub(super) fn repeat(self: &Rc<Self>, rate: f64, mut act: impl FnMut(&Rc<Self>) + 'static) {
         let recorder = self.clone();
         spawn_local(async move {
@@ -130,7 +130,7 @@ pub(super) fn found_by_delete(existed: bool) -> Found {
     if existed { Found::NotRead } else { Found::Absent }
 }
 
-/// What an error of the client library tells its caller.
+/// The outcome that an error of the client library implies.
 pub(super) fn failure(error: Error) -> Outcome {
     match error {
         Error::Unavailable { cause: Cause::Node(reply), .. } if reply.is_refusal() => error_reply(&reply),
@@ -141,7 +141,7 @@ pub(super) fn failure(error: Error) -> Outcome {
     }
 }
 
-/// What an error on the wire tells a client.
+/// The outcome that an error reply implies.
 pub(super) fn error_reply(reply: &ErrorReply) -> Outcome {
     match reply {
         ErrorReply::TryAgain(why) if why.contains("window") => Outcome::Backpressure,

@@ -1,5 +1,5 @@
-//! Kestrel's services, written as an application would write them, with the client library. So the record puts the
-//! library to the test too: its retries, and its scopes.
+//! Kestrel's services, written as an application would write them, with the client library. So the record also tests
+//! the library's retries and scopes.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -15,11 +15,11 @@ use super::recent_writes::Answered;
 use super::recorder::{CallResult, OpenOp, Recorder, call_result, failure, found_by_delete, loss};
 use crate::record::{Call, Caller, Found, Key, Outcome};
 
-/// The puts a second that a quiet shard gets: fewer than one in each default window.
+/// The puts a second that a quiet shard gets: fewer than one in each default window age.
 const QUIET_PUTS: f64 = 3.0;
 /// For every so many charges, the auditor asks for one fate, and billing makes one more charge by `durably`.
 const CHARGES_PER_FATE: f64 = 4.0;
-/// The longest that the auditor waits before it asks about the same put again.
+/// The longest that the auditor waits before asking for the same put's fate again.
 const FATE_PAUSE: Duration = Duration::from_secs(1);
 /// The longest that the auditor waits between two syncs of a shard.
 const AUDIT_PAUSE: Duration = Duration::from_millis(200);
@@ -95,7 +95,7 @@ async fn charge(recorder: Rc<Recorder>, scope: Scope) {
     }
 }
 
-/// Reads a trip with the call that tries again by itself. An attempt that it gives up is recorded as of unknown outcome.
+/// Reads a trip with `durably`, which retries by itself. An abandoned attempt is recorded with an unknown outcome.
 async fn charge_durably(recorder: Rc<Recorder>, client: Client) {
     let (caller, shard) = (Caller::Billing(recorder.thread_share.zone as u16), recorder.pick_shard());
     let Some(trip) = recorder.shared.recent_writes.pick_recent(shard).map(|put| Key::Trip(put.id)) else { return };
@@ -116,7 +116,8 @@ async fn charge_durably(recorder: Rc<Recorder>, client: Client) {
     end_attempt(charged.await.map_err(failure));
 }
 
-/// Keeps one scope on a shard for as long as it can, so that its syncs cover everybody's puts without a gap.
+/// Keeps syncing one scope on a shard until a loss ends the scope, so that the syncs cover every client's puts without
+/// a gap.
 async fn audit(recorder: Rc<Recorder>, client: Client, shard: u32) {
     let (caller, tag) = (Caller::Auditor(recorder.thread_share.zone as u16), recorder.shared.keys.tag(shard));
     while !recorder.shared.is_stopped() {

@@ -15,7 +15,7 @@ const MARGIN: f64 = 22.0;
 const LABEL_WIDTH: f64 = 16.0;
 const PLOT_WIDTH: f64 = WIDTH - LEFT - MARGIN;
 
-/// One quantity, with a value for each slice of the run that has one.
+/// One quantity, with an optional value for each time slice of the run.
 pub(super) struct Series {
     pub(super) name: &'static str,
     pub(super) colour: &'static str,

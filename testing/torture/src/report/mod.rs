@@ -1,4 +1,4 @@
-//! Tells the result of a run: as text for the terminal, and as a page with a timeline.
+//! Presents the result of a run: as text for the terminal, and as an HTML page with a timeline.
 
 mod chart;
 mod page;
@@ -9,26 +9,26 @@ use std::fmt;
 use crate::check::{Findings, Loss, check};
 use crate::record::{Call, Caller, Nanos, Op, Outcome, Record, seconds};
 
-/// A record, and what became of every claim about it.
+/// A record, with the result of every check.
 pub struct Report {
     /// What the clients saw.
     pub record: Record,
-    /// What the checker made of that.
+    /// The checker's findings.
     pub findings: Findings,
-    /// What was expected of this run in particular.
+    /// The results of the scenario's own expectations.
     pub expectations: Vec<Line>,
 }
 
 /// One line of a report.
 #[derive(Clone, Debug)]
 pub struct Line {
-    /// What should be so.
+    /// The claim that was checked.
     pub claim: String,
-    /// Whether it was.
+    /// Whether the claim held.
     pub held: bool,
-    /// The figures behind that.
+    /// The figures that support the result.
     pub basis: String,
-    /// If it was not, the operations that show it.
+    /// If the claim did not hold, the operations that show the violation.
     pub counterexample: Option<String>,
 }
 
@@ -47,7 +47,7 @@ impl Report {
     /// Checks a record.
     pub fn of(record: Record) -> Self {
         let mut report = Self { findings: check(&record), record, expectations: Vec::new() };
-        // A cluster that answers nothing breaks no promise.
+        // A cluster that answers nothing breaks no promise, so also require some successful work.
         let puts = report.count(|op| matches!(op.call, Call::Put(_)) && op.succeeded());
         let syncs = report.count(|op| matches!(op.call, Call::Sync(_)) && op.succeeded());
         let basis = format!("{puts} puts and {syncs} syncs succeeded");
@@ -75,7 +75,7 @@ impl Report {
         self.findings.losses.iter().map(Loss::span).max().unwrap_or(0)
     }
 
-    /// A page that needs no other file: the verdicts, and a timeline of latency, faults and losses.
+    /// A self-contained HTML page: the verdicts, and a timeline of latency, faults and losses.
     pub fn page(&self) -> String {
         page::render(self)
     }

@@ -1,4 +1,4 @@
-//! The report as one HTML file, with no scripts and nothing to fetch.
+//! The report as one HTML file, with no scripts and no external resources.
 
 use hdrhistogram::Histogram;
 use html_escape::encode_text;

@@ -1,19 +1,19 @@
-//! Boils a run down to a few figures for each slice of time.
+//! Summarises a run as a few figures for each slice of time.
 
 use hdrhistogram::Histogram;
 
 use super::Report;
 use crate::record::{Call, Caller, Nanos, Outcome};
 
-/// Enough to show a failover, and few enough for a small page.
+/// Enough slices to show a failover, and few enough to keep the page small.
 const SLICES: u64 = 240;
 
 /// What happened to the calls sent in one slice of time.
 #[derive(Clone)]
 pub(super) struct Slice {
-    /// The tracker's successful puts, from sending to answer, the client's own retries included.
+    /// The latencies of the tracker's successful puts, including the client's own retries.
     pub(super) puts: Histogram<u32>,
-    /// Billing's successful syncs.
+    /// The latencies of billing's successful syncs.
     pub(super) syncs: Histogram<u32>,
     pub(super) refused_puts: u64,
     pub(super) unknown_puts: u64,

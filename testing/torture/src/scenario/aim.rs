@@ -1,9 +1,10 @@
-//! Aiming a fault, so that whether it bites is not left to luck.
+//! Timing a partition so that it is certain to lose puts.
 //!
-//! A cut loses puts only if the node goes on taking some behind it. It takes none if its window happens to be full, or if
-//! a busy machine has just cost it its shards, or stalls its clients. So a script cuts when the node has just taken a
-//! put, and then looks whether a client has had another acknowledged. If not, the cut is healed and made again. Every
-//! attempt stays in the record, and is checked like any other fault.
+//! A partition loses puts only if the isolated node keeps accepting puts, which are then *trapped*. The node accepts
+//! none if its window happens to be full, if it has just lost its shards on a busy machine, or if its clients are
+//! stalled. So a scenario partitions the node just after the node has accepted a put, and then checks that a client got
+//! another acknowledgement. If not, the partition is healed and tried again. Every attempt stays in the record, and is
+//! checked like any other fault.
 
 use std::time::{Duration, Instant};
 
@@ -13,12 +14,12 @@ use edkv_lab::{Node, PATIENCE, wait_for};
 use super::Harness;
 use crate::load::AckedWrites;
 
-/// How often a script may go through its faults again, if none has met the moment that it is there to test.
+/// How many times a scenario may repeat its faults until one hits the moment that the scenario tests.
 pub(super) const MAX_REPEATS: usize = 10;
 
 impl Harness<'_> {
-    /// Parts `node` from its followers with `partition`, and leaves it so during `hold`. Returns the puts that it took
-    /// meanwhile, of which there is at least one. The node must be the home of some shards.
+    /// Separates `node` from its followers with `partition`, and keeps the partition during `hold`. Returns the puts
+    /// that the node acknowledged meanwhile, of which there is at least one. The node must be the home of some shards.
     pub(super) fn trap_puts(
         &mut self,
         node: &Node,
@@ -39,12 +40,12 @@ impl Harness<'_> {
         }
     }
 
-    /// Cuts a node off, and lets it acknowledge puts for `time` that nobody else will hear of.
+    /// Isolates a node, and for `time` lets the node acknowledge puts that no other node will receive.
     pub(super) fn isolate_for(&mut self, node: &Node, time: Duration) -> Result<AckedWrites> {
         self.trap_puts(node, |harness| harness.isolate(&[node]), |harness| harness.hold_isolated(node, time))
     }
 
-    /// The same, and then kills it.
+    /// Like [`isolate_for`](Self::isolate_for), and then kills the node.
     pub(super) fn isolate_and_kill(&mut self, node: &Node, time: Duration) -> Result<AckedWrites> {
         let trapped = self.isolate_for(node, time)?;
         self.kill(node).map(|()| trapped)
@@ -61,7 +62,7 @@ impl Harness<'_> {
         Ok(served.map(|replica| (replica.shard, replica.epoch)).collect())
     }
 
-    /// Returns the epochs that `node` serves, as soon as it has taken a put in one.
+    /// Waits until `node` has acknowledged a put, and returns the epochs that the node serves.
     fn await_put(&self, node: &Node) -> Result<Vec<(u32, u64)>> {
         let since = self.load.next_id();
         wait_for(&format!("{} to take a put", node.id()), || {

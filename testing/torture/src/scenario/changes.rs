@@ -1,4 +1,4 @@
-//! Scripts that change the cluster under load: first as an operator would wish, and then with crashes in the middle.
+//! Scenarios that change the cluster's nodes under load: first without faults, and then with crashes during the moves.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::load::AckedWrites;
 use crate::record::WithoutMajority;
 use crate::report::Line;
 
-/// Each zone has a node to spare. Repair is off, or it could finish what an operator's order should have.
+/// Gives each zone a spare node. Repair is off, or it could finish the work that an admin operation should have done.
 pub(super) fn with_spares(setup: &mut Setup) {
     setup.cluster.repair_after = None;
     setup.cluster.spares_per_zone = 1;
@@ -28,7 +28,7 @@ pub(super) fn for_repair(setup: &mut Setup) {
     setup.cluster.repair_after = Some(Duration::from_secs(3));
 }
 
-/// Planned work loses nothing, and no shard is led from another zone even for a moment.
+/// Planned changes must lose nothing, and no shard may be led from another zone, even briefly.
 pub(super) fn drain(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::nothing_is_lost);
     harness.expect(expect::no_sync_fails);
@@ -36,7 +36,7 @@ pub(super) fn drain(harness: &mut Harness) -> Result<()> {
     let elsewhere = || elections(&cluster.nodes()[1..]);
     let before = elsewhere()?;
     if harness.lease > harness.period {
-        // A new replica counts only after a lease, so with a long one the moves had better go side by side.
+        // A new replica counts only after a lease. With a long lease, run the moves in parallel to save time.
         cluster.admin(&AdminOp::Pace(u32::MAX))?;
     }
 
@@ -55,7 +55,8 @@ pub(super) fn drain(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// An addition, and then drains that are each undone by the next. Moves are struck at both ends.
+/// Adds a node, and then runs drains that each reverse the previous one. Both the sources and the targets of moves
+/// crash.
 pub(super) fn interrupted(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::writes_are_lost);
     let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
@@ -88,12 +89,12 @@ pub(super) fn interrupted(harness: &mut Harness) -> Result<()> {
     await_admin_op(harness, format!("{} is removed", old.id()))
 }
 
-/// A node dies for good. Its replacement crashes too, and then the old machine comes back after all.
+/// A node dies permanently. Its replacement crashes too, and then the old machine unexpectedly returns.
 pub(super) fn replace(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::writes_are_lost);
     let (cluster, old) = (harness.cluster, &harness.nodes()[0]);
     let trapped = harness.isolate_and_kill(old, harness.lease / 2)?;
-    // Healing may deliver what the dead node had sent, and before a failover that would save the puts that it took.
+    // Heal only after the failover. Healing may deliver what the dead node had sent, which would save the trapped puts.
     wait_until("another leader to take a put", || Ok(harness.load.recent_writes().has_left_behind(&trapped)))?;
     cluster.heal();
     let new = cluster.start_spare(old.zone())?;
@@ -113,8 +114,8 @@ pub(super) fn replace(harness: &mut Harness) -> Result<()> {
     harness.heal()
 }
 
-/// The node that leads the meta group dies, and nobody gives an order. Once it has been repaired, a minority of the other
-/// zones dies too. It returns, and then crashes while it takes over from a node that is frozen.
+/// The node that leads the meta group dies, and no operator acts. After the automatic repair, a minority of the other
+/// zones dies too. The first node then returns, and crashes while taking over from a frozen node.
 pub(super) fn repair(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::writes_are_lost);
     let (cluster, first) = (harness.cluster, &harness.nodes()[0]);
@@ -144,7 +145,7 @@ pub(super) fn repair(harness: &mut Harness) -> Result<()> {
     await_admin_op(harness, format!("{} wakes, and is given work again", second.id()))
 }
 
-/// Every shard is given one home, and then another. The leaders die on their way.
+/// Moves every shard's home to one zone, and then to another. The leaders are killed during the transfers.
 pub(super) fn home(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::writes_are_lost);
     let shards: Vec<u32> = (0..harness.cluster.file().shards).collect();
@@ -152,7 +153,7 @@ pub(super) fn home(harness: &mut Harness) -> Result<()> {
         let (old, new) = (&pair[0], &pair[1]);
         let how = format!("is killed, after {} has become the home", new.zone());
         harness.cluster.admin(&AdminOp::Home { shards: shards.clone(), zone: new.zone().to_owned() })?;
-        // This cut cannot be aimed: the handovers are under way.
+        // This partition cannot be timed with `trap_puts`, because the leader transfers have already begun.
         harness.isolate(&[old]);
         harness.hold_isolated(old, harness.lease / 2)?;
         harness.kill(old)?;
@@ -164,8 +165,8 @@ pub(super) fn home(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Kills `node` at some point of a move, does `harm` to it, and starts it again. The moves go on meanwhile.
-/// Returns whether it took a put behind its cut, and was replaced.
+/// Kills `node` at a random point of a move, applies `harm`, and restarts the node. The moves continue meanwhile.
+/// Returns whether the node acknowledged a put while partitioned, and was then replaced as leader.
 fn crash_amid_moves(harness: &mut Harness, node: &Node, how: &str, harm: fn(&Node) -> Result<()>) -> Result<bool> {
     await_moves(harness.cluster)?;
     std::thread::sleep(harness.lease.mul_f64(1.5 * fastrand::f64()));
@@ -180,7 +181,7 @@ fn crash_amid_moves(harness: &mut Harness, node: &Node, how: &str, harm: fn(&Nod
     let has_trapped_puts = harness.load.recent_writes().has_left_behind(&trapped);
     harness.cluster.heal();
     node.start()?;
-    // Until then it counts as a failure, and the next would be one too many.
+    // Until the node is ready it counts as failed, and another fault would exceed a minority.
     node.wait_ready().map(|()| has_trapped_puts)
 }
 
@@ -190,14 +191,14 @@ fn await_moves(cluster: &Cluster) -> Result<()> {
     })
 }
 
-/// Waits until the last order has been carried out, and then for a spell.
+/// Waits until the last admin operation has been carried out, and then for one period.
 fn await_admin_op(harness: &mut Harness, what: String) -> Result<()> {
     let cluster = harness.cluster;
     harness.record_fault(what, WithoutMajority::Nobody, || cluster.wait_ready())?;
     harness.heal()
 }
 
-/// How many terms these nodes have won since they started.
+/// How many elections these nodes have won since they started.
 fn elections(nodes: &[Node]) -> Result<u64> {
     nodes.iter().map(|node| Ok(node.metric("edkv_elections_total")? as u64)).sum()
 }

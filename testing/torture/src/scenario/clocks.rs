@@ -1,4 +1,4 @@
-//! A script that sets wall clocks wrong. The load's keys never expire, so it brings keys of its own.
+//! A scenario that sets wall clocks wrong. The load's keys never expire, so the scenario writes its own keys.
 
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use crate::report::Line;
 
 const TWO_HOURS: i64 = 7200;
 
-/// In each round a minority's clocks jump while they lead. Then a node with a right clock is killed, and one with a
-/// wrong clock restarts. Keys with an hour to live are saved at every step.
+/// In each round, the clocks of a minority jump while those nodes lead. Then a node with a correct clock is killed, and
+/// a node with a wrong clock restarts. Keys with an hour to live are written at every step.
 pub(super) fn wrong(harness: &mut Harness) -> Result<()> {
     let (mut keys, nodes) = (Vec::new(), harness.nodes());
     for (first, offset) in [(0, TWO_HOURS), (1, -TWO_HOURS)] {
@@ -58,7 +58,7 @@ fn save_keys(cluster: &Cluster, keys: &mut Vec<String>) -> Result<()> {
     Ok(())
 }
 
-/// Asks the key's leader until the reply is no error.
+/// Sends a command to the key's leader until the reply is not an error.
 fn call(cluster: &Cluster, command: &[&str]) -> Result<Reply> {
     let shard = shard_of(slot(command[1].as_bytes()), cluster.file().shards);
     wait_for(&format!("an answer to {} in shard {shard}", command[0]), || {

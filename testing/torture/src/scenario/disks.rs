@@ -1,8 +1,8 @@
-//! Scripts that spoil a node's disk.
+//! Scenarios that damage a node's disk.
 //!
-//! Each does so twice. The first time the others are well, and the node need only mend itself. The second time is a
-//! trap: synced puts are on a bare majority, the victim among them, and the rest of that majority is then cut off. If
-//! the victim lets the nodes that missed those puts elect a leader, the puts are gone.
+//! Most do so twice. The first time, the other nodes are healthy, and the victim only has to catch up. The second time
+//! is a trap: synced puts are on a bare majority that includes the victim, and the rest of that majority is then
+//! partitioned. If the victim helps the nodes that missed those puts to elect a leader, the puts are lost.
 
 use anyhow::{Result, ensure};
 use edkv_lab::{DiskFile, Node, wait_until};
@@ -30,7 +30,7 @@ pub(super) fn old(harness: &mut Harness) -> Result<()> {
     twice(harness, "has an old copy of its disk", |harness, node, round| {
         harness.kill(node)?;
         node.restore_disk()?;
-        // With no freshness marker, nothing on the machine even hints that the disk is old.
+        // Without the freshness marker, nothing on the machine shows that the disk is old.
         if round == Round::Trap { node.delete_marker() } else { Ok(()) }
     })
 }
@@ -38,7 +38,7 @@ pub(super) fn old(harness: &mut Harness) -> Result<()> {
 pub(super) fn damaged(harness: &mut Harness) -> Result<()> {
     twice(harness, "has a damaged log", |harness, node, round| {
         harness.kill(node)?;
-        // Damage at the very end looks like a write that the crash tore. Damage early on takes the most with it.
+        // Damage at the very end looks like a write torn by the crash. Damage near the start destroys the most data.
         node.damage_disk(DiskFile::Log, if round == Round::Alone { 1.0 } else { 0.1 })
     })
 }
@@ -52,7 +52,8 @@ pub(super) fn full(harness: &mut Harness) -> Result<()> {
     })
 }
 
-/// No node may die of it. Each spell has to refuse puts, take deletes and end by itself, or the script fails.
+/// Another program fills disks. No node may exit. Each time, the cluster must refuse puts, accept deletes, and recover
+/// by itself once there is space.
 pub(super) fn filling(harness: &mut Harness) -> Result<()> {
     const DISK_BYTES: u64 = 64 << 30;
     let all: Vec<&Node> = harness.nodes().iter().collect();
@@ -96,7 +97,7 @@ impl Round {
     }
 }
 
-/// `corrupt` must leave the node down.
+/// Runs both rounds. `corrupt` must leave the node down.
 fn twice(harness: &mut Harness, how: &str, corrupt: impl Fn(&Harness, &Node, Round) -> Result<()>) -> Result<()> {
     let victim = Round::Alone.victim(harness);
     corrupt(harness, victim, Round::Alone)?;
@@ -113,7 +114,7 @@ fn twice(harness: &mut Harness, how: &str, corrupt: impl Fn(&Harness, &Node, Rou
     )?;
     corrupt(harness, victim, Round::Trap)?;
 
-    // In one step, so that the laggards never hear from the holders.
+    // Change the partition in one step, so that the laggards never hear from the holders.
     harness.cluster.change_network(|network| {
         network.heal();
         network.isolate(&ids(holders));

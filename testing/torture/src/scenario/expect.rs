@@ -1,4 +1,4 @@
-//! What scenarios expect beyond the promises: that their faults bite, or that they do no harm.
+//! What scenarios expect beyond the promises: that their faults do lose writes, or that the faults do no harm.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use crate::record::{Call, Caller, Found, Key, Nanos, Op, OpId, Outcome};
 use crate::report::{Line, Report};
 
-/// A store that lost nothing would keep every promise about losses without trying.
+/// Expects some losses. A run that lost nothing would keep every promise about losses without testing any.
 pub(super) fn writes_are_lost(report: &Report) -> Line {
     let (writes, errors) = (report.findings.lost_writes(), report.lost_errors());
     Line::new(
@@ -21,7 +21,7 @@ pub(super) fn nothing_is_lost(report: &Report) -> Line {
     Line::new("Nothing is lost", writes == 0 && errors == 0, format!("{writes} writes, {errors} answers of LOST"))
 }
 
-/// A pinned client's syncs are not counted: it does not follow the leader.
+/// Pinned clients' syncs are not counted, because a pinned client does not follow the leader.
 pub(super) fn no_sync_fails(report: &Report) -> Line {
     let is_sync = |op: &Op| matches!(op.call, Call::Sync(_)) && !matches!(op.caller, Caller::Pinned(_));
     none_of(report, "No sync fails", is_sync, |op| !op.succeeded())
@@ -38,8 +38,8 @@ pub(super) fn no_backpressure(span: Range<Nanos>) -> impl FnOnce(&Report) -> Lin
     }
 }
 
-/// Expects that every call made within `span` succeeds; unless `has_memory`, a put may be rejected instead. Pinned
-/// clients are not counted: they do not wait for room in the window.
+/// Expects every call made within `span` to succeed. Unless `has_memory`, a put may be rejected instead. Pinned clients
+/// are not counted, because they do not wait for room in the window.
 pub(super) fn all_are_served(
     claim: &'static str,
     span: Range<Nanos>,
@@ -90,7 +90,8 @@ pub(super) fn puts_are_taken(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line
     }
 }
 
-/// The very case that sync exists for: billing read a trip, a failover erased it, and only then was the sync sent.
+/// Expects the case that sync exists for: billing read a trip, a failover erased the trip, and only then was the sync
+/// sent.
 pub(super) fn a_charge_is_stopped(report: &Report) -> Line {
     let stopped: usize = report.record.shards.iter().map(|ops| charges_stopped(ops)).sum();
     Line::new("A loss between get and sync stops the charge", stopped > 0, format!("{stopped} charges stopped so"))
@@ -137,7 +138,7 @@ fn is_put(op: &Op) -> bool {
     matches!(op.call, Call::Put(_))
 }
 
-/// Expects that there are some `relevant` operations, and that none of them is `bad`.
+/// Expects that there are some `relevant` operations, and that none is `bad`.
 fn none_of(report: &Report, claim: &str, relevant: impl Fn(&Op) -> bool, bad: impl Fn(&Op) -> bool) -> Line {
     let (all, failed) = (report.count(&relevant), report.count(|op| relevant(op) && bad(op)));
     let first = report.record.ops().filter(|op| relevant(op) && bad(op)).min_by_key(|op| op.sent);

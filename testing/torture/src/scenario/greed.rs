@@ -1,7 +1,7 @@
-//! A script in which nothing breaks, but some clients ask for too much.
+//! A scenario in which nothing fails, but some clients use too much time and memory.
 //!
-//! The greedy clients share a node and a shard with the ordinary load. They may be answered, refused or hung up on.
-//! Nobody else may notice, except that puts are refused while the keys fill their share of memory.
+//! The greedy clients share a node and a shard with the ordinary load. The node may answer, refuse or disconnect them.
+//! Other clients must be unaffected, except that puts are refused while the keys fill their share of memory.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
@@ -18,7 +18,7 @@ use crate::record::WithoutMajority;
 use crate::report::Line;
 
 const MIB: usize = 1 << 20;
-/// How long a greedy client waits for a node that has stopped reading from it.
+/// How long a greedy client's write waits when the node has stopped reading.
 const WRITE_PATIENCE: Duration = Duration::from_millis(20);
 
 pub(super) fn for_greedy(setup: &mut Setup) {
@@ -37,7 +37,7 @@ pub(super) fn greedy(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::no_sync_fails);
 
     let played = play(harness, &target, limit);
-    // Even if a step has failed, since these are likely to say why.
+    // Check these even if a step has failed, since the results are likely to explain the failure.
     let elections = terms_of(harness.nodes())?.iter().zip(terms).filter(|(now, before)| *now != before).count();
     harness.expect(move |_| Line::new("No election is held", elections == 0, format!("{elections} replicas saw one")));
     let peak = harness.nodes().iter().try_fold(0, |peak, node| node.peak_memory().map(|its| its.max(peak)))? as usize;
@@ -59,7 +59,7 @@ fn play(harness: &mut Harness, target: &Target, limit: usize) -> Result<()> {
         harness
             .record_fault(format!("clients send {what}"), WithoutMajority::Nobody, || target.repeat(&requests, time))?;
     }
-    // Either crowd would take twice the node's memory.
+    // Each of the two groups of clients below would need twice the node's memory.
     let (value, mget) = (target.key("value"), target.mget());
     let unread = [mget, request(&["GET", &value]).repeat(64)];
     let unread = unread.iter().cycle().take(8 + 2 * limit / (128 * MIB));
@@ -108,7 +108,7 @@ impl Target<'_> {
         format!("{{{}}}greedy:{name}", self.tag)
     }
 
-    /// Makes a write, waiting for room in the window. Returns whether there was memory for it.
+    /// Makes a write, waiting for room in the window. Returns false if the node had no memory for the write.
     fn write(&self, words: &[impl AsRef<[u8]>]) -> Result<bool> {
         let reply = wait_for("room in the window", || match self.node.connect()?.call(words)? {
             Reply::Error(refusal) if refusal.to_string().starts_with("TRYAGAIN") => Err(refusal.into()),
@@ -121,7 +121,7 @@ impl Target<'_> {
         }
     }
 
-    /// Stores what the greedy commands work on, by writes that are modest themselves.
+    /// Stores the data that the greedy commands work on, using writes of ordinary size.
     fn stock(&self) -> Result<()> {
         let pairs = |batch: usize| (0..1000).flat_map(move |field| [format!("{batch}:{field}"), "12.50".to_owned()]);
         let hash =
@@ -138,7 +138,7 @@ impl Target<'_> {
         request(&[vec!["MGET".to_owned()], vec![self.key("value"); 64]].concat())
     }
 
-    /// Each leaves the keys as they were, so that memory does not fill yet.
+    /// Each of these requests leaves the keys' size unchanged, so that memory does not fill yet.
     fn huge_commands(&self) -> Vec<Vec<u8>> {
         let (hash, copy) = (self.key("hash"), self.key("copy"));
         let multi = |body: Vec<u8>, times| [request(&["MULTI"]), body.repeat(times), request(&["EXEC"])].concat();
@@ -169,7 +169,7 @@ impl Target<'_> {
         Ok(stream)
     }
 
-    /// Has a client for each of `requests` send it over and over, for `time`.
+    /// Runs one client for each of `requests`, which sends that request repeatedly for `time`.
     fn repeat(&self, requests: &[Vec<u8>], time: Duration) -> Result<()> {
         let began = Instant::now();
         let repeat = |request: &[u8]| loop {
@@ -185,7 +185,8 @@ impl Target<'_> {
         })
     }
 
-    /// Any reply will do, or none. But a request that the node cannot even understand would have tested nothing.
+    /// Any reply is accepted, or a disconnection. But a syntax error fails, because such a request would have tested
+    /// nothing.
     fn send_and_hear_out(&self, request: &[u8]) -> Result<()> {
         let (mut stream, mut start) = (self.dial()?, Vec::new());
         let heard = stream.write_all(request).and_then(|()| {
@@ -199,12 +200,12 @@ impl Target<'_> {
         Ok(())
     }
 
-    /// Sends each of `requests` on a connection of its own, and then neither sends nor reads for `time`.
+    /// Sends each of `requests` on its own connection, and then neither sends nor reads for `time`.
     fn abandon<'r>(&self, requests: impl Iterator<Item = &'r Vec<u8>>, time: Duration) -> Result<()> {
         let send = |request: &Vec<u8>| {
             let mut stream = self.dial()?;
             stream.set_write_timeout(Some(WRITE_PATIENCE))?;
-            // The node may stop reading, or hang up.
+            // The node may stop reading, or close the connection.
             let _ = stream.write_all(request);
             Ok(stream)
         };
@@ -213,7 +214,7 @@ impl Target<'_> {
         Ok(())
     }
 
-    /// Stores values until the node has no memory for more, keeps them for `time`, and deletes them.
+    /// Stores values until the node has no memory for more, waits for `time`, and deletes the values.
     fn fill(&self, limit: usize, time: Duration) -> Result<()> {
         let (value, mut keys) = ("x".repeat(MIB), Vec::new());
         while self.write(&["SET", &self.key(keys.len()), &value])? {

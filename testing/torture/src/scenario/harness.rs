@@ -1,4 +1,4 @@
-//! What a script works with: a cluster under load, a list of the faults so far, and the steps that scripts share.
+//! What a scenario runs against: a cluster under load, the list of faults so far, and the steps that scenarios share.
 
 use std::ops::Range;
 use std::thread;
@@ -12,7 +12,7 @@ use crate::load::{Load, Workload};
 use crate::record::{Caller, Fault, Nanos, Record, WithoutMajority};
 use crate::report::{Line, Report};
 
-/// Judges something about a run once its record has been checked.
+/// A check of one run, evaluated after the record has been checked.
 type Expectation = Box<dyn FnOnce(&Report) -> Line>;
 
 pub(super) struct Harness<'a> {
@@ -57,7 +57,7 @@ impl<'a> Harness<'a> {
         Ok(report)
     }
 
-    /// Throws away the clients and all that they have recorded, and starts others, with other keys.
+    /// Discards the clients and their record, and starts new clients with new keys.
     pub(super) fn start_afresh(&mut self) -> Result<()> {
         self.load = start_load(self.cluster, self.workload)?;
         self.faults.clear();
@@ -68,7 +68,7 @@ impl<'a> Harness<'a> {
         self.expectations.push(Box::new(expectation));
     }
 
-    /// The nodes. Each has a zone to itself, and a replica of every shard.
+    /// The nodes. Each is alone in its zone, and has a replica of every shard.
     pub(super) fn nodes(&self) -> &'a [Node] {
         self.cluster.nodes()
     }
@@ -82,7 +82,7 @@ impl<'a> Harness<'a> {
         self.nodes().len() / 2
     }
 
-    /// Enters in the record a fault that has just been applied, and leaves it in force until `hold` returns.
+    /// Records a fault that has just been applied, and that stays in effect until `hold` returns.
     pub(super) fn record_fault(
         &mut self,
         what: String,
@@ -96,7 +96,7 @@ impl<'a> Harness<'a> {
         held.map(|()| from..until)
     }
 
-    /// Leaves a fault in force for a given time.
+    /// Records a fault, and keeps the fault in effect for `time`.
     pub(super) fn hold(
         &mut self,
         what: String,
@@ -109,7 +109,8 @@ impl<'a> Harness<'a> {
         })
     }
 
-    /// Leaves a fault in force until the nodes that are not `away` serve every shard, and then for a spell.
+    /// Records a fault, and keeps the fault in effect until the nodes that are not `away` serve every shard, plus one
+    /// period.
     pub(super) fn hold_through_failover(
         &mut self,
         what: String,
@@ -136,32 +137,33 @@ impl<'a> Harness<'a> {
         self.kill_by(node, Node::kill)
     }
 
-    /// A node that is dead already has a bug, which must not pass for our doing.
+    /// Kills a node with `kill`. Fails if the node is already dead, so that a crash is not mistaken for this fault.
     pub(super) fn kill_by(&self, node: &Node, kill: fn(&Node)) -> Result<()> {
         ensure!(node.pid().is_some(), "{} died unasked ({:?}):\n{}", node.id(), node.state(), node.log_tail());
         kill(node);
         Ok(())
     }
 
-    /// Silences `nodes` towards all other nodes. Clients of their own zones still reach them.
+    /// Partitions `nodes` from all other nodes. Clients in their own zones still reach them.
     pub(super) fn isolate(&self, nodes: &[&Node]) {
         self.cluster.change_network(|network| network.isolate(&ids(nodes)));
     }
 
-    /// Leaves a node that is down so until the others have taken over, and then brings it back.
+    /// Keeps a dead node down until the others have taken over, and then restarts the node.
     pub(super) fn fail_over_and_revive(&mut self, node: &Node, how: &str) -> Result<()> {
         self.hold_through_failover(format!("{} {how}", node.id()), WithoutMajority::Nobody, &[node])?;
         self.revive()
     }
 
-    /// Ends every cut, starts every node that is down, and lets the cluster work for a spell once it is ready.
+    /// Ends every partition, starts every node that is down, waits until the cluster is ready, and then waits one
+    /// period.
     pub(super) fn revive(&self) -> Result<()> {
         self.cluster.heal();
         self.nodes().iter().try_for_each(Node::start)?;
         self.wait_until_ready()
     }
 
-    /// Like [`Harness::revive`], but starts no node: it is for a fault that should have ended none.
+    /// Like [`Harness::revive`], but starts no node. For faults that must not have stopped any node.
     pub(super) fn heal(&self) -> Result<()> {
         self.cluster.heal();
         self.wait_until_ready()
@@ -208,7 +210,7 @@ pub(super) fn ids<'n>(nodes: &[&'n Node]) -> Vec<&'n str> {
     nodes.iter().map(|node| node.id()).collect()
 }
 
-/// Some nodes, as a fault's description names them.
+/// Formats nodes for a fault's description.
 pub(super) fn names(nodes: &[&Node]) -> String {
     ids(nodes).join(" and ")
 }

@@ -1,4 +1,4 @@
-//! Scripts in which leaders are slow or half broken, but no process dies.
+//! Scenarios in which leaders are slow or partly broken, but no process dies.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,7 +15,7 @@ use crate::record::{Call, Caller, Nanos, Op, Outcome, WithoutMajority};
 use crate::report::{Line, Report};
 
 const LARGE_VALUE_BYTES: usize = 256 << 10;
-/// With a healthy majority, writes resume within so many leases: 3 s by default.
+/// With a healthy majority, writes must resume within this many leases: 3 s by default.
 const LONGEST_OUTAGE: u32 = 15;
 
 pub(super) fn for_slow_handovers(setup: &mut Setup) {
@@ -24,7 +24,8 @@ pub(super) fn for_slow_handovers(setup: &mut Setup) {
     }
 }
 
-/// A follower is sent an eighth of a full window ahead of its disk, so the window takes over two leases to commit.
+/// Planned work with slow disks. A follower is sent at most an eighth of a full window beyond what it has flushed, so
+/// committing the window takes over two leases.
 pub(super) fn slow_handovers(harness: &mut Harness) -> Result<()> {
     let (cluster, slow) = (harness.cluster, Flushes::Slow(harness.lease / 4));
     harness.expect(expect::nothing_is_lost);
@@ -57,13 +58,13 @@ fn do_planned_work(harness: &mut Harness) -> Result<()> {
         cluster.admin(&order).and_then(|()| await_lead(next))
     })?;
     step("every node is sent SIGTERM".to_owned(), &|| cluster.stop_all())?;
-    // Only what the last leader got to the others can survive this.
+    // Restart without the last leader, so that only the writes that it replicated can survive.
     let others = harness.all_but(&[next]);
     others.iter().try_for_each(|node| node.start())?;
     cluster.wait_for_leader(0).map(drop)
 }
 
-/// Keeps the window of shard 0 full. The clients' own puts wait among these, and show any loss.
+/// Keeps the window of shard 0 full. The ordinary clients' puts queue among these, and reveal any loss.
 fn put_large_values(cluster: &Cluster, is_over: &AtomicBool) {
     let (key, value) = (format!("{{{}}}large", key_for_shard(0, cluster.file().shards)), "x".repeat(LARGE_VALUE_BYTES));
     let put_until_refused = || -> Result<()> {
@@ -98,14 +99,15 @@ pub(super) fn sick_leader(harness: &mut Harness) -> Result<()> {
     outlast(harness, &nodes[0], "links are very narrow", |node| limit_links(node, narrow))
 }
 
-/// Leaves a `fault` in force until the others have taken over all that `node` led, and have kept it for a while.
+/// Keeps `fault` in effect until the other nodes have taken over every shard that `node` led, and have kept them for a
+/// while.
 fn outlast(harness: &mut Harness, node: &Node, what: &str, fault: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
     let (led, limit) = (node.serving()?, harness.lease * LONGEST_OUTAGE);
     let others = harness.all_but(&[node]);
     let cluster = harness.cluster;
     fault(node)?;
     let span = harness.record_fault(format!("{}'s {what}", node.id()), WithoutMajority::Nobody, || {
-        // A light load may fit through a bad link. One large put in each shard does not.
+        // A light load may fit through a bad link, so also send one large put to each shard.
         let (mut connection, value) = (node.connect()?, "x".repeat(LARGE_VALUE_BYTES));
         for &shard in &led {
             let key = format!("{{{}}}large", key_for_shard(shard, cluster.file().shards));
@@ -130,8 +132,8 @@ fn outlast(harness: &mut Harness, node: &Node, what: &str, fault: impl FnOnce(&N
     harness.heal()
 }
 
-/// Expects that in each of `shards` puts are taken and syncs get verdicts in the second half of `span`, and that neither
-/// pauses for longer than `limit`, if there is one.
+/// Expects that in each of `shards`, puts succeed and syncs get results in the second half of `span`. If `limit` is
+/// given, neither may pause for longer.
 fn writes_resume(
     claim: String,
     shards: Vec<u32>,

@@ -1,8 +1,8 @@
-//! Stories of misfortune, played on a cluster of real processes on this machine.
+//! Fault scenarios, run against a cluster of real processes on this machine.
 //!
-//! A scenario is a script that hurts the cluster through a `Harness`, and says what it expects beyond the promises.
-//! The scripts are grouped by what they strike: `processes`, the `network`, `disks`, `clocks`, and `changes` to the
-//! cluster. Those in `recovery` back it up, restore it and recover it. In `greed`, other clients do the harm.
+//! A scenario is a script that injects faults through a `Harness`, and states what it expects beyond the promises. The
+//! scripts are grouped by target: `processes`, `network`, `disks`, `clocks`, `leaders`, and `changes` to the cluster's
+//! nodes. Those in `recovery` back up, restore and recover the cluster. In `greed`, other clients cause the trouble.
 
 mod aim;
 mod changes;
@@ -26,13 +26,13 @@ use self::harness::Harness;
 use crate::load::Workload;
 use crate::report::Report;
 
-/// One story.
+/// One scenario.
 pub struct Scenario {
-    /// What the command line calls it.
+    /// The name on the command line.
     pub name: &'static str,
-    /// What happens in it.
+    /// A one-line description.
     pub summary: &'static str,
-    /// Departs from the default cluster and load, where the story needs that.
+    /// Adjusts the default cluster and load, where the scenario needs that.
     arrange: fn(&mut Setup),
     script: fn(&mut Harness) -> Result<()>,
 }
@@ -80,17 +80,17 @@ pub static ALL: [Scenario; 28] = [
     Scenario::new("recover", "A lost quorum is recovered, and an old replica returns", recovery::recover),
 ];
 
-/// The cluster, load and pace with which a scenario is played.
+/// The cluster, the load and the timing with which a scenario runs.
 #[derive(Clone, Debug)]
 pub struct Setup {
     /// The cluster.
     pub cluster: edkv_lab::Options,
     /// The load.
     pub workload: Workload,
-    /// How long the cluster is left to work between faults, and the unit of how long faults last.
+    /// How long the cluster runs undisturbed between faults. Also the unit for the duration of faults.
     pub period: Duration,
     /// Whether other work may stall the nodes for a second or so. Scenarios that expect *no* failover or backpressure
-    /// then lengthen the lease and the window, so that only their own faults can cause one.
+    /// then lengthen the lease and the window, so that only their own faults can cause either.
     pub busy_machine: bool,
 }
 
@@ -98,7 +98,8 @@ impl Setup {
     /// Kestrel's cluster and its full load. `server` is the `edkv` program that the nodes run.
     pub fn full(server: impl Into<PathBuf>, replicas: usize) -> Self {
         let rtt = "4-8ms".parse().expect("that is a range of round trips");
-        // A report quotes the last lines of a node that dies, and a backtrace would push the reason out of them.
+        // A report quotes the last log lines of a node that dies, and a backtrace would push the cause out of those
+        // lines.
         let env = vec![("RUST_BACKTRACE".to_owned(), "0".to_owned())];
         let cluster = edkv_lab::Options { replicas, rtt, env, ..edkv_lab::Options::new(server) };
         Self { cluster, workload: Workload::FULL, period: Duration::from_millis(1500), busy_machine: false }
@@ -126,9 +127,10 @@ impl Scenario {
         ALL.iter().find(|scenario| scenario.name == name)
     }
 
-    /// Starts a cluster, plays the scenario on it under load, and checks what the clients saw.
+    /// Starts a cluster, runs the scenario under load, and checks what the clients saw.
     ///
-    /// A cluster that misbehaves gives a report that has not passed. An error means that the run could not begin.
+    /// If the cluster misbehaves, the result is a report that has not passed. An error means that the run could not
+    /// begin.
     pub fn run(&self, mut setup: Setup) -> Result<Report> {
         (self.arrange)(&mut setup);
         let cluster = Cluster::start(setup.cluster.clone())?;

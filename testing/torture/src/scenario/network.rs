@@ -1,4 +1,4 @@
-//! Scripts that slow and cut the links between nodes.
+//! Scenarios that slow down or partition the links between nodes.
 
 use std::time::Duration;
 
@@ -10,12 +10,12 @@ use super::{Harness, Setup, expect};
 use crate::record::WithoutMajority;
 use crate::report::Line;
 
-/// How much more memory a leader may take than a healthy follower with the same data, while another follower lags.
-/// At full load, that follower misses more than twice as much.
+/// How much more memory a leader may use than a healthy follower with the same data, while another follower lags. At
+/// full load, the lagging follower misses more than twice this amount.
 const LEADER_ALLOWANCE: u64 = 256 << 20;
 
-/// One node leads everything, so that the others are only followers. The lease is made longer than the window's age:
-/// otherwise a majority slow enough to fill the window would cost the leader its lease first.
+/// One node leads every shard, so that the others are only followers. The lease is longer than the window's age, or a
+/// majority slow enough to fill the window would first cost the leader its lease.
 pub(super) fn for_slow(setup: &mut Setup) {
     let cluster = &mut setup.cluster;
     cluster.leader_zones = vec!["a".to_owned()];

@@ -1,4 +1,4 @@
-//! Scripts that stop, kill and pause nodes. Every node leads some shards, so each of these strikes leaders.
+//! Scenarios that stop, kill and pause nodes. Every node leads some shards, so every fault hits leaders.
 
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use super::{Harness, Setup, expect};
 use crate::record::WithoutMajority;
 use crate::report::Line;
 
-/// A machine that dies takes with it what had not yet left its buffers. On loopback everything has left at once, so
-/// the node is cut off this long before it is killed.
+/// A machine that dies loses the packets still in its buffers. On loopback, packets leave at once, so the node is
+/// partitioned for this long before being killed.
 const LAST_MOMENTS: Duration = Duration::from_millis(20);
 
 pub(super) fn for_sigterm(setup: &mut Setup) {
@@ -51,15 +51,16 @@ pub(super) fn kill(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// The watchdog outlives each kill, so a successor serves within the dead leader's lease. The node's next run meets the
-/// will of its last one, and one that was paused dies with requests waiting and an election perhaps under way.
+/// The watchdog survives each kill, so a new leader serves before the dead leader's lease has expired. Also covers a
+/// restarted node racing with its own death notice, and a paused node that is killed with requests waiting and an
+/// election possibly in progress.
 pub(super) fn death_notice(harness: &mut Harness) -> Result<()> {
     let mut used = 0;
     for _ in 0..MAX_REPEATS {
         for node in harness.nodes() {
             used += kill_thrice(harness, node)?;
         }
-        // On a busy machine, a death notice may come only after the lease has run out.
+        // On a busy machine, a death notice may arrive only after the lease has expired.
         if used > 0 {
             break;
         }
@@ -69,7 +70,7 @@ pub(super) fn death_notice(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Returns how many elections the others began early, because of this node's death notices.
+/// Returns how many elections the other nodes began early because of this node's death notices.
 fn kill_thrice(harness: &mut Harness, node: &Node) -> Result<u64> {
     let others = harness.all_but(&[node]);
     let used_at =
@@ -95,8 +96,8 @@ fn kill_thrice(harness: &mut Harness, node: &Node) -> Result<u64> {
     Ok(death_notices_used()? - before)
 }
 
-/// A leader that is cut off flushes puts that will be lost. When it returns they are in its log, and must stay lost
-/// even though leadership comes home to it.
+/// A partitioned leader flushes puts that will be lost. When the node returns, those puts are still in its log, and
+/// must stay lost even after leadership returns to the node.
 pub(super) fn divergent_tail(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::writes_are_lost);
     for node in harness.nodes() {
@@ -108,7 +109,7 @@ pub(super) fn divergent_tail(harness: &mut Harness) -> Result<()> {
 
 pub(super) fn pause(harness: &mut Harness) -> Result<()> {
     for node in harness.nodes() {
-        // It wakes to a queue of requests that were sent after its successor had begun.
+        // The node resumes with a queue of requests that were sent after its successor took over.
         node.pause();
         harness.hold_through_failover(
             format!("{} is paused until it is replaced", node.id()),
@@ -118,7 +119,7 @@ pub(super) fn pause(harness: &mut Harness) -> Result<()> {
         node.resume();
         harness.heal()?;
 
-        // It wakes in the middle of the election.
+        // The node resumes in the middle of the election.
         node.pause();
         harness.hold(
             format!("{} is paused for a little over its lease", node.id()),
@@ -145,7 +146,8 @@ pub(super) fn kill_all(harness: &mut Harness) -> Result<()> {
     harness.nodes().iter().try_for_each(Node::delete_marker)?;
     harness.revive()?;
 
-    // A kill spares what was written to a file, so puts are lost only if their leader is not there to be elected.
+    // A kill does not lose data written to a file, so puts are lost only if their leader is absent from the next
+    // election.
     for node in &harness.nodes()[..2] {
         harness.isolate_for(node, harness.lease / 2)?;
         kill_everyone(harness, "Every node is killed")?;
@@ -155,7 +157,7 @@ pub(super) fn kill_all(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Billing dawdles for long enough that a whole failover fits between its get and its sync.
+/// Billing pauses for long enough that a whole failover fits between its get and its sync.
 pub(super) fn for_billing(setup: &mut Setup) {
     setup.workload.billing_pause = setup.cluster.timing.lease * 15;
     setup.workload.charges = setup.workload.charges.max(1_000);

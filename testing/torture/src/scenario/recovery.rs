@@ -1,7 +1,7 @@
-//! Scripts that run `edkv backup` and `edkv recover` under load, and crash the tool or the nodes in the middle.
+//! Scenarios that run `edkv backup` and `edkv recover` under load, and crash the tool or the nodes part-way.
 //!
-//! The checker judges one history. So a script that ends one [starts afresh](Harness::start_afresh) as soon as the next
-//! serves, and the [`DurablePuts`] that it made beforehand judge the change itself.
+//! The checker handles only one history. So a scenario that ends a history [starts a new record](Harness::start_afresh)
+//! as soon as the next history serves. The transition itself is checked with [`DurablePuts`] made beforehand.
 
 use std::collections::BTreeSet;
 use std::process::{Child, Stdio};
@@ -16,7 +16,7 @@ use super::Harness;
 use crate::record::WithoutMajority;
 use crate::report::Line;
 
-/// Backups neither disturb the clients' promises nor miss anything that was synced before they began.
+/// A backup must not break any promise to clients, and must hold everything that was synced before the backup began.
 pub(super) fn backup(harness: &mut Harness) -> Result<()> {
     let cluster = harness.cluster;
     let early = DurablePuts::make(cluster, "early")?;
@@ -36,19 +36,19 @@ pub(super) fn backup(harness: &mut Harness) -> Result<()> {
     let other = Cluster::start_uninitialized(Options { dir: None, ..cluster.options().clone() })?;
     let path = cluster.dir().join("whole");
     let restore = ["init", "--cluster=cluster.toml", "--from", &path.to_string_lossy()];
-    // The first attempt meets a power cut, as soon as a node has written anything.
+    // Interrupt the first attempt with a power loss, as soon as a node has written anything.
     let interrupted = Tool::start(&other, &restore)?;
     wait_until("the init to begin", || Ok(other.nodes().iter().any(|node| node.data_dir().exists())))?;
     other.kill_all();
     drop(interrupted);
     other.nodes().iter().try_for_each(|node| node.delete_marker().and_then(|()| node.start()))?;
-    // It rightly refuses, if the first attempt had sealed every node.
+    // This attempt is correctly refused if the first had already sealed every node.
     let outcome = Tool::start(&other, &restore)?.finish();
     other.wait_ready().with_context(|| format!("the second init gave {outcome:?}"))?;
     early.expect_kept(harness, &other, true, "Another cluster restores all that was synced before the backup")
 }
 
-/// Most disks are lost. A recovery from a backup is interrupted by a crash and by a power cut, and is then run again.
+/// Most disks are lost. A recovery from a backup is interrupted by a crash and by a power loss, and is then run again.
 pub(super) fn restore(harness: &mut Harness) -> Result<()> {
     let (cluster, shards) = (harness.cluster, format!("--shards=0-{}", harness.cluster.file().shards - 1));
     let restore = ["recover", "--yes", "--from=whole", &shards, "--timeout=60s"];
@@ -58,7 +58,7 @@ pub(super) fn restore(harness: &mut Harness) -> Result<()> {
 
     let everyone: Vec<&Node> = harness.nodes().iter().collect();
     for victims in [&everyone[..1], &everyone[..]] {
-        // The first node keeps its disk, and in the first round the later puts with it.
+        // The first node keeps its disk, which in the first round still holds the puts made after the backup.
         for node in &everyone[1..] {
             harness.kill(node)?;
             node.wipe_disk().and_then(|()| node.start())?;
@@ -71,7 +71,7 @@ pub(super) fn restore(harness: &mut Harness) -> Result<()> {
     go_on(harness, &early, &late)
 }
 
-/// Most disks are lost, and a node that is further on than the survivor is down. It returns after the recovery.
+/// Most disks are lost, and a node whose log is ahead of the survivor's is down. That node returns after the recovery.
 pub(super) fn recover(harness: &mut Harness) -> Result<()> {
     let (cluster, recover) = (harness.cluster, ["recover", "--yes"]);
     let [survivor, blank @ .., absent] = harness.nodes() else { anyhow::bail!("this takes three nodes or more") };
@@ -81,7 +81,7 @@ pub(super) fn recover(harness: &mut Harness) -> Result<()> {
     harness.hold_through_failover(format!("{} is cut off", survivor.id()), WithoutMajority::Nobody, &[survivor])?;
     let late = DurablePuts::make(cluster, "late")?;
 
-    // The survivor too, or the packets that the cut has held up would reach it.
+    // Kill the survivor too, or the packets delayed by the partition would reach it.
     cluster.kill_all();
     cluster.heal();
     blank.iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
@@ -99,7 +99,7 @@ pub(super) fn recover(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Runs a recovery again until every shard serves. It rightly refuses, if the first attempt got far enough.
+/// Repeats a recovery until every shard serves. The command is correctly refused if the first attempt got far enough.
 fn finish(cluster: &Cluster, args: &[&str]) -> Result<()> {
     wait_for("every shard to be recovered", || {
         let outcome = Tool::start(cluster, args)?.finish();
@@ -108,7 +108,7 @@ fn finish(cluster: &Cluster, args: &[&str]) -> Result<()> {
     })
 }
 
-/// Runs a tool until some shard has a new history and a little longer, and then reboots it and `victims`.
+/// Runs a tool until shortly after some shard has a new history, and then kills the tool and reboots `victims`.
 fn interrupt(harness: &Harness, args: &[&str], victims: &[&Node]) -> Result<()> {
     let histories = || {
         let replicas = harness.nodes().iter().filter_map(|node| node.status().ok()).flat_map(|status| status.replicas);
@@ -145,7 +145,7 @@ fn go_on(harness: &mut Harness, early: &DurablePuts, late: &DurablePuts) -> Resu
     late.expect_kept(harness, harness.cluster, false, "What it lacked does not reappear")
 }
 
-/// A durable put on each shard: its key, and its receipt.
+/// The key and the receipt of one durable put on each shard.
 struct DurablePuts(Vec<(String, String)>);
 
 impl DurablePuts {
@@ -166,7 +166,7 @@ impl DurablePuts {
         Ok(())
     }
 
-    /// How many of their syncs and fates succeed at `node`.
+    /// How many syncs and fates of these puts succeed at `node`.
     fn confirmed_by(&self, node: &Node) -> Result<usize> {
         let (mut connection, mut confirmed) = (node.connect()?, 0);
         connection.call(&["ED.HOLD", "0"])?;
@@ -178,7 +178,7 @@ impl DurablePuts {
         Ok(confirmed)
     }
 
-    /// Expects that `cluster` has all of their keys now, or else none.
+    /// Expects that `cluster` now has all of these keys (if `all`) or none.
     fn expect_kept(&self, harness: &mut Harness, cluster: &Cluster, all: bool, claim: &'static str) -> Result<()> {
         let is_there = |(shard, (key, _)): (u32, &(String, String))| {
             Ok(usize::from(call(cluster, shard, &["GET", key])? != Reply::Nil))
@@ -191,7 +191,7 @@ impl DurablePuts {
     }
 }
 
-/// Asks a shard's leader until the reply is no error.
+/// Sends a command to a shard's leader until the reply is not an error.
 fn call(cluster: &Cluster, shard: u32, command: &[&str]) -> Result<Reply> {
     wait_for(&format!("shard {shard} to answer"), || {
         match cluster.leader(shard).context("nobody serves it")?.connect()?.call(command)? {
@@ -201,7 +201,7 @@ fn call(cluster: &Cluster, shard: u32, command: &[&str]) -> Result<Reply> {
     })
 }
 
-/// A run of the `edkv` program against a cluster. Dropping it kills it.
+/// A run of the `edkv` program against a cluster. Dropping this value kills the process.
 struct Tool(Child);
 
 impl Tool {
@@ -218,7 +218,7 @@ impl Tool {
 
 impl Drop for Tool {
     fn drop(&mut self) {
-        // These fail only if it has ended already.
+        // These fail only if the process has already ended.
         let _ = self.0.kill();
         let _ = self.0.wait();
     }

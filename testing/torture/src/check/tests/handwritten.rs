@@ -1,4 +1,4 @@
-//! Hand-made histories: for each claim some that break it, beside near misses that do not.
+//! Handwritten histories: for each claim, some that break the claim, and similar ones that do not.
 
 use super::{WINDOW_AGE, blank, broken};
 use crate::check::Claim::*;
@@ -9,7 +9,7 @@ const A: Key = Key::Driver(0);
 const B: Key = Key::Driver(1);
 const C: Key = Key::Driver(2);
 
-/// Operations one after another. They carry no receipts until an epoch is set.
+/// A sequence of operations. The operations carry no receipts until an epoch is set.
 struct History {
     record: Record,
     now: Nanos,
@@ -40,7 +40,7 @@ impl History {
         id
     }
 
-    /// A success. Its receipt's index is its id.
+    /// Adds a successful operation. The receipt's index is the operation's id.
     fn done(&mut self, call: Call, found: Found) -> OpId {
         let log_position = self.epoch.map(|epoch| LogPosition { epoch, index: self.record.shards[0].len() as u64 });
         self.call(call, Outcome::Done(found, log_position))
@@ -58,7 +58,7 @@ impl History {
         self.done(Call::Get(key), put.map_or(Found::Absent, Found::Value))
     }
 
-    /// Makes an operation last until the latest one has ended.
+    /// Extends an operation until just after the latest operation has ended.
     fn overlap(&mut self, id: OpId) {
         self.record.shards[0][id as usize].replied = self.now + 6;
     }

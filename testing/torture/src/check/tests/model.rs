@@ -1,5 +1,6 @@
-//! Random histories from a toy store, whose operations overlap and whose replies go missing. With no flaw the checker
-//! must accept them all; with one, it must reject at least a tenth, and no fewer when it is shown the receipts.
+//! Random histories from a toy store, with overlapping operations and lost replies. If the store has no flaw, the
+//! checker must accept every history. With a flaw, the checker must reject at least a tenth, and no fewer when given
+//! the receipts.
 
 use fastrand::Rng;
 
@@ -30,7 +31,7 @@ struct Store {
     rng: Rng,
     log: Vec<Entry>,
     committed: usize,
-    /// The last index of each epoch that has ended. All end cut. The serving epoch is the next.
+    /// The last index of each epoch that has ended. Every epoch ends cut. The serving epoch is `cuts.len()`.
     cuts: Vec<u64>,
 }
 
@@ -76,7 +77,7 @@ impl Store {
         }
     }
 
-    /// Makes up a call that follows the `earlier` ones, and answers it at the instant `now`.
+    /// Generates a call that follows the `earlier` ones, and answers the call at the instant `now`.
     fn step(&mut self, id: OpId, now: Nanos, earlier: &[Op]) -> (Call, Outcome) {
         let key = if self.rng.bool() { Key::Hot(self.rng.u32(..2)) } else { Key::Driver(self.rng.u32(..20)) };
         let recent =
