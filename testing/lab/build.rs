@@ -1,4 +1,5 @@
-//! Compiles `preload/lib.rs`, which the lab carries inside itself. Cargo cannot yet depend on a shared library's file.
+//! Compiles `preload/lib.rs` into a shared library, which the lab embeds. Cargo cannot yet depend on a shared library's
+//! file.
 
 use std::env;
 use std::process::Command;

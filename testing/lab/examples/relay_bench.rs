@@ -1,4 +1,4 @@
-//! Measures how far the relay strays from the delay that it was asked for, and how much it can carry.
+//! Measures the error of the relay's delay, and the relay's throughput.
 //!
 //! `cargo run --release -p edkv-lab --example relay_bench`
 
@@ -47,7 +47,8 @@ fn main() -> Result<()> {
     measure("1 unpaced bulk stream", relayed, &[(1, UNPACED)])
 }
 
-/// Opens so many connections for each kind of traffic. Reports how late the first kind is, and what all of them carry.
+/// Opens the given number of connections for each kind of traffic. Reports the first kind's lateness, and the total
+/// throughput.
 fn measure(name: &str, relay: Option<&Relay>, mix: &[(usize, Traffic)]) -> Result<()> {
     let (start, asked_for) = (Instant::now(), relay.map_or(Duration::ZERO, |_| ROUND_TRIP / 2));
     let (mut errors, mut bytes) = (Vec::new(), 0);
@@ -83,7 +84,7 @@ fn send(mut stream: TcpStream, traffic: Traffic, start: Instant) -> io::Result<(
     Ok(())
 }
 
-/// The machine's own noise, which no relay can beat.
+/// The machine's own wake-up jitter, which bounds the accuracy of any relay.
 fn oversleep() -> [u128; 3] {
     let nap = |_| {
         let start = Instant::now();
@@ -98,7 +99,7 @@ fn percentiles(mut samples: Vec<u128>) -> [u128; 3] {
     [50, 99, 100].map(|percent| samples[(samples.len() - 1) * percent / 100])
 }
 
-/// By how many microseconds each time that arrives is behind the time since `origin`.
+/// The lateness of each message in microseconds: the time since `origin`, minus the send time that the message carries.
 fn lateness(mut stream: TcpStream, traffic: Traffic, origin: Instant) -> Vec<u128> {
     let (mut errors, mut message) = (Vec::new(), vec![0; traffic.bytes]);
     while stream.read_exact(&mut message).is_ok() {

@@ -1,7 +1,7 @@
-//! A library that the lab preloads into every node, so that faults need no hook in the server.
+//! A library that the lab preloads into every node, so that fault injection needs no hook in the server.
 //!
-//! It replaces a few functions of the C library. Each looks at a file in the directory `$EDKV_LAB_FAULTS` at every
-//! call, so the lab can begin and end a fault while the node runs. `build.rs` compiles it.
+//! The library overrides a few libc functions. On every call, each override consults a file in the directory
+//! `$EDKV_LAB_FAULTS`, so the lab can start and end a fault while the node runs. `build.rs` compiles the library.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::os::fd::AsRawFd;
@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{env, fs, mem, thread};
 
-/// How often a delayed flush looks whether the fault has ended.
+/// How often a delayed flush checks whether the fault has ended.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RTLD_NEXT: *mut c_void = usize::MAX as *mut c_void;
 
@@ -60,7 +60,8 @@ extern "C" fn clock_gettime(clock: c_int, time: &mut [i64; 2]) -> c_int {
     result
 }
 
-/// For a fault that is looked at too often to open a file each time. The file must exist when the node starts.
+/// Maps a fault's file into memory, for a fault that is checked too often to open the file each time. The file must
+/// exist when the node starts.
 fn map_fault(name: &str) -> Option<&'static AtomicI64> {
     const PROT_READ: c_int = 1;
     const MAP_SHARED: c_int = 1;
@@ -86,10 +87,10 @@ struct FileSystem {
 
 const BLOCK_BYTES: u64 = 4096;
 const ENOSPC: c_int = 28;
-/// Keeps two threads from taking the same free space.
+/// Keeps two threads from allocating the same free space.
 static ALLOCATING: Mutex<()> = Mutex::new(());
 
-/// A directory that stands for a file system, with only its own files on it.
+/// A directory that simulates a whole file system, which holds only that directory's files.
 struct SmallDisk {
     directory: PathBuf,
     total: u64,
@@ -97,7 +98,7 @@ struct SmallDisk {
 }
 
 impl SmallDisk {
-    /// The fault holds the size, the space that other programs take, and the directory.
+    /// Reads the fault's file, which holds the total size, the space used by other programs, and the directory.
     fn find() -> Option<Self> {
         let fault = read_fault("disk-size")?;
         let mut words = fault.splitn(3, ' ');
@@ -108,7 +109,7 @@ impl SmallDisk {
         Some(Self { directory, total, free: total.saturating_sub(taken + used) })
     }
 
-    /// How far `file` may grow, if it is on the disk.
+    /// The size to which `file` may grow, if the file is on the simulated disk.
     fn limit_of(file: c_int) -> Option<u64> {
         let (disk, path) = (Self::find()?, fs::read_link(format!("/proc/self/fd/{file}")).ok()?);
         let size = path.metadata().ok().filter(|_| path.parent() == Some(&disk.directory))?.len();

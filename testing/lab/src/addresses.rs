@@ -1,8 +1,8 @@
-//! Where a lab's nodes listen.
+//! Choosing the addresses of a lab's nodes.
 //!
-//! A free port stays free only while somebody holds it, and a node that is killed holds nothing. So clusters do not
-//! compete for ports at all: each claims a loopback address of its own out of 127.0.0.0/8, and uses ports below the
-//! range from which the kernel serves outgoing connections.
+//! A port stays reserved only while a process holds it, and a killed node holds nothing. So clusters do not compete for
+//! ports: each cluster claims its own loopback address in 127.0.0.0/8, and uses ports below the kernel's ephemeral
+//! range.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -12,10 +12,10 @@ use anyhow::{Context, Result, anyhow};
 use edkv_cluster::NodeEntry;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 
-/// Ports of one kind come in a block, so that `7001` and `7101` belong to the same node.
+/// Ports of one kind are allocated in a block of this size, so that `7001` and `7101` belong to the same node.
 const BLOCK: usize = 100;
 
-/// Whoever listens on this port owns the address.
+/// The process that listens on this port owns the IP address.
 const CLAIM_PORT: u16 = 10_999;
 const FIRST_PORTS_TO_TRY: [u16; 4] = [11_000, 16_000, 21_000, 26_000];
 const CLAIM_ATTEMPTS: usize = 32;
@@ -23,11 +23,11 @@ const CLAIM_ATTEMPTS: usize = 32;
 /// The addresses of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Addresses {
-    /// For clients, with no delay.
+    /// The client address, which has no added delay.
     pub client: SocketAddr,
-    /// What other nodes dial. The relay listens here.
+    /// The address that other nodes dial. The relay listens here.
     pub peer: SocketAddr,
-    /// For `/health`, `/ready` and `/metrics`.
+    /// The address for `/health`, `/ready` and `/metrics`.
     pub http: SocketAddr,
     /// Where the node itself listens for peers, behind the relay.
     pub listen_peer: SocketAddr,
@@ -40,19 +40,20 @@ impl Addresses {
     }
 }
 
-/// The addresses of all of a cluster's nodes, reserved for as long as this lives.
+/// The addresses of all of a cluster's nodes, reserved until this value is dropped.
 pub(crate) struct AddressPlan {
     pub(crate) nodes: Vec<Addresses>,
     _claim: Option<TcpListener>,
 }
 
 impl AddressPlan {
-    /// Addresses on 127.0.0.1, from `first_port` up. Those of the spares need not be free, since they may never be used.
+    /// Addresses on 127.0.0.1, from `first_port` up. The spare nodes' ports need not be free, since they may never be
+    /// used.
     pub(crate) fn starting_at(first_port: u16, nodes: usize, spares: usize) -> Result<Self> {
         Ok(Self { nodes: lay_out(Ipv4Addr::LOCALHOST, first_port, nodes + spares, nodes)?, _claim: None })
     }
 
-    /// Addresses that no other cluster has, or can get.
+    /// Addresses on a loopback IP address that no other cluster can use.
     pub(crate) fn claim(nodes: usize) -> Result<Self> {
         let attempt = |first_port| {
             let [x, y, z, _] = getrandom::u32().map_err(|error| anyhow!(error))?.to_le_bytes();
@@ -65,7 +66,7 @@ impl AddressPlan {
     }
 }
 
-/// Makes sure that the addresses of the first `needed` nodes are free.
+/// Assigns addresses to `nodes`, and checks that those of the first `needed` nodes are free.
 fn lay_out(ip: Ipv4Addr, first_port: u16, nodes: usize, needed: usize) -> Result<Vec<Addresses>> {
     let address = |kind: usize, node: usize| {
         let port = usize::from(first_port) + kind * nodes.next_multiple_of(BLOCK) + node;
@@ -83,8 +84,8 @@ fn lay_out(ip: Ipv4Addr, first_port: u16, nodes: usize, needed: usize) -> Result
     (0..nodes).map(addresses).collect()
 }
 
-/// Fails if something listens at `address`. It does not listen itself: a process that another thread is just starting
-/// holds a copy of every socket for a while, and a copy that listened would keep the node from its port.
+/// Fails if a process listens at `address`. The probe binds but does not listen: a child that another thread is forking
+/// briefly holds a copy of every socket, and a listening copy would keep the node from binding its port.
 fn probe(address: SocketAddr) -> io::Result<OwnedFd> {
     let socket = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
     sockopt::set_socket_reuseaddr(&socket, true)?;

@@ -1,4 +1,4 @@
-//! Changing a lab cluster while it runs: its spare nodes, and an operator's orders.
+//! Changing a running lab cluster: starting spare nodes, and submitting admin operations.
 
 use std::process::Command;
 use std::sync::atomic::Ordering;
@@ -11,7 +11,7 @@ use edkv_wire::resp::Reply;
 use crate::{Cluster, Node, State, wait_for};
 
 impl Cluster {
-    /// Its founders and the spares that have been started, less those that have heard of their removal and ended.
+    /// The initial nodes and the spare nodes that have been started, except those that exited after being removed.
     pub fn members(&self) -> Vec<&Node> {
         let is_member = |(position, node): &(usize, &Node)| match node.state() {
             State::Unstarted => *position < self.nodes().len(),
@@ -21,7 +21,7 @@ impl Cluster {
         self.nodes.iter().enumerate().filter(is_member).map(|(_, node)| node).collect()
     }
 
-    /// Starts the next spare of `zone`, which then waits for an [`AdminOp::Add`] of its [`Node::entry`].
+    /// Starts the next spare node of `zone`, which then waits for an [`AdminOp::Add`] of its [`Node::entry`].
     pub fn start_spare(&self, zone: &str) -> Result<&Node> {
         ensure!(self.file().zones().contains(&zone), "there is no zone {zone:?}");
         let spare = self.spares().iter().find(|node| node.zone() == zone && node.state() == State::Unstarted);
@@ -29,13 +29,14 @@ impl Cluster {
         self.launch_spare(spare).map(|()| spare)
     }
 
-    /// Starts the next spare of `zone`, and adds it to the cluster.
+    /// Starts the next spare node of `zone`, and adds the node to the cluster.
     pub fn add_node(&self, zone: &str) -> Result<&Node> {
         let node = self.start_spare(zone)?;
         self.admin(&AdminOp::Add(node.entry())).map(|()| node)
     }
 
-    /// Gives an operation until it is durable. [`Cluster::wait_ready`] waits until it has been carried out.
+    /// Submits an operation, and waits until the operation is durable. [`Cluster::wait_ready`] waits until it has been
+    /// carried out.
     pub fn admin(&self, op: &AdminOp) -> Result<()> {
         let op = serde_json::to_string(op)?;
         let verdict = |node: &&Node| match node.ask(&["ED.PLACE", &op]) {
@@ -48,7 +49,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// `edkv` with these arguments, pointed at this cluster and run in its directory.
+    /// An `edkv` command with these arguments, addressed to this cluster and run in the cluster's directory.
     pub fn tool(&self, args: &[&str]) -> Result<Command> {
         let seeds: Vec<_> = self.nodes().iter().map(|node| node.addresses().client.to_string()).collect();
         let mut command = Command::new(std::fs::canonicalize(&self.options().binary)?);
@@ -56,7 +57,7 @@ impl Cluster {
         Ok(command)
     }
 
-    /// The placement as the first node to answer has it, of those that have heard of every operation.
+    /// The placement, from the first node that answers and has seen every admin operation.
     pub fn current_placement(&self) -> Result<Placement> {
         let admin_version = self.admin_version.load(Ordering::Relaxed);
         let mut trouble = anyhow!("it has no node");
@@ -70,7 +71,7 @@ impl Cluster {
         Err(trouble)
     }
 
-    /// The placement, unless a move is under way or about to begin.
+    /// The placement. Fails if a move is in progress or about to begin.
     pub(crate) fn placement_at_rest(&self) -> Result<Placement> {
         let placement = self.current_placement()?;
         if let Some((group, placed)) = placement.groups().find(|(_, placed)| placed.is_moving()) {
@@ -84,7 +85,7 @@ impl Cluster {
         &self.nodes[self.nodes().len()..]
     }
 
-    /// Starts a spare, with room in the relay for as many peers as it could come to have.
+    /// Starts a spare node, and reserves relay capacity for the most peers that the node could have.
     pub(crate) fn launch_spare(&self, spare: &Node) -> Result<()> {
         let peers = self.nodes.len().min(self.options().shards as usize * self.options().replicas);
         self.open_peer_address(spare, peers)?;

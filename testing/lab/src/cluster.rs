@@ -1,4 +1,4 @@
-//! A lab cluster as a whole: setting it up, waiting on it, and its network.
+//! A whole lab cluster: setting it up, waiting for it, and controlling its network.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -19,36 +19,37 @@ use rustix::process::Signal;
 use crate::fixture::Fixture;
 use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
-/// Besides its peers' workers, about this many nodes call a node with news of leaders.
+/// About how many gossip connections a node receives, besides its peers' replication connections.
 const GOSSIP_CONNECTIONS: usize = 4;
 /// About how many connections the clients of one zone keep to one node.
 const CLIENT_CONNECTIONS: usize = 16;
-/// How often it looks whether `edkv init` has ended.
+/// How often to check whether `edkv init` has exited.
 const INIT_POLL: Duration = Duration::from_millis(10);
 
-/// Running nodes, and the network between them. Dropping it kills them, and so does the death of this process.
+/// Running nodes, and the network between them. The nodes are killed when this value is dropped or this process dies.
 pub struct Cluster {
-    /// The founders, and then the spares.
+    /// The initial nodes, followed by the spare nodes.
     pub(crate) nodes: Vec<Node>,
     file: ClusterFile,
     placement: Placement,
-    /// A version of the placement in which every order so far is in force.
+    /// A placement version that includes every admin operation submitted so far.
     pub(crate) admin_version: AtomicU64,
     fixture: Arc<Fixture>,
 }
 
 impl Cluster {
-    /// Starts every node, and runs `edkv init`, which changes nothing if their disks hold a cluster. See also
+    /// Starts every node, and runs `edkv init`, which changes nothing if the disks already hold a cluster. See also
     /// [`Cluster::wait_ready`].
     pub fn start(options: Options) -> Result<Self> {
         let cluster = Self::start_uninitialized(options)?;
         cluster.init(&[]).map(|()| cluster)
     }
 
-    /// Starts every node, and returns without waiting for them.
+    /// Starts every node, and returns without waiting or running `edkv init`.
     pub fn start_uninitialized(options: Options) -> Result<Self> {
         let cluster = Self::lay_out(options)?;
-        // Nodes first: the relay would take every call to a peer that is not up yet, and many nodes make that a storm.
+        // Start the nodes before the relay listens. The relay would accept every dial to a peer that is not up yet,
+        // which floods the relay in a large cluster.
         cluster.nodes().iter().try_for_each(Node::start)?;
         cluster.open_peer_addresses()?;
         for added_before in cluster.spares().iter().filter(|spare| spare.data_dir().exists()) {
@@ -57,7 +58,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// `edkv init` for its cluster file, with the password for administration.
+    /// The `edkv init` command for this cluster's file, with the admin password.
     pub fn init_command(&self) -> Command {
         let mut command = Command::new(&self.options().binary);
         command.arg("init").arg("--cluster").arg(self.file_path());
@@ -73,7 +74,8 @@ impl Cluster {
         command
     }
 
-    /// Runs [`Cluster::init_command`] with these flags. Fails at once if an empty node exits meanwhile, or every node does.
+    /// Runs [`Cluster::init_command`] with these flags. Fails immediately if an empty node exits meanwhile, or if every
+    /// node does.
     pub fn init(&self, flags: &[&str]) -> Result<()> {
         let path = self.dir().join("init.log");
         let log = fs::File::create(&path)?;
@@ -83,7 +85,7 @@ impl Cluster {
                 ensure!(status.success(), "`edkv init` failed ({status}):\n{}", fs::read_to_string(path)?);
                 return Ok(());
             }
-            // In a cluster that exists, a node may have been removed.
+            // In an existing cluster, a node may exit because it has been removed.
             let have_all_exited = self.nodes.iter().all(|node| node.pid().is_none());
             let needed =
                 self.nodes().iter().filter(|node| have_all_exited || !node.data_dir().join("cluster_meta").exists());
@@ -130,12 +132,13 @@ impl Cluster {
         self.fixture.relay.listen(node.addresses().peer, route, self.callers(peers)).map(drop)
     }
 
-    /// A peer calls once from each worker, of which it has no more than threads, and once from its control thread.
+    /// The connections that a node receives. Each peer opens one for each replication worker (at most one a thread),
+    /// plus a control connection.
     fn callers(&self, peers: usize) -> usize {
         peers * (self.options().threads_per_node().unwrap_or(MAX_WORKERS) + 1) + GOSSIP_CONNECTIONS
     }
 
-    /// The options that it was started with.
+    /// The options that the cluster was started with.
     pub fn options(&self) -> &Options {
         &self.fixture.options
     }
@@ -145,32 +148,32 @@ impl Cluster {
         &self.fixture.dir
     }
 
-    /// Its passwords and its authority, if it is [secure](Options::secure).
+    /// The cluster's passwords and certificate authority, if the cluster is [secure](Options::secure).
     pub fn secrets(&self) -> Option<&Secrets> {
         self.fixture.secrets.as_ref()
     }
 
-    /// What a client needs to read and write its keys.
+    /// The credentials for reading and writing keys.
     pub fn credentials(&self) -> Credentials {
         self.fixture.credentials()
     }
 
-    /// Its cluster file.
+    /// The cluster file.
     pub fn file(&self) -> &ClusterFile {
         &self.file
     }
 
-    /// Where that file is.
+    /// The path of the cluster file.
     pub fn file_path(&self) -> &Path {
         &self.fixture.cluster_path
     }
 
-    /// Its founding placement.
+    /// The initial placement.
     pub fn placement(&self) -> &Placement {
         &self.placement
     }
 
-    /// Its founding nodes, zone by zone. See also [`Cluster::members`].
+    /// The initial nodes, zone by zone. See also [`Cluster::members`].
     pub fn nodes(&self) -> &[Node] {
         &self.nodes[..self.file.nodes.len()]
     }
@@ -178,22 +181,23 @@ impl Cluster {
     /// The node called `id`.
     ///
     /// # Panics
-    /// If there is none.
+    ///
+    /// If there is no such node.
     pub fn node(&self, id: &str) -> &Node {
         self.nodes.iter().find(|node| node.id() == id).unwrap_or_else(|| panic!("there is no node {id}"))
     }
 
-    /// The node that leads `shard` when all is well, by the founding placement.
+    /// The preferred leader of `shard` in the initial placement.
     pub fn home_node(&self, shard: u32) -> &Node {
         self.node(&self.placement.home_node(shard).id)
     }
 
-    /// The nodes that founded `shard`.
+    /// The nodes that hold `shard` in the initial placement.
     pub fn replicas(&self, shard: u32) -> impl Iterator<Item = &Node> {
         self.placement.replicas(shard).map(|node| self.node(&node.id))
     }
 
-    /// The node that serves `shard` at this moment, by its own account.
+    /// A node that currently reports serving `shard`.
     pub fn leader(&self, shard: u32) -> Option<&Node> {
         let serves = |node: &&Node| node.serving().is_ok_and(|shards| shards.contains(&shard));
         let moved = || self.current_placement().ok()?.holders(shard).map(|node| self.node(&node.id)).find(serves);
@@ -205,8 +209,8 @@ impl Cluster {
         wait_for(&format!("a leader of shard {shard}"), || self.leader(shard).context("no node serves it"))
     }
 
-    /// Waits until every node is ready, and every shard is in its place and serves from home. Fails at once if a node
-    /// has exited.
+    /// Waits until every node is ready, no replica is moving, and every shard is served from its home. Fails
+    /// immediately if a node has exited.
     pub fn wait_ready(&self) -> Result<()> {
         wait_for("the cluster to be ready", || match self.check_none_exited() {
             Ok(()) => self.check_ready().map(Ok),
@@ -214,12 +218,12 @@ impl Cluster {
         })?
     }
 
-    /// Waits until repair has rebuilt every replica of the nodes that are `dead`, and the others are ready.
+    /// Waits until repair has rebuilt every replica of the `dead` nodes, and the other nodes are ready.
     pub fn wait_repaired(&self, dead: &[&Node]) -> Result<()> {
         wait_for("the repair to finish", || self.check_ready_without(dead))
     }
 
-    /// Fails with the last words of a node that has exited, if one has.
+    /// If a node has exited, fails with the end of that node's log.
     pub fn check_none_exited(&self) -> Result<()> {
         Self::check_running(self.members())
     }
@@ -231,12 +235,12 @@ impl Cluster {
         })
     }
 
-    /// Fails with the reason why the cluster is not ready at this moment, if it is not.
+    /// If the cluster is not ready now, fails with the reason.
     pub fn check_ready(&self) -> Result<()> {
         self.check_ready_without(&[])
     }
 
-    /// The same, except that repair must have moved every replica off the nodes that are `dead`.
+    /// Like [`Cluster::check_ready`], except that repair must have moved every replica off the `dead` nodes.
     pub fn check_ready_without(&self, dead: &[&Node]) -> Result<()> {
         let (placement, mut leaders) = (self.placement_at_rest()?, HashMap::new());
         for entry in &placement.nodes {
@@ -251,7 +255,7 @@ impl Cluster {
             let groups = status.replicas.iter().chain(&status.meta_group);
             leaders.extend(groups.filter(|replica| replica.serving).map(|replica| (replica.shard, node)));
         }
-        // The meta group too: until it is at home, a handover is to come.
+        // Include the meta group: until that is led from its home, a leader transfer is still to come.
         for shard in 0..=self.file.shards {
             let leader = leaders.get(&shard).with_context(|| format!("no node serves shard {shard}"))?;
             ensure!(
@@ -275,7 +279,7 @@ impl Cluster {
         self.nodes.iter().for_each(Node::kill);
     }
 
-    /// Cuts or congests links, as in `cluster.change_network(|network| network.partition_one_way("a0", "b"))`.
+    /// Partitions or congests links, as in `cluster.change_network(|network| network.partition_one_way("a0", "b"))`.
     pub fn change_network(&self, change: impl FnOnce(&mut Network)) {
         self.fixture.relay.change(change);
     }
@@ -285,20 +289,20 @@ impl Cluster {
         self.change_network(Network::heal);
     }
 
-    /// The partitions in force, in words.
+    /// A description of each current partition.
     pub fn partitions(&self) -> Vec<String> {
         self.fixture.relay.network().partitions()
     }
 
-    /// The round trip between two nodes or zones when nothing is wrong.
+    /// The round trip between two nodes or zones, without faults.
     pub fn round_trip(&self, place: &str, other: &str) -> Duration {
         self.fixture.relay.network().round_trip(place, other)
     }
 
-    /// The *detours* of a client in `zone`: what it should dial instead of each node's client address.
+    /// The address that a client in `zone` should dial in place of each node's client address.
     ///
-    /// Its own zone's nodes are reached directly. The way to the others leads through the relay, where the client is
-    /// the host `clients-<zone>`. So cutting off the zone cuts off its clients too.
+    /// Nodes in the same zone are dialled directly. Other nodes are reached through the relay, where the client is the
+    /// host `clients-<zone>`. So isolating a zone also isolates its clients.
     pub fn client_dial_overrides(&self, zone: &str) -> Result<HashMap<SocketAddr, SocketAddr>> {
         let clients = format!("clients-{zone}");
         self.change_network(|network| network.add_host(&clients, zone));
@@ -325,7 +329,7 @@ impl Drop for Cluster {
     }
 }
 
-/// Data is kept from one run to the next, and means something only to a cluster that places its shards alike.
+/// Data directories are kept between runs, and are usable only by a cluster with the same initial placement.
 fn ensure_same_shape(old: &ClusterFile, new: &ClusterFile, dir: &Path) -> Result<()> {
     let shape = |file: &ClusterFile| (file.name.clone(), file.nodes.len(), Placement::initial(file).shards);
     ensure!(

@@ -1,4 +1,4 @@
-//! The plainest possible client: one blocking connection, with no routing and no retry to hide what a node said.
+//! A minimal client: one blocking connection, with no routing or retries that could hide a node's reply.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -21,12 +21,12 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Connects to `address`. No step will wait for longer than `timeout`.
+    /// Connects to `address`. `timeout` applies to the connect, and to each read and write.
     pub fn open(address: SocketAddr, timeout: Duration) -> Result<Self> {
         Self::open_as(address, timeout, &Credentials::default())
     }
 
-    /// Connects as [`Connection::open`] does, and logs in.
+    /// Connects as [`Connection::open`] does, and authenticates.
     pub fn open_as(address: SocketAddr, timeout: Duration, credentials: &Credentials) -> Result<Self> {
         let tcp = dial(address, timeout)?;
         let stream: Box<dyn Duplex> = match &credentials.tls {
@@ -55,7 +55,7 @@ impl Connection {
         self.send_raw(&request)
     }
 
-    /// Sends any bytes at all.
+    /// Sends arbitrary bytes.
     pub fn send_raw(&mut self, bytes: &[u8]) -> Result<()> {
         self.stream.write_all(bytes)?;
         Ok(self.stream.flush()?)

@@ -1,4 +1,4 @@
-//! What a lab cluster needs before any node starts: its directories, addresses, relay and secrets, and its cluster file.
+//! What a lab cluster needs before any node starts: directories, addresses, the relay, secrets and the cluster file.
 
 use std::env;
 use std::fs::{self, File};
@@ -59,7 +59,7 @@ impl Fixture {
         self.secrets.as_ref().map(|secrets| secrets.data.clone()).unwrap_or_default()
     }
 
-    /// The founders, and then the spares.
+    /// The initial nodes, followed by the spare nodes.
     pub(crate) fn entries(&self) -> Vec<NodeEntry> {
         let (zones, initial_nodes) = (self.options.zones(), self.options.nodes_per_zone);
         let in_each_zone = |numbers: Range<usize>| {

@@ -1,8 +1,8 @@
-//! A whole edkv cluster on one Linux machine, and the means to hurt it.
+//! A whole edkv cluster on one Linux machine, with fault injection.
 //!
-//! Every [`Node`] of a [`Cluster`] is a real `edkv serve` process, which knows nothing of the lab. Faults reach it from
-//! outside: by signals, through its files, through a preloaded library, and through a [`Relay`] that stands at its peer
-//! address and plays the [`Network`] between zones.
+//! Every [`Node`] of a [`Cluster`] is a real `edkv serve` process, which knows nothing of the lab. Faults are injected
+//! from outside: by signals, through the node's files, through a preloaded library, and through a [`Relay`] that
+//! listens at the node's peer address and simulates the [`Network`] between zones.
 //!
 //! ```no_run
 //! use edkv_lab::{Cluster, Options};
@@ -20,7 +20,7 @@
 //! # anyhow::Ok(())
 //! ```
 //!
-//! Every call blocks, and takes `&self`, so one thread can inject faults while others watch.
+//! Every call blocks and takes `&self`, so one thread can inject faults while other threads observe.
 
 mod addresses;
 mod admin;

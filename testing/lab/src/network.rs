@@ -1,44 +1,44 @@
-//! The network that a [`Relay`](crate::Relay) imitates: who is how far from whom, and who cannot be heard.
+//! The network that a [`Relay`](crate::Relay) simulates: delays, partitions and bandwidth limits.
 //!
-//! A *host* is anything that dials or listens: a node, or the clients of one zone. Wherever a *place* is asked for,
-//! it is the name of a host or of a whole zone.
+//! A *host* is anything that dials or listens: a node, or the clients of one zone. A *place* is the name of a host or
+//! of a whole zone.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Hosts in zones, the delays between those zones, and the faults in force.
+/// Hosts in zones, the delays between the zones, and the current faults.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Network {
     zone_of_host: HashMap<String, String>,
-    /// Holds each pair of zones both ways round.
+    /// Holds each pair of zones in both orders.
     round_trips: HashMap<String, HashMap<String, Duration>>,
     partitions: Vec<Partition>,
     congested: HashMap<String, Congestion>,
-    /// Each with the places that it leads from and to.
+    /// Each limit, with its source place and its destination place.
     limits: Vec<(String, String, LinkLimit)>,
 }
 
-/// What one direction of a half-broken link can carry.
+/// The limits on one direction of a degraded link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkLimit {
-    /// The most that each connection carries.
+    /// The bandwidth of each connection.
     pub bytes_per_second: Option<u64>,
-    /// As in a path-MTU black hole, a larger write never arrives. Its connection stalls, and breaks two seconds later.
+    /// A larger write never arrives, as in a path-MTU black hole. The connection stalls, and breaks two seconds later.
     pub largest_write: Option<usize>,
 }
 
-/// What a congested host's traffic suffers, in both directions.
+/// The extra delay and the bandwidth limit on a congested host's traffic, in both directions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Congestion {
-    /// Added each way.
+    /// Added in each direction.
     pub extra_delay: Duration,
-    /// The most that each of its connections carries.
+    /// The bandwidth of each of the host's connections.
     pub bytes_per_second: Option<u64>,
 }
 
-/// What becomes of the bytes that one host sends to another.
+/// The conditions on the bytes that one host sends to another.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Conditions {
     pub(crate) is_partitioned: bool,
@@ -54,52 +54,52 @@ enum Partition {
 }
 
 impl Network {
-    /// Puts `host` in `zone`. A host that is put nowhere is a zone of its own.
+    /// Puts `host` in `zone`. A host that is never added forms its own zone.
     pub fn add_host(&mut self, host: &str, zone: &str) {
         self.zone_of_host.insert(host.to_owned(), zone.to_owned());
     }
 
-    /// Sets the round trip between two zones, half of it each way.
+    /// Sets the round trip between two zones. Half is added in each direction.
     pub fn set_round_trip(&mut self, zone: &str, other: &str, round_trip: Duration) {
         for (from, to) in [(zone, other), (other, zone)] {
             self.round_trips.entry(from.to_owned()).or_default().insert(to.to_owned(), round_trip);
         }
     }
 
-    /// The round trip between two places when nothing is wrong.
+    /// The round trip between two places, without faults.
     pub fn round_trip(&self, place: &str, other: &str) -> Duration {
         let from_here = self.round_trips.get(self.zone_of(place));
         from_here.and_then(|round_trips| round_trips.get(self.zone_of(other))).copied().unwrap_or_default()
     }
 
-    /// Silences what `from` sends to `to`. The other direction still works.
+    /// Blocks the traffic from `from` to `to`. The other direction still works.
     pub fn partition_one_way(&mut self, from: &str, to: &str) {
         self.partitions.push(Partition::OneWay { from: from.to_owned(), to: to.to_owned() });
     }
 
-    /// Silences both directions between two places. Each still reaches all the others.
+    /// Blocks both directions between two places. Each place still reaches all others.
     pub fn partition(&mut self, place: &str, other: &str) {
         self.partition_one_way(place, other);
         self.partition_one_way(other, place);
     }
 
-    /// Parts these places from the rest. They still reach each other.
+    /// Partitions these places from the rest. The places still reach each other.
     pub fn isolate(&mut self, places: &[impl AsRef<str>]) {
         self.partitions.push(Partition::Around(places.iter().map(|place| place.as_ref().to_owned()).collect()));
     }
 
-    /// Limits what `from` sends to `to`. The other direction is unharmed.
+    /// Limits the traffic from `from` to `to`. The other direction is unaffected.
     pub fn limit(&mut self, from: &str, to: &str, limit: LinkLimit) {
         self.limits.push((from.to_owned(), to.to_owned(), limit));
     }
 
-    /// Ends every partition, and lifts every [limit](Self::limit).
+    /// Ends every partition, and removes every [limit](Self::limit).
     pub fn heal(&mut self) {
         self.limits.clear();
         self.partitions.clear();
     }
 
-    /// The partitions in force, in words.
+    /// A description of each current partition.
     pub fn partitions(&self) -> Vec<String> {
         let describe = |partition: &Partition| match partition {
             Partition::OneWay { from, to } => format!("{to} cannot hear {from}"),
@@ -149,7 +149,7 @@ impl Network {
 mod tests {
     use super::*;
 
-    /// Who cannot hear whom, once `fault` has struck the hosts a0, a1, b0 and c0.
+    /// The blocked directions among the hosts a0, a1, b0 and c0, after `fault`.
     fn silenced(fault: impl FnOnce(&mut Network)) -> String {
         let hosts = ["a0", "a1", "b0", "c0"];
         let mut network = Network::default();

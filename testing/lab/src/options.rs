@@ -1,4 +1,4 @@
-//! The shape of a lab cluster.
+//! The options of a lab cluster.
 
 use std::fmt;
 use std::num::NonZero;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use edkv_cluster::{ClusterFile, Timing, Window};
 
-/// More threads than this gain a node little.
+/// A node gains little from more threads than this.
 const MAX_FAIR_SHARE: usize = 8;
 
 /// What to start. Zones are called `a`, `b`, ... and their nodes `a0`, `a1`, ...
@@ -22,11 +22,11 @@ pub struct Options {
     pub name: String,
     /// How many shards there are.
     pub shards: u32,
-    /// How many replicas each has, and so how many zones there are.
+    /// How many replicas each shard has, and so how many zones there are.
     pub replicas: usize,
     /// How many nodes each zone has.
     pub nodes_per_zone: usize,
-    /// How many more each zone can be given: see [`Cluster::add_node`](crate::Cluster::add_node).
+    /// How many more nodes can be added to each zone: see [`Cluster::add_node`](crate::Cluster::add_node).
     pub spares_per_zone: usize,
     /// The round trip between zones.
     pub rtt: Rtt,
@@ -42,16 +42,16 @@ pub struct Options {
     pub repair_after: Option<Duration>,
     /// Each node's `--threads`.
     pub threads: Threads,
-    /// The client port of `a0` on 127.0.0.1. By default the cluster finds addresses that nobody else uses.
+    /// The client port of `a0` on 127.0.0.1. By default the cluster claims unused addresses.
     pub port: Option<u16>,
     /// Where the nodes keep their data and logs, which then outlive the cluster. By default, a temporary directory.
     pub dir: Option<PathBuf>,
     /// Whether the nodes have passwords, TLS for clients, and mutual TLS among themselves.
     pub secure: bool,
-    /// Whether the nodes run at the lowest priority. A busy machine shares its cores out by threads, so hundreds of
-    /// nodes would otherwise starve the relay, and get a network that takes longer than a lease.
+    /// Whether the nodes run at the lowest priority. The scheduler divides a busy machine among threads, so hundreds of
+    /// nodes would otherwise starve the relay, and network delays would exceed a lease.
     pub low_priority: bool,
-    /// The cores that each node may run on, in the order of the nodes. Without, they all share every core.
+    /// The cores that each node may run on, in node order. If empty, all nodes share every core.
     pub cores: Vec<Vec<usize>>,
     /// Environment variables for the nodes.
     pub env: Vec<(String, String)>,
@@ -62,9 +62,9 @@ pub struct Options {
 pub enum Threads {
     /// The nodes share half of the cores, and leave the rest to the load.
     FairShare,
-    /// So many.
+    /// Exactly this many.
     Each(usize),
-    /// It decides, as if it had the machine to itself.
+    /// The node's own default, as if the node had the machine to itself.
     NodesChoice,
 }
 
@@ -99,7 +99,7 @@ impl Options {
         ('a'..='z').take(self.replicas).map(String::from).collect()
     }
 
-    /// How many nodes the cluster is founded with.
+    /// How many nodes the cluster starts with.
     pub(crate) fn initial_nodes(&self) -> usize {
         self.nodes_per_zone * self.zones().len()
     }
@@ -123,7 +123,7 @@ pub(crate) fn cores() -> usize {
 /// A range is spread evenly over the pairs of zones in alphabetical order: a-b 4 ms, a-c 6 ms, b-c 8 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rtt {
-    /// Between the two nearest zones.
+    /// The round trip between the two nearest zones.
     pub shortest: Duration,
     longest: Duration,
 }

@@ -1,15 +1,15 @@
 //! Cleaning up after a lab, even one that was killed with `kill -9`.
 //!
-//! A killed process runs no destructor, but the kernel does close its pipes. So two small shells wait at the end of
-//! one. The first shares a process group with the nodes, and when the pipe closes it kills that group. Its death closes
-//! the pipe to the second, which then removes the lab's temporary directories.
+//! A killed process runs no destructors, but the kernel closes its pipes. So two small shells each wait on a pipe. The
+//! *killer* shares a process group with the nodes, and kills that group when the lab's pipe closes. The killer's death
+//! closes the pipe to the *sweeper*, which then removes the lab's temporary directories.
 
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
-/// If a node is paused when the lab dies, the kernel sends the whole orphaned group a hang-up.
+/// Ignores SIGHUP, which the kernel sends to the whole orphaned group if a node is paused when the lab dies.
 const KILLER: &str = r#"trap "" HUP; read -r _; kill -s KILL 0"#;
 const SWEEPER: &str = r#"read -r _; rm -rf -- "$@" || { sleep 1; rm -rf -- "$@"; }"#;
 
@@ -23,7 +23,7 @@ impl Reaper {
     pub(crate) fn start(temporary: &[PathBuf]) -> io::Result<Self> {
         let shell = |script| {
             let mut command = Command::new("sh");
-            // In a group of its own, it is spared the Ctrl-C that ends the lab.
+            // Use a separate process group, so that the Ctrl-C that ends the lab misses the shell.
             command.args(["-c", script, "edkv-lab-reaper"]).process_group(0).stderr(Stdio::null());
             command
         };
@@ -33,7 +33,7 @@ impl Reaper {
         Ok(Self { killer, sweeper })
     }
 
-    /// The process group that does not outlive this process.
+    /// The process group that is killed when this process ends.
     pub(crate) fn group(&self) -> i32 {
         self.killer.id().cast_signed()
     }
@@ -41,7 +41,7 @@ impl Reaper {
 
 impl Drop for Reaper {
     fn drop(&mut self) {
-        // Waiting closes the pipe first. It fails only for a child that is already gone.
+        // `wait` closes the pipe first. It fails only for a child that is already gone.
         let _ = self.killer.wait();
         let _ = self.sweeper.wait();
     }

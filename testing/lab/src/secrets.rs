@@ -1,4 +1,4 @@
-//! Passwords and certificates for a lab cluster, made afresh each time that it starts.
+//! Passwords and certificates for a lab cluster, generated each time that the cluster starts.
 
 use std::fs::{self, DirBuilder};
 use std::net::IpAddr;
@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use edkv_secure::{Authorities, Connector, Credentials, Password, peer_name};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd};
 
-/// A certificate authority, and the directory that it keeps its files in. Its own key is never written down.
+/// A certificate authority, and the directory for its files. The authority's own key is never written to disk.
 pub struct Authority {
     dir: PathBuf,
     issuer: CertifiedIssuer<'static, KeyPair>,
@@ -25,7 +25,7 @@ pub struct Issued {
 }
 
 impl Authority {
-    /// A new one, in `dir`.
+    /// Creates a new authority in `dir`.
     pub fn create(dir: &Path) -> Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let mut params = CertificateParams::default();
@@ -38,7 +38,7 @@ impl Authority {
         Ok(authority)
     }
 
-    /// The file of its own certificate.
+    /// The file of the authority's own certificate.
     pub fn certificate(&self) -> PathBuf {
         self.dir.join("ca.pem")
     }
@@ -48,7 +48,7 @@ impl Authority {
         self.sign(name, CertificateParams::new([name.to_owned()])?)
     }
 
-    /// Signs a certificate that ran out long ago.
+    /// Signs a certificate that expired long ago.
     pub fn issue_expired(&self, name: &str) -> Result<Issued> {
         let mut params = CertificateParams::new([name.to_owned()])?;
         params.not_after = date_time_ymd(2020, 1, 1);
@@ -68,23 +68,23 @@ impl Authority {
     }
 }
 
-/// All that closes a cluster to strangers.
+/// The passwords and certificates of a secure cluster.
 pub struct Secrets {
-    /// It signs for the client addresses and for the peers alike.
+    /// Signs both the client-facing certificates and the peer certificates.
     pub authority: Authority,
-    /// The file that holds the password for data.
+    /// The file that holds the data password.
     pub password_file: PathBuf,
-    /// The file that holds the password for administration.
+    /// The file that holds the admin password.
     pub admin_password_file: PathBuf,
-    /// What a client needs to read and write keys.
+    /// The credentials for reading and writing keys.
     pub data: Credentials,
-    /// What an administrator needs.
+    /// The credentials for admin commands.
     pub admin: Credentials,
     for_clients: Issued,
 }
 
 impl Secrets {
-    /// For a cluster whose nodes all take clients at `ip`.
+    /// Creates the secrets for a cluster whose nodes all accept clients at `ip`.
     pub(crate) fn create(dir: &Path, ip: IpAddr) -> Result<Self> {
         let authority = Authority::create(dir)?;
         let tls = Connector::new(&Authorities::load(&authority.certificate())?, None);
@@ -99,7 +99,7 @@ impl Secrets {
         Ok(Self { authority, password_file, admin_password_file, data, admin, for_clients })
     }
 
-    /// Signs a node's certificate, and returns the environment in which `edkv serve` finds its secrets.
+    /// Signs a node's certificate, and returns the environment variables through which `edkv serve` finds its secrets.
     pub(crate) fn enrol(&self, cluster: &str, node: &str) -> Result<Vec<(&'static str, PathBuf)>> {
         let (for_clients, for_peers) = (self.for_clients.clone(), self.authority.issue(&peer_name(cluster, node))?);
         Ok(vec![

@@ -1,11 +1,11 @@
-//! Waiting for something to come true, instead of sleeping and hoping.
+//! Waiting for a condition, instead of for a fixed time.
 
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-/// How long the lab waits for anything. It is long enough for a busy machine, and is used up only by a failure.
+/// The timeout of every wait in the lab. It is long enough for a busy machine, so only a real failure reaches it.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);

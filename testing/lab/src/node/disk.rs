@@ -1,4 +1,4 @@
-//! The faults that strike a node's disk. All but a full disk are done to a node that is down.
+//! Disk faults. All but a full disk require the node to be down.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::{Node, Process};
 
-/// The limit on file size binds the file that a node prints to as well, and its last words must fit.
+/// The limit on file size also applies to the node's log file, so leave room for the node's final messages.
 const ROOM_FOR_LAST_WORDS: u64 = 4 << 10;
 
 /// A kind of file in a data directory.
@@ -34,35 +34,36 @@ impl DiskFile {
 }
 
 impl Node {
-    /// Empties its disk.
+    /// Empties the node's disk.
     pub fn wipe_disk(&self) -> Result<()> {
         self.ensure_down()?;
         Ok(remove_tree(&self.data_dir())?)
     }
 
-    /// Takes a copy of its disk for [`Node::restore_disk`], in place of any earlier one.
+    /// Copies the node's disk for [`Node::restore_disk`], replacing any earlier copy.
     pub fn save_disk(&self) -> Result<()> {
         self.ensure_down()?;
         replace_tree(&self.saved_dir(), &self.data_dir())
     }
 
-    /// Puts the saved copy in place of its disk.
+    /// Replaces the node's disk with the saved copy.
     pub fn restore_disk(&self) -> Result<()> {
         self.ensure_down()?;
         replace_tree(&self.data_dir(), &self.saved_dir())
     }
 
-    /// Deletes its freshness marker, as a reboot would.
+    /// Deletes the node's freshness marker, as a reboot would.
     pub fn delete_marker(&self) -> Result<()> {
         self.ensure_down()?;
         Ok(remove_tree(&self.runtime_dir())?)
     }
 
-    /// Inverts a byte that a restart needs, `fraction` of the way through the newest segment or each checkpoint.
+    /// Inverts a byte that a restart needs, at `fraction` of the way through the newest segment or through each
+    /// checkpoint.
     pub fn damage_disk(&self, kind: DiskFile, fraction: f64) -> Result<()> {
         self.ensure_down()?;
         let targets: Vec<(PathBuf, u64)> = match kind {
-            // Segments are reused, so only the log itself can tell which of their bytes still mean something.
+            // Segments are recycled, so only the log itself knows which bytes are in use.
             DiskFile::Log => {
                 let segments = edkv_log::inspect(&RealDisk::existing(self.data_dir())?)?.segments;
                 let newest = segments.iter().rfind(|segment| segment.frames > 0);
@@ -80,8 +81,8 @@ impl Node {
         Ok(())
     }
 
-    /// Makes a running node's disk all but full until its next start: no file takes a write beyond its first few
-    /// kilobytes, or the length of [`Node::log`] if that is more.
+    /// Simulates a full disk on a running node, until its next start. Writes fail beyond a few kilobytes past the
+    /// current length of [`Node::log`], in any file.
     pub fn fill_disk(&self) -> Result<()> {
         let mut process = self.process.lock();
         let pid = process.as_mut().and_then(Process::pid).with_context(|| format!("{} is not running", self.id))?;
@@ -90,7 +91,7 @@ impl Node {
         Ok(())
     }
 
-    /// Its files of one kind, in order of name.
+    /// The node's files of one kind, sorted by name.
     pub fn files(&self, kind: DiskFile) -> Result<Vec<PathBuf>> {
         let mut files = files_under(&self.data_dir())?;
         files.retain(|path| kind.matches(path));
@@ -98,9 +99,9 @@ impl Node {
         Ok(files)
     }
 
-    /// The total length of the files on its disk.
+    /// The total size of the files on the node's disk.
     pub fn disk_bytes(&self) -> Result<u64> {
-        // A running node may delete a file between the listing and the question.
+        // A running node may delete a file between the listing and the `stat`.
         Ok(files_under(&self.data_dir())?.iter().filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum())
     }
 

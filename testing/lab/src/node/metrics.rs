@@ -1,6 +1,6 @@
-//! Reading numbers out of Prometheus's text format.
+//! Parsing numbers from Prometheus's text format.
 
-/// What a node served at `/metrics`.
+/// A node's response to `/metrics`.
 pub struct Metrics(pub(super) String);
 
 impl Metrics {

@@ -1,4 +1,4 @@
-//! One node of a lab cluster: starting it, and the faults that strike its process.
+//! One node of a lab cluster: starting the node, and process faults.
 
 mod disk;
 mod metrics;
@@ -30,12 +30,12 @@ use self::slow::Throttle;
 use crate::fixture::Fixture;
 use crate::{Addresses, wait_for};
 
-/// A write past the limit on file size must fail as on a full disk, and not kill the node with a signal.
+/// Ignores SIGXFSZ, so that a write past the limit on file size fails as on a full disk instead of killing the node.
 const LAUNCHER: &str = r#"trap "" XFSZ; exec "$@""#;
-/// The variables that a node shares with clients, which is why a person may have set them.
+/// The variables that both nodes and clients read, which a user may therefore have set for another cluster.
 const SECRET_VARIABLES: [&str; 2] = ["EDKV_PASSWORD", "EDKV_PASSWORD_FILE"];
 
-/// An `edkv serve` process, its disk and its log. It can be started and stopped any number of times.
+/// An `edkv serve` process, with its disk and its log. A node can be started and stopped any number of times.
 pub struct Node {
     fixture: Arc<Fixture>,
     id: String,
@@ -44,18 +44,18 @@ pub struct Node {
     process: Mutex<Option<Process>>,
 }
 
-/// What a node's process is doing.
+/// The state of a node's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
-    /// It has not been started yet.
+    /// Not started yet.
     Unstarted,
-    /// It runs freely.
+    /// Running normally.
     Running,
-    /// It has been slowed.
+    /// Slowed by [`Node::slow`].
     Slow,
-    /// It has been paused.
+    /// Frozen by [`Node::pause`].
     Paused,
-    /// It has ended, by its own will or not.
+    /// Exited or killed.
     Exited(ExitStatus),
 }
 
@@ -87,19 +87,20 @@ impl Process {
         }
     }
 
-    /// `None` once it has been reaped, for the number may then be some other process's.
+    /// `None` once the process has been reaped, because the pid may then be reused.
     fn pid(&mut self) -> Option<Pid> {
         (!matches!(self.state(), State::Exited(_))).then(|| Pid::from_child(&self.child))
     }
 
-    /// A signal also ends an earlier pause or slowness.
+    /// Sends a signal, which also ends any earlier pause or slowness.
     fn signal(&mut self, signal: Signal) {
         self.throttle = None;
         self.is_paused = signal == Signal::STOP;
         if let Some(pid) = self.pid() {
             kill_process(pid, signal).expect("a child can be signalled until it is reaped");
             if self.is_paused {
-                // Its threads stop one by one, and the last may still answer a request that is sent after the signal.
+                // Wait until all threads have stopped. They stop one by one, and the last could answer a request sent
+                // after the signal.
                 let frozen = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
                 retry_on_intr(|| waitid(WaitId::Pid(pid), frozen)).expect("a child can be awaited until it is reaped");
             }
@@ -112,57 +113,57 @@ impl Node {
         Self { fixture, id: entry.id.clone(), zone: entry.zone.clone(), addresses, process: Mutex::new(None) }
     }
 
-    /// Its id, such as `a0`.
+    /// The node's id, such as `a0`.
     pub fn id(&self) -> &str {
         &self.id
     }
 
-    /// Its zone, such as `a`.
+    /// The node's zone, such as `a`.
     pub fn zone(&self) -> &str {
         &self.zone
     }
 
-    /// Where it listens.
+    /// The node's addresses.
     pub fn addresses(&self) -> Addresses {
         self.addresses
     }
 
-    /// What a cluster file or an order would say of it.
+    /// The node's entry in a cluster file or an admin operation.
     pub fn entry(&self) -> NodeEntry {
         self.addresses.entry(self.id.clone(), self.zone.clone())
     }
 
-    /// Its `--data`.
+    /// The node's `--data`.
     pub fn data_dir(&self) -> PathBuf {
         self.fixture.dir.join(&self.id)
     }
 
-    /// Its `--runtime-dir`.
+    /// The node's `--runtime-dir`.
     pub fn runtime_dir(&self) -> PathBuf {
         self.fixture.runtime_dir.join(&self.id)
     }
 
-    /// The file that collects what all its runs have printed.
+    /// The file that collects the output of all the node's runs.
     pub fn log_path(&self) -> PathBuf {
         self.fixture.dir.join(format!("{}.log", self.id))
     }
 
-    /// What its process is doing.
+    /// The state of the node's process.
     pub fn state(&self) -> State {
         self.process.lock().as_mut().map_or(State::Unstarted, Process::state)
     }
 
-    /// Its process id, while it has a process.
+    /// The process id, while the node is running.
     pub fn pid(&self) -> Option<u32> {
         Some(self.process.lock().as_mut()?.pid()?.as_raw_pid().cast_unsigned())
     }
 
-    /// Starts it on whatever its disk holds, unless it has a process already. Does not wait for it to serve.
+    /// Starts the node on its current disk, unless the node is running. Does not wait for the node to serve.
     pub fn start(&self) -> Result<()> {
         self.start_stand_in(&mut self.serve_command()?)
     }
 
-    /// Starts some other server in its place, with the same log and the same clean-up.
+    /// Starts a different server in the node's place, with the same log file and the same clean-up.
     pub fn start_stand_in(&self, command: &mut Command) -> Result<()> {
         let mut process = self.process.lock();
         if process.as_mut().and_then(Process::pid).is_none() {
@@ -172,7 +173,7 @@ impl Node {
         Ok(())
     }
 
-    /// A command for `program` that runs on the node's own cores, if it has any.
+    /// A command for `program`, pinned to the node's own cores if the node has any.
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
         let own =
             self.fixture.addresses.nodes.iter().zip(&self.fixture.options.cores).find(|it| *it.0 == self.addresses);
@@ -183,14 +184,15 @@ impl Node {
         command
     }
 
-    /// `kill -9` to the node and its watchdog, as when their machine dies: nobody is told, and its followers wait out
-    /// their promises. Returns once the node's process is gone.
+    /// `kill -9` to the node and its watchdog, as when their machine dies: no death notice is sent, and followers wait
+    /// for their leases to expire. Returns once the node's process is gone.
     pub fn kill(&self) {
         self.kill_watchdog();
         self.kill_sparing_watchdog();
     }
 
-    /// `kill -9` to the node alone, so that its death notice is sent. Returns once its process is gone.
+    /// `kill -9` to the node alone, so that the watchdog sends the death notice. Returns once the node's process is
+    /// gone.
     pub fn kill_sparing_watchdog(&self) {
         if let Some(process) = self.process.lock().as_mut() {
             process.signal(Signal::KILL);
@@ -198,7 +200,7 @@ impl Node {
         }
     }
 
-    /// SIGTERM. Returns once it has handed over and exited, and fails unless it exited well.
+    /// Sends SIGTERM, and waits until the node has transferred leadership and exited. Fails unless the exit code is 0.
     pub fn stop(&self) -> Result<()> {
         Self::stop_together(slice::from_ref(self))
     }
@@ -209,7 +211,7 @@ impl Node {
         self.start()
     }
 
-    /// Waits for its process to end.
+    /// Waits for the node's process to exit.
     pub fn wait_for_exit(&self) -> Result<ExitStatus> {
         wait_for(&format!("{} to exit", self.id), || match self.state() {
             State::Exited(status) => Ok(status),
@@ -217,12 +219,12 @@ impl Node {
         })
     }
 
-    /// Freezes it with SIGSTOP. Its sockets stay open, and the clocks run on.
+    /// Freezes the node with SIGSTOP. Its sockets stay open, and the clocks keep running.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
     }
 
-    /// Makes it run and replicate slowly, until it is resumed or ends.
+    /// Makes the node run and replicate slowly, until the node is resumed or exits.
     pub fn slow(&self, slowness: Slowness) -> Result<()> {
         self.resume();
         let mut process = self.process.lock();
@@ -255,7 +257,7 @@ impl Node {
         let Some(pid) = self.pid() else { return };
         let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
         for child in children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)) {
-            // It fails only if the node has just dismissed it.
+            // This fails only if the node has just ended the child itself.
             let _ = kill_process(child, Signal::KILL);
         }
     }
@@ -291,7 +293,7 @@ impl Node {
         if let Some(threads) = options.threads_per_node() {
             command.args(["--threads", &threads.to_string()]);
         }
-        // Any secrets in our own environment are for some other cluster.
+        // Any secrets in this process's environment belong to another cluster.
         for variable in SECRET_VARIABLES {
             command.env_remove(variable);
         }

@@ -1,4 +1,4 @@
-//! What can be learnt about a node: from its answers, from its log, and from the kernel.
+//! Observing a node: through its replies, its log, and the kernel's statistics.
 
 use std::fs;
 use std::time::Duration;
@@ -15,25 +15,25 @@ use super::{Metrics, Node, State};
 use crate::connection::http_get;
 use crate::{Connection, PATIENCE, wait_for};
 
-/// How long a question may take. A waiter that gets no answer in this time asks again.
+/// The timeout of a query. A caller that is waiting for a condition then retries.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 const LOG_TAIL_LINES: usize = 20;
 
-/// What a process costs.
+/// A process's resource usage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// The time that its threads and its finished children have spent, in user and kernel mode, since it started.
+    /// The user and kernel time of the process and its finished children, since the process started.
     pub cpu: Duration,
-    /// Its resident memory.
+    /// The resident memory.
     pub rss_bytes: u64,
 }
 
 impl Usage {
-    /// The usage of any process of this machine.
+    /// The usage of any process on this machine.
     pub fn of(pid: u32) -> Result<Self> {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
-        // The second field is the program's name in brackets, and may hold anything.
+        // The second field is the program's name in brackets, which may contain spaces and brackets.
         let (_, from_third) = stat.rsplit_once(") ").context("/proc's stat has an unknown format")?;
         let field = |number: usize| -> Result<u64> {
             Ok(from_third.split(' ').nth(number - 3).context("/proc's stat is too short")?.parse()?)
@@ -47,81 +47,81 @@ impl Usage {
 }
 
 impl Node {
-    /// Opens a client connection, which no delay or cut affects.
+    /// Opens a client connection, which bypasses all delays and partitions.
     pub fn connect(&self) -> Result<Connection> {
         Connection::open_as(self.addresses.client, PATIENCE, &self.fixture.credentials())
     }
 
-    /// Its answer to `ED.STATUS`.
+    /// The node's reply to `ED.STATUS`.
     pub fn status(&self) -> Result<NodeStatus> {
         self.ask_for_json("ED.STATUS")
     }
 
-    /// Its answer to `ED.PLACEMENT`.
+    /// The node's reply to `ED.PLACEMENT`.
     pub fn placement(&self) -> Result<Placement> {
         self.ask_for_json("ED.PLACEMENT")
     }
 
-    /// The shards that it says it serves.
+    /// The shards that the node reports serving.
     pub fn serving(&self) -> Result<Vec<u32>> {
         Ok(self.status()?.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.shard).collect())
     }
 
-    /// Its answer to `ED.SHARDS`.
+    /// The node's reply to `ED.SHARDS`.
     pub fn shards(&self) -> Result<Vec<ShardInfo>> {
         let reply = self.ask(&["ED.SHARDS"])?;
         let rows = reply.as_array().and_then(|rows| rows.iter().map(ShardInfo::parse).collect());
         rows.with_context(|| format!("{} answered ED.SHARDS with {reply:?}", self.id))
     }
 
-    /// The status code and body that it serves at `path`.
+    /// The HTTP status code and body that the node serves at `path`.
     pub fn http_get(&self, path: &str) -> Result<(u16, String)> {
         self.ensure_can_answer()?;
         http_get(self.addresses.http, path, PROBE_TIMEOUT)
     }
 
-    /// Fails with the reason that its `/ready` gives, if it is not ready at this moment.
+    /// If the node is not ready now, fails with the reason that `/ready` gives.
     pub fn check_ready(&self) -> Result<()> {
         let (status, reason) = self.http_get("/ready")?;
         ensure!(status == 200, "{} is {}", self.id, reason.trim());
         Ok(())
     }
 
-    /// Waits until it is ready.
+    /// Waits until the node is ready.
     pub fn wait_ready(&self) -> Result<()> {
         wait_for(&format!("{} to be ready", self.id), || self.check_ready())
     }
 
-    /// Its metrics.
+    /// The node's metrics.
     pub fn metrics(&self) -> Result<Metrics> {
         let (status, text) = self.http_get("/metrics")?;
         ensure!(status == 200, "{} answered /metrics with {status}", self.id);
         Ok(Metrics(text))
     }
 
-    /// One of them, as [`Metrics::get`] finds it.
+    /// One metric, looked up with [`Metrics::get`].
     pub fn metric(&self, wanted: &str) -> Result<f64> {
         self.metrics()?.get(wanted).with_context(|| format!("{} reports no {wanted}", self.id))
     }
 
-    /// What its present process has cost.
+    /// The resource usage of the node's current process.
     pub fn usage(&self) -> Result<Usage> {
         Usage::of(self.pid().with_context(|| format!("{} is not running", self.id))?)
     }
 
-    /// The most resident memory that its process has had, in bytes.
+    /// The peak resident memory of the node's process, in bytes.
     pub fn peak_memory(&self) -> Result<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid().context("it is not running")?))?;
         let kib = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next());
         Ok(kib.context("/proc's status has no peak")?.parse::<u64>()? << 10)
     }
 
-    /// All that it has printed, over all its runs.
+    /// The output of all the node's runs.
     pub fn log(&self) -> String {
         String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into_owned()
     }
 
-    /// The last few lines of that.
+    /// The last few lines of [`Node::log`].
     pub fn log_tail(&self) -> String {
         let log = self.log();
         let lines: Vec<&str> = log.lines().collect();
@@ -141,7 +141,8 @@ impl Node {
         Connection::open_as(self.addresses.client, PROBE_TIMEOUT, &admin)?.call(command)
     }
 
-    /// A paused node's kernel still takes connections, so asking it would only run into the timeout.
+    /// Fails immediately for a paused node, whose kernel still accepts connections, so that a query would only time
+    /// out.
     fn ensure_can_answer(&self) -> Result<()> {
         let state = self.state();
         ensure!(matches!(state, State::Running | State::Slow), "{} is {state}", self.id);

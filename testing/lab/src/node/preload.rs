@@ -1,4 +1,4 @@
-//! The faults that reach a running node through the library that is preloaded into it (`preload/lib.rs`).
+//! The faults injected into a running node through the preloaded library (`preload/lib.rs`).
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -14,26 +14,27 @@ use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::Node;
 
-/// The library is kept in memory, since the lab's directories may be mounted `noexec`.
+/// The library is kept in a memfd, since the lab's directories may be mounted `noexec`.
 static LIBRARY: LazyLock<File> = LazyLock::new(|| {
     let mut file = File::from(memfd_create("edkv-lab-preload", MemfdFlags::CLOEXEC).expect("Linux has memfd_create"));
     file.write_all(include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"))).expect("the library fits in memory");
     file
 });
 
-/// How a node's disk answers `fsync` and `fdatasync`.
+/// How `fsync` and `fdatasync` behave on a node's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flushes {
-    /// As the real disk does.
+    /// As on the real disk.
     Normal,
-    /// Each takes this much longer.
+    /// Each flush takes this much longer.
     Slow(Duration),
-    /// None returns, until the fault is ended.
+    /// No flush returns until the fault ends.
     Hung,
 }
 
 impl Node {
-    /// Changes how its disk flushes, at once and for flushes under way too. The fault outlasts a restart.
+    /// Changes how the node's disk flushes, immediately, including flushes in progress. The fault persists across
+    /// restarts.
     pub fn set_flushes(&self, flushes: Flushes) -> Result<()> {
         let micros = match flushes {
             Flushes::Normal => 0,
@@ -43,12 +44,12 @@ impl Node {
         self.write_fault("flush-delay-micros", &micros.to_string())
     }
 
-    /// Sets its wall clock so many seconds ahead of the true time, at once. The offset outlasts a restart.
+    /// Sets the node's wall clock `seconds` ahead of the true time, immediately. The offset persists across restarts.
     pub fn set_clock_offset(&self, seconds: i64) -> Result<()> {
         Ok(self.clock_offset_file()?.write_all_at(&seconds.to_ne_bytes(), 0)?)
     }
 
-    /// The node maps this file into its memory, so it is changed in place.
+    /// The node maps this file into memory, so the file must be changed in place.
     fn clock_offset_file(&self) -> Result<File> {
         fs::create_dir_all(self.faults_dir())?;
         let path = self.faults_dir().join("clock-offset-seconds");
@@ -57,13 +58,13 @@ impl Node {
         Ok(file)
     }
 
-    /// Puts its data directory on a file system of `bytes`, of which other programs take `taken`. The node's files stay
-    /// even if that leaves less than nothing. The fault outlasts a restart.
+    /// Simulates a file system of `bytes` for the data directory, of which other programs use `taken`. The node's files
+    /// are kept even if they no longer fit. The fault persists across restarts.
     pub fn set_disk_size(&self, bytes: u64, taken: u64) -> Result<()> {
         self.write_fault("disk-size", &format!("{bytes} {taken} {}", self.data_dir().display()))
     }
 
-    /// Has another program take all that is free, on a file system of `bytes`.
+    /// Simulates another program that takes all the free space on a file system of `bytes`.
     pub fn take_free_space(&self, bytes: u64) -> Result<()> {
         self.set_disk_size(bytes, bytes.saturating_sub(self.disk_bytes()?))
     }
@@ -75,7 +76,7 @@ impl Node {
         Ok(())
     }
 
-    /// Renames the file into place, so that the node never reads half of it.
+    /// Renames the file into place, so that the node never reads a partial file.
     fn write_fault(&self, name: &str, text: &str) -> Result<()> {
         let (dir, temporary) = (self.faults_dir(), format!("{name}.new"));
         fs::create_dir_all(&dir)?;

@@ -1,4 +1,4 @@
-//! A slow node: one that gets only a share of the processor, behind a congested link.
+//! A slow node: one that gets only a share of the processor, and whose links are congested.
 
 use std::convert::Infallible;
 use std::io;
@@ -15,16 +15,16 @@ use crate::fixture::Fixture;
 /// How slow a slow node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slowness {
-    /// It is frozen for this long, ...
+    /// How long the node is frozen in each cycle.
     pub frozen_for: Duration,
-    /// ... then runs for this long, and so on by turns.
+    /// How long the node runs in each cycle.
     pub running_for: Duration,
-    /// What its links to other nodes suffer meanwhile.
+    /// The congestion on the node's links to other nodes.
     pub congestion: Congestion,
 }
 
 impl Default for Slowness {
-    /// Too slow to keep up with a heavy load, yet quick enough to answer within the default lease.
+    /// Too slow to keep up with a heavy load, but fast enough to answer within the default lease.
     fn default() -> Self {
         Self {
             frozen_for: Duration::from_millis(45),
@@ -34,7 +34,7 @@ impl Default for Slowness {
     }
 }
 
-/// Keeps a process slow until it is dropped.
+/// Keeps a process slow until this value is dropped.
 pub(super) struct Throttle {
     /// The thread ends when the sender is dropped.
     running: Option<(SyncSender<Infallible>, JoinHandle<()>)>,
@@ -42,7 +42,7 @@ pub(super) struct Throttle {
 
 impl Throttle {
     pub(super) fn start(pid: Pid, host: &str, slowness: Slowness, fixture: Arc<Fixture>) -> io::Result<Self> {
-        // Unlike its number, a pidfd can never come to mean another process.
+        // Unlike a pid, a pidfd can never refer to a different process.
         let process = pidfd_open(pid, PidfdFlags::empty())?;
         let (keep_going, dropped) = mpsc::sync_channel(0);
         let host = host.to_owned();
@@ -60,11 +60,11 @@ impl Throttle {
 }
 
 impl Drop for Throttle {
-    /// The process may be left frozen: the caller's next signal decides.
+    /// The process may be left frozen. The caller's next signal determines its state.
     fn drop(&mut self) {
         if let Some((keep_going, thread)) = self.running.take() {
             drop(keep_going);
-            // A thread that panicked has already said why.
+            // A thread that panicked has already printed the reason.
             let _ = thread.join();
         }
     }

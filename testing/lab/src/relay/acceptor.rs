@@ -1,4 +1,4 @@
-//! The thread that takes calls, dials their targets, and deals the pairs round the workers.
+//! The relay's thread that accepts connections, dials their targets, and assigns each pair of sockets to a worker.
 
 use std::io;
 use std::sync::Once;
@@ -21,7 +21,7 @@ pub(super) struct Acceptor {
     poll: Poll,
     /// Indexed by token.
     listeners: Vec<(TcpListener, Route)>,
-    /// The first is the next to be given a connection.
+    /// The first worker gets the next connection.
     workers: Vec<Mailbox<worker::Instruction>>,
 }
 
@@ -41,7 +41,8 @@ impl Acceptor {
             }
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if let Err(error) = self.accept_all(event.token()) {
-                    // Almost always the limit on open files. A silent cut would be taken for a fault of edkv's.
+                    // Almost always the limit on open files. Warn, or the dropped connections would be mistaken for a
+                    // bug in edkv.
                     static WARNING: Once = Once::new();
                     WARNING.call_once(|| eprintln!("warning: the relay is turning connections away: {error}"));
                 }
@@ -57,7 +58,7 @@ impl Acceptor {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             };
-            // A target that is down is found out later, and the news crosses the network like any other close.
+            // The connect does not block. If the target is down, the failure is relayed later, like any other close.
             let target = TcpStream::connect(route.target)?;
             caller.set_nodelay(true)?;
             target.set_nodelay(true)?;

@@ -1,4 +1,4 @@
-//! A caller joined to its target, and how the relay learns who the caller is.
+//! A relayed connection between a caller and its target, and how the relay identifies the caller.
 
 use std::io;
 use std::time::Instant;
@@ -19,16 +19,16 @@ const TARGET: usize = 1;
 const GREETING_START: &[u8] = b"edkv-peer ";
 const MAX_GREETING_BYTES: usize = 512;
 
-/// A caller that does not greet. No network has such a host, so it is next door to all.
+/// The host name of a caller that sends no greeting. This host is in no zone, so it has no delay to any other.
 const UNKNOWN_HOST: &str = "";
 
 pub(super) struct Connection {
     ends: [TcpStream; 2],
-    /// `pipes[end]` carries what `ends[end]` sends. Both stand still until `from` is known.
+    /// `pipes[end]` carries what `ends[end]` sends. Neither pipe delivers until `from` is known.
     pipes: [Pipe; 2],
     from: Option<String>,
     to: String,
-    /// When its worker means to give it the next turn.
+    /// When the worker will next service this connection.
     pub(super) alarm: Option<Instant>,
 }
 
@@ -62,7 +62,7 @@ impl Connection {
         }
     }
 
-    /// Reads what has come and writes what is due. Returns when to call again, if no event comes first.
+    /// Reads what has arrived, and writes what is due. Returns when to call again, unless an event comes first.
     pub(super) fn take_turn(&mut self, scratch: &mut [u8], network: &RwLock<Network>) -> Option<Instant> {
         for end in [CALLER, TARGET] {
             self.pipes[end].receive(&self.ends[end], scratch);
@@ -82,7 +82,7 @@ impl Connection {
     }
 }
 
-/// `None` while it is too early to tell.
+/// The caller's name, from the greeting. `None` until enough bytes have arrived to tell.
 fn caller_named_in(pipe: &Pipe) -> Option<String> {
     let start: Vec<u8> = pipe.held().take(MAX_GREETING_BYTES).collect();
     if start.starts_with(GREETING_START) && start.contains(&b'\n') {

@@ -1,10 +1,10 @@
-//! A TCP relay that gives loopback the delays and failures of a [`Network`], with no help from either end.
+//! A TCP relay that adds the delays and failures of a [`Network`] to loopback, without cooperation from either end.
 //!
-//! One thread accepts, and deals each [`connection`] to a [`worker`]. A connection is two [`pipe`]s, one each way,
-//! in which bytes wait until they are due.
+//! One thread accepts, and assigns each [`connection`] to a [`worker`]. A connection is two [`pipe`]s, one for each
+//! direction, in which bytes wait until they are due.
 //!
-//! A cut is a black hole, as it is under real TCP: nobody is told, nothing arrives, not even a close, and the sender's
-//! writes soon block. Once it heals, the stream goes on from the very byte where it stopped.
+//! A partition is a black hole, as under real TCP: neither end gets an error, nothing arrives, not even a close, and
+//! the sender's writes soon block. Once the partition heals, the stream continues from the byte where it stopped.
 
 mod acceptor;
 mod connection;
@@ -29,25 +29,26 @@ pub use self::pool::serve_relay;
 use self::worker::Worker;
 use crate::Network;
 
-/// Orders that may wait for one thread. Few, since a waiting connection holds descriptors: when the workers fall
-/// behind, calls should queue in the kernel.
+/// How many instructions may be queued for one thread. The number is small because a queued connection holds
+/// descriptors: when the workers fall behind, new connections should wait in the kernel's backlog.
 const MAILBOX_CAPACITY: usize = 32;
 
-/// Tells a thread's poll that its mailbox has something in it.
+/// The token that wakes a thread's poll when its mailbox has an instruction.
 const MAIL: Token = Token(usize::MAX);
 
-/// What a listener of the relay stands in for.
+/// The source and the destination of the connections that one of the relay's listeners accepts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Route {
-    /// The host that dials it. With `None`, each caller names itself in the greeting of edkv's peer protocol.
+    /// The host that dials the listener. If `None`, each caller identifies itself in the greeting of edkv's peer
+    /// protocol.
     pub from: Option<String>,
     /// The host that the caller means to reach.
     pub to: String,
-    /// Where that host really listens.
+    /// The address at which that host really listens.
     pub target: SocketAddr,
 }
 
-/// A running relay. Dropping it closes its listeners and connections.
+/// A running relay. Dropping this value closes the listeners and the connections.
 pub struct Relay {
     network: Arc<RwLock<Network>>,
     acceptor: Mailbox<acceptor::Instruction>,
@@ -58,7 +59,7 @@ pub struct Relay {
 impl Relay {
     /// The host that dials, on a relay made by [`Relay::with_round_trip`].
     pub const CALLER: &str = "caller";
-    /// The host that listens there.
+    /// The host that listens, on a relay made by [`Relay::with_round_trip`].
     pub const TARGET: &str = "target";
 
     /// Starts a relay for `network`, with `workers` threads to move bytes.
@@ -85,13 +86,15 @@ impl Relay {
         Self::start(network, 1)
     }
 
-    /// Returns a new address that leads to `target`, as from [`Relay::CALLER`] to [`Relay::TARGET`].
+    /// Returns a new address that forwards to `target`, with the conditions from [`Relay::CALLER`] to
+    /// [`Relay::TARGET`].
     pub fn front(&self, target: SocketAddr) -> io::Result<SocketAddr> {
         let route = Route { from: Some(Self::CALLER.to_owned()), to: Self::TARGET.to_owned(), target };
         self.listen((Ipv4Addr::LOCALHOST, 0).into(), route)
     }
 
-    /// Listens at `address` and sends its callers along `route`. Returns the address, with a port of 0 filled in.
+    /// Listens at `address`, and forwards connections along `route`. Returns the address, with the real port if the
+    /// port was 0.
     pub fn listen(&self, address: SocketAddr, route: Route) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
@@ -105,8 +108,8 @@ impl Relay {
         self.network.read()
     }
 
-    /// Changes the network, as in `relay.change(|network| network.isolate(&["a"]))`. Once this returns, every
-    /// connection obeys.
+    /// Changes the network, as in `relay.change(|network| network.isolate(&["a"]))`. The change applies to every
+    /// connection by the time this returns.
     pub fn change(&self, change: impl FnOnce(&mut Network)) {
         change(&mut self.network.write());
         let (done, all_done) = mpsc::sync_channel(0);
@@ -126,20 +129,20 @@ impl Drop for Relay {
             worker.send(worker::Instruction::Stop);
         }
         for thread in self.threads.drain(..) {
-            // A thread that panicked has already said why.
+            // A thread that panicked has already printed the reason.
             let _ = thread.join();
         }
     }
 }
 
-/// The way to give orders to a thread that sleeps in a poll.
+/// Sends instructions to a thread that sleeps in a poll.
 struct Mailbox<T> {
     instructions: SyncSender<T>,
     waker: Arc<Waker>,
 }
 
 impl<T> Mailbox<T> {
-    /// An order for a thread that has stopped is dropped.
+    /// An instruction for a thread that has stopped is dropped.
     fn send(&self, instruction: T) {
         if self.instructions.send(instruction).is_ok() {
             self.waker.wake().expect("an eventfd can always be written");
@@ -166,7 +169,7 @@ fn spawn<T: Send + 'static>(
     Ok((Mailbox { instructions, waker }, thread))
 }
 
-/// Polls, and takes a signal's interruption for an empty result.
+/// Polls, and treats `EINTR` as an empty result.
 fn wait(poll: &mut Poll, events: &mut mio::Events, timeout: Option<Duration>) -> io::Result<()> {
     match poll.poll(events, timeout) {
         Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),

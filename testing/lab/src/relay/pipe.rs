@@ -10,22 +10,22 @@ use mio::net::TcpStream;
 
 use crate::network::Conditions;
 
-/// What a pipe may hold while it flows: a gigabyte a second for 4 ms. Like TCP's window, it limits a longer delay to
-/// a lower rate.
+/// The most that a flowing pipe holds: a gigabyte a second for 4 ms. Like TCP's window, this limits throughput over a
+/// longer delay.
 const MAX_FLOWING_BYTES: usize = 4 << 20;
 
-/// What it may take in while it is cut, congested or not being read. Beyond this the sender's writes block.
+/// The most that a pipe holds while partitioned, congested or not being read. Beyond this, the sender's writes block.
 const MAX_STALLED_BYTES: usize = 64 << 10;
 
-/// A congested pipe moves in small steps, so that it trickles and does not come in bursts.
+/// A congested pipe reads in small pieces, so that bytes are delivered evenly and not in bursts.
 const CONGESTED_READ_BYTES: usize = 4 << 10;
 
 const MAX_CHUNKS_PER_WRITE: usize = 64;
 
-/// How long a write that is too large holds up its connection, before that breaks.
+/// How long an oversized write stalls its connection before the connection breaks.
 const BREAKS_AFTER: Duration = Duration::from_secs(2);
 
-/// What one read returned. As there, no bytes means the end of the stream.
+/// The result of one read. As with `read`, an empty chunk means the end of the stream.
 struct Chunk {
     sent: Instant,
     bytes: Bytes,
@@ -35,7 +35,7 @@ struct Chunk {
 enum Sender {
     Quiet,
     Readable,
-    /// It has closed, and no further event will come: it must be read to the end.
+    /// The sender has closed, and no further event will come, so the socket must be read to the end.
     Closing,
     Closed,
 }
@@ -44,7 +44,7 @@ enum Sender {
 enum Receiver {
     Writable,
     Full,
-    /// It has been given the end of the stream, or has gone away.
+    /// The receiver has been sent the end of the stream, or has disconnected.
     Finished,
 }
 
@@ -52,14 +52,14 @@ pub(super) struct Pipe {
     pub(super) conditions: Conditions,
     chunks: VecDeque<Chunk>,
     held_bytes: usize,
-    /// A congested pipe delivers nothing more until then.
+    /// A congested pipe delivers nothing more until this time.
     busy_until: Instant,
     sender: Sender,
     receiver: Receiver,
 }
 
 impl Pipe {
-    /// A pipe that is cut until it is told otherwise.
+    /// A new pipe, which is partitioned until its conditions are set.
     pub(super) fn new() -> Self {
         Self {
             conditions: Conditions { is_partitioned: true, ..Conditions::default() },
@@ -95,12 +95,12 @@ impl Pipe {
         self.receiver == Receiver::Finished
     }
 
-    /// When there will be something to do, unless an event comes first.
+    /// When the pipe next has work to do, unless an event comes first.
     pub(super) fn next_turn(&self) -> Option<Instant> {
         if self.can_receive() { Some(Instant::now()) } else { self.first_due() }
     }
 
-    /// Reads once, if there is something to read and room for it.
+    /// Reads once, if the sender is readable and the pipe has room.
     pub(super) fn receive(&mut self, mut sender: &TcpStream, scratch: &mut [u8]) {
         if !self.can_receive() {
             return;
@@ -114,18 +114,19 @@ impl Pipe {
         if length == 0 {
             self.sender = Sender::Closed;
         } else if length < scratch.len() && self.sender == Sender::Readable {
-            // A short read has emptied the socket, which saves asking again.
+            // A short read means that the socket is empty, which saves another system call.
             self.sender = Sender::Quiet;
         }
         self.held_bytes += length;
-        // The clock is read after the bytes, or those that came in between would arrive early.
+        // Read the clock after the bytes, or bytes that arrived in between would be delivered early.
         self.chunks.push_back(Chunk { sent: Instant::now(), bytes: Bytes::copy_from_slice(&scratch[..length]) });
     }
 
     /// Writes once, if something is due.
     pub(super) fn deliver(&mut self, mut receiver: &TcpStream) {
         if self.conditions.is_partitioned && self.sender == Sender::Closed {
-            // Nobody is left to send these again, so they die in the cut. The stream ends early, but has no gap.
+            // The sender has closed and cannot retransmit, so the partition loses these bytes. The stream ends early,
+            // but has no gap.
             self.chunks.retain(|chunk| chunk.bytes.is_empty());
             self.held_bytes = 0;
         }
@@ -134,7 +135,7 @@ impl Pipe {
             return;
         }
         if self.chunks[0].bytes.is_empty() || self.is_too_large(&self.chunks[0]) {
-            // It fails only if the receiver has gone, and then it has nothing to learn.
+            // This fails only if the receiver has already disconnected.
             let _ = receiver.shutdown(Shutdown::Write);
             return self.receiver = Receiver::Finished;
         }

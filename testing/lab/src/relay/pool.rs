@@ -1,8 +1,8 @@
 //! A relay that may span several processes.
 //!
-//! A relay holds two descriptors for each connection, and a thousand nodes make more connections than one process may
-//! hold. So listeners that do not fit the lab's own relay go to as many `edkv relay` processes as it takes. Those are
-//! told what to do in lines of JSON, and end when their input does.
+//! A relay holds two descriptors for each connection, and a thousand nodes open more connections than one process may
+//! hold. So listeners that do not fit in the lab's own relay go to separate `edkv relay` processes. Those processes
+//! take instructions as lines of JSON on standard input, and exit when the input ends.
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::SocketAddr;
@@ -20,13 +20,14 @@ use crate::Network;
 use crate::options::cores;
 
 const CORES_PER_WORKER: usize = 8;
-/// A busy machine shares its cores out by threads. One worker for all links would get less than the nodes that it serves,
-/// and add delays that nobody asked for.
+/// The scheduler divides a busy machine among threads. A single worker would get less processor time than the nodes
+/// that it serves, and would add unwanted delay.
 const MIN_WORKERS: usize = 4;
 
-/// A connection takes two descriptors. As many again are left for redials, and for whatever else the process does.
+/// A connection takes two descriptors. Two more are left for redials and for the process's other files.
 const DESCRIPTORS_PER_CONNECTION: u64 = 4;
-/// However many descriptors a process may have, it is given no more than this, so that workers grow with the cluster.
+/// The most connections for one process, whatever its descriptor limit, so that the number of workers grows with the
+/// cluster.
 const MAX_CONNECTIONS: u64 = 5_000;
 
 #[derive(Serialize, Deserialize)]
@@ -45,14 +46,14 @@ pub(crate) struct RelayPool {
 
 struct Overflow {
     processes: Vec<RelayProcess>,
-    /// How many more connections fit the last of them or, if there is none, our own relay.
+    /// How many more connections fit in the last process or, if there is none, in the lab's own relay.
     room: usize,
 }
 
 impl RelayPool {
     /// `binary` is the `edkv` program.
     pub(crate) fn start(network: Network, binary: &Path) -> Result<Self> {
-        // The usual soft limit is only 1,024. Our children inherit the raised one.
+        // The usual soft limit is only 1,024. Child processes inherit the raised limit.
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
         let capacity = (files.maximum.unwrap_or(u64::MAX) / DESCRIPTORS_PER_CONNECTION).min(MAX_CONNECTIONS) as usize;
@@ -60,8 +61,9 @@ impl RelayPool {
         Ok(Self { own: start_relay(network)?, binary: binary.to_owned(), capacity, overflow })
     }
 
-    /// Leaves all of so many `connections` to other processes, unless they fit this one. A cluster that is starting makes
-    /// extra calls, and if those used up this process's descriptors, it could start no other.
+    /// Announces the total number of `connections`. Unless all fit in this process, all go to other processes. A
+    /// starting cluster opens extra connections, and if those used up this process's descriptors, no other relay could
+    /// be started.
     pub(crate) fn expect(&self, connections: usize) {
         let mut overflow = self.overflow.lock();
         if overflow.room < connections {
@@ -69,7 +71,7 @@ impl RelayPool {
         }
     }
 
-    /// As [`Relay::listen`], in a process that has room for so many `connections` more.
+    /// As [`Relay::listen`], in a process that has capacity for `connections` more.
     pub(crate) fn listen(&self, address: SocketAddr, route: Route, connections: usize) -> Result<SocketAddr> {
         let mut overflow = self.overflow.lock();
         if overflow.room < connections {
@@ -107,7 +109,8 @@ struct RelayProcess {
 impl RelayProcess {
     fn start(binary: &Path, network: Network) -> Result<Self> {
         let mut command = Command::new(binary);
-        // In a group of its own, it is spared the Ctrl-C after which the nodes still need it.
+        // Use a separate process group, so that the relay survives a Ctrl-C, after which the nodes still need it to
+        // shut down.
         command.arg("relay").process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.spawn().context("cannot start another relay process")?;
         let answers = BufReader::new(child.stdout.take().expect("it was asked for"));
@@ -128,12 +131,12 @@ impl RelayProcess {
 
 impl Drop for RelayProcess {
     fn drop(&mut self) {
-        // Waiting closes its input first. It fails only for a child that is already gone.
+        // `wait` closes the child's input first. It fails only for a child that is already gone.
         let _ = self.child.wait();
     }
 }
 
-/// Is an `edkv relay` process: relays what standard input says to, until that ends.
+/// The body of an `edkv relay` process: follows the instructions on standard input until the input ends.
 pub fn serve_relay() -> Result<()> {
     let relay = start_relay(Network::default())?;
     for line in io::stdin().lines() {

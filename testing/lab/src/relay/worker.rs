@@ -1,7 +1,7 @@
-//! A thread that moves bytes for its share of the connections.
+//! A relay thread that moves bytes for its share of the connections.
 //!
-//! Its alarms are kept by a [`Timer`]. A poll's own timeout would not do: it is rounded up to a millisecond, which is
-//! half the delay that we are asked to imitate.
+//! Deadlines use a [`Timer`], because a poll's own timeout is rounded up to a millisecond, which is half of the
+//! shortest delay usually simulated.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -24,15 +24,15 @@ use crate::Network;
 
 const EVENTS_PER_POLL: usize = 256;
 
-/// The most that is read in one turn, so that a bulk transfer does not make other connections late.
+/// The most that is read in one turn, so that a bulk transfer does not delay other connections.
 const READ_BYTES: usize = 128 << 10;
 
-/// Every token but this and [`MAIL`] is twice a connection's key, plus the end that is meant.
+/// Every token except this one and [`MAIL`] is twice a connection's key, plus the index of the socket's end.
 const TIMER: Token = Token(MAIL.0 - 1);
 
 pub(super) enum Instruction {
     Carry(Box<Connection>),
-    /// The network has changed. The sender is dropped once the change is in force.
+    /// The network has changed. The worker drops the sender once the change is applied.
     Reconsider(SyncSender<Infallible>),
     Stop,
 }
@@ -117,7 +117,7 @@ impl Worker {
         }
     }
 
-    /// Sets the timer for the first alarm, and returns the timeout to poll with.
+    /// Sets the timer for the earliest alarm, and returns the timeout to poll with.
     fn set_timer(&mut self) -> Option<Duration> {
         let &Reverse((at, _)) = self.alarms.peek()?;
         let left = at.saturating_duration_since(Instant::now());
