@@ -1,27 +1,31 @@
-//! Keeping the generators and the servers off each other's cores, and the generators off the disk's.
+//! CPU pinning: keeping generators and servers on separate cores, and generators off the core that handles disk
+//! interrupts.
 //!
-//! Linux may wake a thread on the core of the one that wrote to it. A generator is seldom idle, so a server woken
-//! there waits out the generator's time slice, or makes the generator wait. Both would be measured as latency.
+//! Linux may wake a thread on the core of the thread that wrote to its socket. A generator is seldom idle, so a server
+//! woken on a generator's core waits out the generator's time slice, or delays the generator. Either would be measured
+//! as latency.
 //!
-//! A disk with one queue, as virtual machines often have, interrupts one core for all its work. Under edkv's flushes
-//! that takes a fifth of the core. The scheduler does not see it, and leaves a generator there to fall behind.
+//! A disk with a single queue, as virtual machines often have, sends all its interrupts to one core. Under edkv's
+//! flushes, that takes a fifth of the core. The scheduler does not account for that time, so a generator left on that
+//! core falls behind.
 
 use std::fs;
 
 use anyhow::ensure;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// With fewer than this, giving one up would crowd the generators more than the disk does.
+/// With fewer cores than this, giving one up would slow the generators more than the disk's interrupts do.
 const PLENTY_OF_CORES: u32 = 8;
 
-/// While this lives, the thread that made it keeps off some cores, and so does every thread or process that it starts.
+/// Reserved cores. Until this value is dropped, the creating thread, and every thread or process that it starts, avoids
+/// those cores.
 pub(crate) struct Reservation {
     pub(crate) cores: Vec<usize>,
     allowed_before: CpuSet,
 }
 
 impl Reservation {
-    /// Reserves the last `count` of the cores that this thread may use, passing over the disk's.
+    /// Reserves the last `count` of the cores that this thread may use, skipping the disk's core.
     pub(crate) fn new(count: u16) -> anyhow::Result<Self> {
         let count = usize::from(count);
         let allowed_before = sched_getaffinity(None)?;
@@ -37,12 +41,12 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        // It fails only if all those cores have gone offline, and then there is nothing to go back to.
+        // This fails only if all those cores have gone offline, in which case there is nothing to restore.
         let _ = sched_setaffinity(None, &self.allowed_before);
     }
 }
 
-/// Keeps this thread off the disk's core, if there is one and the machine can spare it.
+/// Keeps this thread off the disk's core, if there is such a core and the machine has enough others.
 pub(crate) fn avoid_the_disk() -> anyhow::Result<()> {
     let mut allowed = sched_getaffinity(None)?;
     if let Some(core) = disk_core().filter(|_| allowed.count() >= PLENTY_OF_CORES) {
@@ -55,7 +59,7 @@ fn disk_core() -> Option<usize> {
     core_with_most_disk_work(&fs::read_to_string("/proc/softirqs").ok()?)
 }
 
-/// The core that has finished more of the disks' requests than all others together, by the kernel's table.
+/// The core that has completed more disk requests than all other cores together, according to `/proc/softirqs`.
 fn core_with_most_disk_work(softirqs: &str) -> Option<usize> {
     let row = softirqs.lines().find_map(|line| line.trim_start().strip_prefix("BLOCK:"))?;
     let counts: Vec<u64> = row.split_whitespace().map_while(|count| count.parse().ok()).collect();

@@ -1,7 +1,7 @@
-//! A flood: a second client that offers puts as fast as it likes, beside the workload that is being measured.
+//! A flood: a second client that offers puts at any rate, beside the workload being measured.
 //!
-//! The two clients share every shard, and each has half of the keys. The measured client goes on after the flood has
-//! ended, to show how soon the cluster is quick again.
+//! The two clients share every shard, and each has half of the keys. The measured client continues after the flood has
+//! ended, to show how soon latency recovers.
 
 use std::time::Duration;
 
@@ -10,19 +10,20 @@ use serde::{Deserialize, Serialize};
 use crate::report::{Figures, Latencies, Stats};
 use crate::{Clients, Options, Workload};
 
-/// For how many seconds the measured client goes on. The flood's own backlog takes some of them to drain.
+/// How many seconds the measured client continues after the flood. The flood's backlog takes some of that time to
+/// drain.
 const SECONDS_AFTER: u32 = 5;
-/// The flood makes one get, which is checked, for so many puts.
+/// The flood makes one checked get for this many puts.
 const PUTS_PER_GET: u32 = 100;
-/// A put of the flood may wait at its client for this long.
+/// How long a put of the flood may wait in its client.
 const FLOOD_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// What became of a flood.
+/// The results of a flood.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FloodReport {
-    /// The puts a second that were acknowledged while it lasted.
+    /// The flood's acknowledged puts a second.
     pub carried_per_second: f64,
-    /// The measured client's puts in the first whole second after the flood's last answer.
+    /// The latencies of the measured client's puts in the first whole second after the flood's last answer.
     pub puts_after: Option<Latencies>,
 }
 
@@ -46,8 +47,8 @@ impl Options {
 }
 
 impl FloodReport {
-    /// Takes the seconds after `duration` out of `measured`, and adds the flood's wrong answers to it. The flood had its
-    /// last answer `ended` after the measurement began.
+    /// Removes the seconds after `duration` from `measured`, and adds the flood's wrong answers to `measured`. `ended`
+    /// is the time of the flood's last answer, since the measurement began.
     pub(crate) fn new(measured: &mut Stats, flood: Stats, duration: u32, ended: Duration) -> Self {
         let second_after = (ended.as_secs_f64().ceil() as u32).max(duration);
         let puts_after = measured.puts().and_then(|seconds| seconds.get(&second_after)).cloned();

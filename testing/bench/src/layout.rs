@@ -1,4 +1,4 @@
-//! Which shards a cluster has, and where each is served.
+//! A cluster's shards, and the address that serves each.
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -10,13 +10,13 @@ use edkv_secure::Credentials;
 use edkv_wire::resp::Reply;
 use edkv_wire::{NodeInfo, SLOTS, ShardInfo};
 
-/// Every shard, in order of slot. In Redis Cluster, a master's range of slots counts as a shard.
+/// Every shard, in slot order. In Redis Cluster, a master's range of slots counts as a shard.
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
     pub(crate) shards: Vec<Shard>,
-    /// The node that gave this layout.
+    /// The address of the node that reported this layout.
     pub(crate) source: Option<String>,
-    /// What to dial in place of a node's address, so that the way there has a zone's delay.
+    /// The address to dial in place of a node's address, so that the connection has the delay between zones.
     pub(crate) dial_overrides: HashMap<SocketAddr, SocketAddr>,
     pub(crate) credentials: Credentials,
 }
@@ -24,9 +24,9 @@ pub(crate) struct Layout {
 #[derive(Clone, Debug)]
 pub(crate) struct Shard {
     pub(crate) slots: RangeInclusive<u16>,
-    /// Redis does not say.
+    /// `None` for Redis.
     pub(crate) home_zone: Option<String>,
-    /// The client address of the node that leads it when all is well.
+    /// The client address of the shard's preferred leader.
     pub(crate) address: String,
     pub(crate) replicas: usize,
 }
@@ -37,7 +37,7 @@ impl Layout {
         Self { shards, source: None, dial_overrides: HashMap::new(), credentials: Credentials::default() }
     }
 
-    /// Asks the node at `address`, which may be edkv's, the null server's or Redis's.
+    /// Fetches the layout from the node at `address`, which may be edkv, the null server or Redis.
     pub(crate) fn discover(address: &str, credentials: Credentials) -> anyhow::Result<Self> {
         let hint = || format!("nothing answers at {address}: run `edkv dev` first, or add --start");
         let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());
@@ -59,7 +59,7 @@ impl Layout {
         self.shards.partition_point(|shard| *shard.slots.end() < slot)
     }
 
-    /// What to dial to reach the node whose client address this is.
+    /// The address to dial for the node with this client address.
     pub(crate) fn way_to(&self, address: &str) -> String {
         let dial_override = address.parse().ok().and_then(|address| self.dial_overrides.get(&address));
         dial_override.map_or_else(|| address.to_owned(), SocketAddr::to_string)
@@ -81,7 +81,7 @@ impl Shard {
     }
 }
 
-/// The rows of a reply. An error has none.
+/// The rows of a reply. An error reply has no rows.
 fn rows<T>(reply: &Reply, parse: impl Fn(&Reply) -> Option<T>) -> Vec<T> {
     reply.as_array().unwrap_or_default().iter().filter_map(parse).collect()
 }

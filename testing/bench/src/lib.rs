@@ -1,17 +1,19 @@
-//! The benchmark behind `edkv bench`: Kestrel's traffic, sent open-loop and checked, against edkv or a yardstick.
+//! The benchmark behind `edkv bench`: Kestrel's workload, sent open-loop with every answer checked, against edkv, Redis
+//! or a null server.
 //!
-//! A [`run()`] is a [`Workload`], sent by some [`Clients`] to one [`Target`], perhaps with an [`Event`] on the way. It
-//! ends in a [`Report`]. From the top down:
+//! A [`run()`] sends a [`Workload`] from some [`Clients`] to one [`Target`], optionally with an [`Event`] part-way, and
+//! returns a [`Report`]. The modules, from the top down:
 //!
-//! - `run` conducts it, and `sweep` repeats it at rising rates for `plot`.
-//! - `servers` starts the target on this machine, if asked to, and meters it. `null_server` is the simplest target.
-//! - `layout` says where its shards are, and `cores` keeps it out of the generators' way.
-//! - `load` decides what is sent when, and judges the answers.
-//! - `flood` adds a second client, which sends more than the target can carry.
-//! - `driver` puts it on the wire, through edkv's client or through plain Redis connections.
-//! - `report` keeps the count.
+//! - `run` runs one measurement, and `sweep` repeats runs at rising rates for `plot`.
+//! - `servers` starts the target on this machine, if asked, and measures its resource usage. `null_server` is the
+//!   simplest target.
+//! - `layout` finds the target's shards, and `cores` keeps the target off the generators' cores.
+//! - `load` decides what is sent when, and checks the answers.
+//! - `flood` adds a second client, which sends more than the target can handle.
+//! - `driver` sends the requests, through edkv's client or through plain Redis connections.
+//! - `report` collects the statistics.
 //!
-//! `docs/operations/benchmark.md` says how to use it, and why it measures as it does.
+//! `docs/operations/benchmark.md` explains how to use the benchmark, and the reasons for its method.
 
 mod cores;
 mod driver;
@@ -37,7 +39,7 @@ pub use run::run;
 pub use servers::{Event, Setup};
 pub use sweep::Sweep;
 
-/// Runs `work` on this thread, with an event loop of its own.
+/// Runs `work` on this thread, in a new event loop.
 fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build_local(Default::default())?;
     runtime.block_on(work)

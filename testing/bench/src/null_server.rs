@@ -1,10 +1,10 @@
-//! The null server: a server that only answers.
+//! The null server, which replies to every request and does nothing else.
 //!
-//! It has edkv's layout and wire format, but stores nothing and tells nobody. What it measures is the price
-//! of the machine, the network and the load generator, which no server can beat.
+//! The null server has edkv's layout and wire format, but stores and replicates nothing. So it measures the latency of
+//! the machine, the network and the load generator, which is a lower bound for any real server.
 //!
-//! Its threads poll for a while before they sleep, as edkv's do. Whoever writes to a sleeping thread pays for waking it,
-//! so a null server that slept would hold up the generators, and be beaten.
+//! The threads busy-poll before sleeping, as edkv's do. A write to a sleeping thread's socket pays for the wake-up, so
+//! a null server that slept would slow the generators, and would no longer be a lower bound.
 
 use std::io;
 use std::net::TcpListener;
@@ -28,9 +28,9 @@ use tokio::task::spawn_local;
 use crate::load::LARGE_KEY_PREFIX;
 use crate::load::value::{LARGE_BYTES, MEAN_BYTES};
 
-/// Accepted connections that may wait for one thread to take them up.
+/// How many accepted connections may be queued for one thread.
 const NEW_CONNECTIONS: usize = 1024;
-/// Connections that may wait to be accepted: as many as on a node of edkv.
+/// The listen backlog, which is the same as an edkv node's.
 const BACKLOG: i32 = 4096;
 const READ_BYTES: usize = 16 * 1024;
 
@@ -42,28 +42,28 @@ pub struct NullServer {
     /// The cluster file whose layout to imitate
     #[arg(long, value_name = "FILE")]
     pub cluster: PathBuf,
-    /// Which of its nodes to stand in for
+    /// The node of that file to stand in for
     #[arg(long, value_name = "ID")]
     pub node: String,
-    /// Listen here, not on the node's client address
+    /// Listen on this address, instead of the node's client address
     #[arg(long, value_name = "ADDR")]
     pub listen_client: Option<String>,
-    /// Threads that answer
+    /// How many threads serve requests
     #[arg(long)]
     pub threads: NonZeroUsize,
-    /// How long a thread polls for the next request before it sleeps
+    /// How long a thread polls for the next request before sleeping
     #[arg(long, value_name = "TIME", env = "EDKV_BUSY_POLL", default_value = "200us", value_parser = edkv_cluster::parse_duration)]
     pub busy_poll: Duration,
 }
 
 impl NullServer {
-    /// Answers until the process is ended.
+    /// Serves until the process is killed.
     pub fn serve(&self) -> anyhow::Result<()> {
         let file = ClusterFile::load(&self.cluster)?;
         let node = file.node(&self.node).with_context(|| format!("the cluster file has no node {}", self.node))?;
         let address = self.listen_client.as_ref().unwrap_or(&node.client);
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        // With the default backlog, hundreds of clients that connect at once are left to TCP's retries for seconds.
+        // With the default backlog, hundreds of clients that connect at once wait seconds for TCP's retransmissions.
         rustix::net::listen(&listener, BACKLOG)?;
         let placement = Arc::new(Placement::initial(&file));
         let threads: Vec<_> =
@@ -93,7 +93,7 @@ async fn attend(
     Ok(())
 }
 
-/// One read and one write for each batch of requests: the least that any server must do.
+/// Serves one connection, with one read and one write for each batch of requests: the least that any server must do.
 async fn converse(stream: std::net::TcpStream, placement: Arc<Placement>, busy_poll: Rc<BusyPoll>) -> io::Result<()> {
     stream.set_nonblocking(true)?;
     stream.set_nodelay(true)?;

@@ -1,4 +1,4 @@
-//! Everything that can be chosen about a run. The command line takes these types as they are.
+//! The options of a run. The command line uses these types directly.
 
 use std::fmt;
 
@@ -8,25 +8,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Clients, DriverKind, Event, Setup, Workload};
 
-/// A workload, who sends it, and to what.
+/// The workload, the clients and the targets of a run.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// What to measure, one after another under the same load
+    /// The servers to measure, one after another under the same load
     #[arg(long = "target", value_enum, value_delimiter = ',', default_value = "edkv", value_name = "TARGETS")]
     pub targets: Vec<Target>,
     /// For each target, the address of any one of its nodes
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1:7000", conflicts_with = "start")]
     pub addr: Vec<String>,
-    /// What to send.
+    /// The workload.
     #[command(flatten)]
     pub workload: Workload,
-    /// Who sends it.
+    /// The clients.
     #[command(flatten)]
     pub clients: Clients,
     /// The servers to start, if any.
     #[command(flatten)]
     pub setup: Setup,
-    /// What gets a client into an edkv cluster that is running already.
+    /// The credentials for an edkv cluster that is already running.
     #[arg(skip)]
     pub credentials: Credentials,
 }
@@ -37,7 +37,7 @@ pub struct Options {
 pub enum Target {
     /// edkv itself
     Edkv,
-    /// A bare server that only answers
+    /// A server that replies to every request and stores nothing
     Null,
     /// The former name of `Null`. Reports echo the name that was given, so scripts that use this one keep working.
     #[value(hide = true)]
@@ -57,7 +57,7 @@ impl Options {
         if target == Target::Redis { DriverKind::Plain } else { self.clients.driver }
     }
 
-    /// Only edkv undergoes the event. The others show what the same load costs with nothing happening.
+    /// The event applies only to edkv. Other targets show the cost of the same load without the event.
     pub(crate) fn event_for(&self, target: Target) -> Option<Event> {
         self.setup.event.filter(|_| target == Target::Edkv)
     }

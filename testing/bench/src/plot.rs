@@ -1,4 +1,4 @@
-//! The picture of a sweep: p99 against load, for puts and for syncs, on logarithmic axes.
+//! The plot of a sweep: p99 against load, for puts and for syncs, on logarithmic axes.
 
 use std::fmt;
 use std::path::Path;
@@ -23,21 +23,21 @@ const COLOURS: [RGBColor; 6] = [
     RGBColor(230, 159, 0),
 ];
 
-/// Each panel's kind of request, and Kestrel's budget for it in milliseconds.
+/// Each panel's kind of request, and Kestrel's latency budget for that kind in milliseconds.
 const PANELS: [(Op, f64); 2] = [(Op::Put, 1.0), (Op::Sync, 20.0)];
 
-/// The span of the vertical axis, in milliseconds. Anything slower, a miss included, is drawn as a cross at the top.
+/// The range of the vertical axis, in milliseconds. Anything slower, including a miss, is drawn as a cross at the top.
 const FASTEST: f64 = 0.03;
 const SLOWEST: f64 = 1000.0;
 
 type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
 
-/// One run, as far as the plot is concerned. As text it is one line: the title, then the three numbers, after commas.
+/// One run's point on the plot. The text form is one comma-separated line: the title, and then the three numbers.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Point {
     title: String,
     puts_per_second: f64,
-    /// For each of the panels.
+    /// The p99 for each panel.
     p99_ms: [f64; 2],
 }
 

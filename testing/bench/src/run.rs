@@ -20,7 +20,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Time for the generators to connect before the first request is due.
 const HEAD_START: Duration = Duration::from_millis(300);
 
-/// Without a terminal, progress is a line in the log this often.
+/// Without a terminal, a line of progress is printed at this interval.
 const SECONDS_PER_LOG_LINE: u32 = 10;
 
 /// Sends the workload of `options` to `target`, showing progress on standard error.
@@ -28,10 +28,11 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     let progress = ProgressBar::new(options.workload.duration.into()).with_prefix(target.to_string());
     progress.set_style(ProgressStyle::with_template("{prefix} {bar:20} {pos}/{len} s  {msg}")?);
     progress.set_message("starting");
-    // To answer a request costs the null server about as much as to send it costs a generator.
+    // Answering a request costs the null server about as much as sending one costs a generator.
     let null_server_threads =
         options.driver_for(target).generators_for(options.workload.steady_rate(), &options.workload);
-    // The order matters: the servers get their threads, the generators their cores, and the servers start on the rest.
+    // The order matters: fix the servers' thread counts, then reserve the generators' cores, then start the servers on
+    // the rest.
     let mut lab = options.setup.start.then(|| options.setup.lab_options(target, null_server_threads)).transpose()?;
     let _nodes_cores = lab.as_mut().map(|lab| options.setup.reserve_cores(lab)).transpose()?;
     let reservation = options.clients.generators.filter(|_| options.clients.pin).map(Reservation::new).transpose()?;
@@ -55,7 +56,7 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     Ok(report)
 }
 
-/// Sends the load from other threads, and strikes with the event from one more, while this one watches.
+/// Sends the load from other threads, and injects the event from one more, while this thread samples.
 fn measure(
     options: &Options,
     load: &Arc<Load>,
@@ -97,7 +98,7 @@ fn measure(
     Ok(report)
 }
 
-/// Once a second until the end: samples the servers, gathers what the generators have seen, and shows it.
+/// Once a second until the end: samples the servers, collects the generators' results, and shows the progress.
 fn watch(report: &mut Report, load: &Load, cluster: Option<&Cluster>, began: Instant, progress: &ProgressBar) {
     let (mut meter, duration) = (Meter::default(), report.workload.duration);
     sleep_until(began);
@@ -133,7 +134,7 @@ fn own_cpu() -> Duration {
     Usage::of(process::id()).unwrap_or_default().cpu
 }
 
-/// The `steal` column of the kernel's accounts, for all cores together.
+/// The `steal` column of `/proc/stat`, summed over all cores.
 fn stolen_time() -> Duration {
     let accounts = fs::read_to_string("/proc/stat").unwrap_or_default();
     let ticks: u64 = accounts.split_whitespace().nth(8).and_then(|ticks| ticks.parse().ok()).unwrap_or_default();

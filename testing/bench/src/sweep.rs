@@ -1,18 +1,18 @@
-//! Latency against load: the same run at rising rates, for each contender.
+//! Latency against load: the same run at rising rates, for each target.
 
 use std::path::PathBuf;
 
 use crate::{Op, Options, Report, Target};
 
-/// A contender that misses this share of its puts is past its capacity, and is not tried at higher rates.
+/// A target that misses this share of its puts is past its capacity, and is not run at higher rates.
 const HOPELESS: f64 = 0.1;
 
-/// The rates to try, and where to draw the result.
+/// The rates to run, and where to write the plot.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Sweep")]
 #[group(skip)]
 pub struct Sweep {
-    /// Puts a second at each step. Gets and syncs follow, unless they are fixed
+    /// Puts a second at each step. Gets and syncs scale with the puts, unless their rates are given
     #[arg(long, value_delimiter = ',', default_value = "25000,50000,100000,150000,300000,600000")]
     pub rates: Vec<u32>,
     /// Where to write the plot

@@ -1,4 +1,5 @@
-//! The benchmark against a small Redis look-alike that misbehaves: lies must be caught, and stalls must show.
+//! Runs the benchmark against a small, faulty Redis imitation. Wrong answers must be caught, and stalls must show as
+//! latency.
 
 use std::collections::HashMap;
 use std::io::{Read, Write};
@@ -20,11 +21,11 @@ enum Flaw {
     DropsSomePuts,
     MixesUpKeys,
     FlipsABit,
-    /// Only in the first put of each key.
+    /// Damages only the first put of each key.
     DamagesThePreload,
     DropsThePreload,
     RefusesSomePuts,
-    /// To itself.
+    /// The redirect points back at the same server.
     RedirectsSomePuts,
     RedirectsEveryGet,
     StallsOnce,
@@ -96,7 +97,7 @@ fn bench(flaw: Flaw) -> Report {
     bench_with(flaw, "")
 }
 
-/// Two seconds of 1,000 puts and 1,000 gets each, over four connections.
+/// Runs two seconds of 1,000 puts and 1,000 gets a second, over four connections.
 fn bench_with(flaw: Flaw, more_flags: &str) -> Report {
     #[derive(Parser)]
     struct Cli {
@@ -166,7 +167,8 @@ fn a_redirect_is_followed_but_not_for_ever() {
     assert!(report.stats.miss_reasons.keys().eq(["MOVED"]), "{report}");
 }
 
-/// Only four requests are on the wire during the stall. But half of all are due in it, and a quarter in its first half.
+/// Only four requests are on the wire during the stall. But half of all requests are due during the stall, and a
+/// quarter during its first half.
 #[test]
 fn a_stall_delays_every_request_that_was_due_in_it() {
     let report = bench(Flaw::StallsOnce);

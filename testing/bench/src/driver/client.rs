@@ -1,4 +1,4 @@
-//! Requests through `edkv-client`. It waits out refusals by itself, so they show as latency until the timeout.
+//! Requests through `edkv-client`. The client retries refusals itself, so refusals show as latency, up to the timeout.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ pub(crate) struct Batching {
 impl Batching {
     pub(super) async fn connect(load: &Load) -> Result<Self, Error> {
         let layout = load.layout.clone();
-        // The home node may be down.
+        // Give a second seed, since the home node may be down.
         let home = &load.layout.shards[usize::from(load.shards_in_use[0])].address;
         let seeds = || [home].into_iter().chain(&load.layout.source);
         let dial = Arc::new(move |address: &str| layout.way_to(address));

@@ -10,7 +10,7 @@ const READ_BYTES: usize = 4096;
 /// Room for a command's framing, besides its arguments.
 const FRAMING_BYTES: usize = 48;
 
-/// A command, as it goes on the wire.
+/// A command, encoded as RESP.
 pub(super) struct Command(Vec<u8>);
 
 impl Command {
@@ -23,7 +23,7 @@ impl Command {
 
 pub(super) struct Connection {
     stream: Stream,
-    /// The reply, or as much of it as has come.
+    /// The part of the reply that has arrived.
     buffer: Vec<u8>,
 }
 
@@ -31,13 +31,14 @@ impl Connection {
     pub(super) async fn open(address: &str, credentials: &Credentials) -> io::Result<Self> {
         let mut connection = Self { stream: credentials.dial(address, address).await?, buffer: Vec::new() };
         if let Some(password) = &credentials.password {
-            // A refusal shows in the reply to every request.
+            // If `AUTH` fails, every later request is refused, which shows in the report.
             connection.call(&Command::new(&[b"AUTH", password.reveal()])).await?;
         }
         Ok(connection)
     }
 
-    /// After an error, or if this is cancelled, the connection is out of step and must be dropped.
+    /// Sends a command and reads the reply. After an error or a cancellation, the connection is out of step and must be
+    /// dropped.
     pub(super) async fn call(&mut self, command: &Command) -> io::Result<Reply> {
         self.stream.write_all(&command.0).await?;
         self.stream.flush().await?;

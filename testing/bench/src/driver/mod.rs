@@ -1,7 +1,7 @@
-//! The two ways of putting a request on the wire.
+//! The two drivers that send requests: `edkv-client`, and plain Redis connections.
 //!
-//! Each generator thread has a [`Driver`] of its own. Either kind keeps billing on connections apart from those that
-//! write, as a separate service would be. Every call ends by itself, soon after the timeout at the latest.
+//! Each generator thread has its own [`Driver`]. Both kinds keep billing's connections separate from the writers', as a
+//! separate service would. Every call completes by itself, at the latest soon after the timeout.
 
 mod client;
 mod connection;
@@ -20,17 +20,17 @@ use self::client::Batching;
 pub(crate) use self::plain::Plain;
 use crate::load::{Key, Load, Workload};
 
-/// The most threads that are started unasked.
+/// The most generator threads that are started by default.
 const MAX_DEFAULT_GENERATORS: usize = 12;
-/// One thread could send Kestrel's load through `edkv-client`, but on one connection to each node, which would flatter
-/// the servers. So such a load is spread over this many.
+/// The minimum number of clients for a load like Kestrel's. One thread could send that load through `edkv-client`, but
+/// over a single connection to each node, which would make the servers look faster than they are.
 const SEVERAL_CLIENTS: usize = 4;
 
 /// A way to talk to the servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DriverKind {
-    /// edkv's own client, which batches what is in flight
+    /// edkv's own client, which pipelines requests
     Client,
     /// SET and GET on many connections, each with one request in flight
     Plain,
@@ -44,11 +44,12 @@ impl DriverKind {
         }
     }
 
-    /// How many threads send `rate` requests a second with time to spare, and keep up in the surges of `workload`.
+    /// How many threads are needed to send `rate` requests a second with time to spare, including during the surges of
+    /// `workload`.
     pub(crate) fn generators_for(self, rate: f64, workload: &Workload) -> usize {
         let taking = |each: f64| (rate / each).ceil() as usize;
         let needed = match self {
-            // A durable put takes a task, and a connection for its shard alone, so few share a packet.
+            // A durable put needs its own task, and a connection for its shard alone, so few puts share a packet.
             DriverKind::Client if workload.durable => taking(80_000.0),
             DriverKind::Client => taking(400_000.0).max(taking(80_000.0).min(SEVERAL_CLIENTS)),
             DriverKind::Plain => taking(38_000.0).max(taking(52_000.0 / workload.surge_factor())),
@@ -56,8 +57,8 @@ impl DriverKind {
         needed.clamp(1, MAX_DEFAULT_GENERATORS)
     }
 
-    /// A thread that sends this many a second is seldom idle. If it slept, it would spend its few rests on being woken,
-    /// and have nothing left for catching up.
+    /// The rate above which a generator busy-polls instead of sleeping. At this rate the thread is seldom idle, and
+    /// wake-ups would use the little idle time that it needs for catching up.
     pub(crate) fn busy_poll_rate(self) -> f64 {
         match self {
             DriverKind::Client => 150_000.0,
@@ -69,9 +70,9 @@ impl DriverKind {
 /// Why a request got no answer.
 #[derive(Debug)]
 pub(crate) struct Miss {
-    /// A word or two. Misses are counted by it.
+    /// A word or two. Misses are counted by reason.
     pub(crate) reason: Cow<'static, str>,
-    /// Whether a put may have been applied, or may yet be.
+    /// Whether a put may have been applied, or may still be applied.
     pub(crate) may_apply: bool,
 }
 
@@ -92,11 +93,11 @@ impl From<&ErrorReply> for Miss {
     }
 }
 
-/// Takes the outcome of a request, with the time at which the generator got round to it.
+/// A callback that takes the time at which the generator started a request, and the request's outcome.
 pub(crate) trait Done<T>: FnOnce(Instant, Result<T, Miss>) + 'static {}
 impl<T, F: FnOnce(Instant, Result<T, Miss>) + 'static> Done<T> for F {}
 
-/// Every request takes as much memory as the largest future here, so all but the leanest are boxed.
+/// One thread's connections. Every request takes as much memory as the largest future here, so large futures are boxed.
 pub(crate) enum Driver {
     Client(Batching),
     Plain(Plain),
@@ -124,7 +125,7 @@ impl Driver {
         }
     }
 
-    /// Returns what the get returned, once that is durable. It calls `between` the two.
+    /// Gets a key and then syncs, calling `between` after the get. Returns the value once it is durable.
     pub(crate) async fn get_and_sync(&self, key: &Key, between: impl Fn() + 'static) -> Result<Option<Vec<u8>>, Miss> {
         match self {
             Self::Client(client) => Box::pin(client.get_and_sync(key, between)).await,

@@ -1,4 +1,4 @@
-//! A pool's connections to one node, and the calls that wait for them.
+//! A pool's connections to one node, and the calls that wait for a connection.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -14,12 +14,12 @@ use super::pool::{Call, Replies};
 pub(super) struct NodePool {
     pub(super) address: String,
     credentials: Credentials,
-    /// The longest idle goes next, as if each belonged to a client of its own.
+    /// The connection that has been idle longest is used next, as if each belonged to a separate client.
     idle: RefCell<VecDeque<Connection>>,
-    /// The way to each caller that has nothing to do.
+    /// A channel to each idle caller task.
     idle_callers: RefCell<Vec<oneshot::Sender<Call>>>,
-    /// Calls that found every caller busy. The wait is part of their latency, and the generator's limit on requests in
-    /// flight bounds their number.
+    /// The calls that found every caller busy. The wait counts towards their latency. The generator's limit on requests
+    /// in flight bounds their number.
     waiting: RefCell<VecDeque<Call>>,
 }
 
@@ -34,22 +34,22 @@ impl NodePool {
         }
     }
 
-    /// Opens a connection ahead of need. If that fails it is tried again for a call, which then counts as a miss.
+    /// Opens a connection in advance. If that fails, a later call dials again, and counts as a miss if that fails too.
     pub(super) async fn open_spare(&self) {
         let opened = Connection::open(&self.address, &self.credentials).await;
         self.idle.borrow_mut().extend(opened);
     }
 
-    /// Gives `call` to a caller, now or when one is free.
+    /// Hands `call` to an idle caller, or queues the call.
     pub(super) fn accept(&self, call: Call) {
         match self.idle_callers.borrow_mut().pop() {
-            // Callers last as long as the event loop, so this cannot fail.
+            // Callers live as long as the event loop, so this cannot fail.
             Some(caller) => drop(caller.send(call)),
             None => self.waiting.borrow_mut().push_back(call),
         }
     }
 
-    /// What a free caller should do next.
+    /// Waits for the next call for an idle caller.
     pub(super) async fn next_call(&self) -> Call {
         if let Some(call) = self.waiting.borrow_mut().pop_front() {
             return call;
@@ -57,7 +57,8 @@ impl NodePool {
         let (caller, call) = oneshot::channel();
         self.idle_callers.borrow_mut().push(caller);
         let call = call.await.expect("the node pool outlives this wait");
-        // It had no need to wait for a connection, so unless a node sent it on, it is late by the generator's fault.
+        // The call did not wait for a connection, so unless it was redirected, any delay so far is the generator's
+        // lateness.
         if call.redirects == 0 { Call { started: Instant::now(), ..call } } else { call }
     }
 
@@ -66,7 +67,7 @@ impl NodePool {
         let idle = self.idle.borrow_mut().pop_front();
         let mut connection = match idle {
             Some(connection) => connection,
-            // Boxed, since a TLS handshake would make every exchange large.
+            // Boxed, since the TLS handshake's state would enlarge every exchange's future.
             None => Box::pin(Connection::open(&self.address, &self.credentials))
                 .await
                 .map_err(|_| Miss::refused("cannot connect"))?,

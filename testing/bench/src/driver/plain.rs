@@ -1,6 +1,6 @@
 //! Requests as a stock Redis client sends them: `SET` and `GET`, one at a time on each of many connections.
 //!
-//! Each returns at once, and its outcome goes to a closure, so that no task need wait for it.
+//! Each method returns immediately, and passes the outcome to a closure, so that no task has to wait.
 
 use std::rc::Rc;
 
@@ -69,12 +69,12 @@ impl Plain {
     }
 }
 
-/// In Redis 7.0, `WAIT` covers all that the master had taken before the connection's last command.
+/// In Redis 7.0, `WAIT` covers every write that the master had accepted before the connection's last command.
 fn wait_for(replicas: usize) -> Command {
     Command::new(&[b"WAIT", replicas.to_string().as_bytes(), b"0"])
 }
 
-/// Hands `done` what `read` makes of the replies.
+/// Wraps `done`, so that it receives the result of applying `read` to the replies.
 fn reading<T>(read: impl Fn(Replies) -> Result<T, Miss> + 'static, done: impl Done<T>) -> impl Done<Replies> {
     move |started, replies: Result<Replies, Miss>| done(started, replies.and_then(read))
 }

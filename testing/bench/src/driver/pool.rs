@@ -1,8 +1,8 @@
-//! A fixed number of connections to each node, and the way to each shard's leader.
+//! A fixed number of connections to each node, and routing to each shard's leader.
 //!
-//! For each connection there is a *caller*: a lasting task with one timer, which makes one [`Call`] after another. A
-//! call is only data in a queue. So it costs no more behind a backlog than without one, and a generator that has
-//! fallen behind can catch up.
+//! Each connection has a *caller*: a long-lived task with one timer, which makes one [`Call`] after another. A waiting
+//! call is only data in a queue. So a backlog does not make calls more expensive, and a generator that has fallen
+//! behind can catch up.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -20,13 +20,13 @@ use super::{Done, Miss};
 use crate::layout::Layout;
 use crate::load::Load;
 
-/// Nodes that still disagree after this many hops know of no leader.
+/// If nodes still disagree after this many redirects, the shard has no known leader.
 const MAX_REDIRECTS: usize = 4;
 
 /// The replies to a command, and to its follow-up.
 pub(super) type Replies = (Reply, Option<Reply>);
 
-/// May make of a command's reply a second command, for the same connection.
+/// Given a command's reply, optionally returns a second command to send on the same connection.
 pub(super) trait FollowUp: Fn(&Reply) -> Option<Command> + 'static {}
 impl<F: Fn(&Reply) -> Option<Command> + 'static> FollowUp for F {}
 
@@ -35,7 +35,7 @@ pub(super) struct Call {
     pub(super) command: Command,
     pub(super) follow_up: Box<dyn FollowUp>,
     pub(super) done: Box<dyn Done<Replies>>,
-    /// When the generator got round to it.
+    /// When the generator started the call.
     pub(super) started: Instant,
     pub(super) redirects: usize,
 }
@@ -43,12 +43,13 @@ pub(super) struct Call {
 pub(super) struct Pool {
     layout: Layout,
     connections_per_node: usize,
-    /// How long a call may wait for a connection, and then again for its answer. One limit for both would cut off
-    /// calls that had only just been sent, and an overloaded server would be measured on accepting connections.
+    /// How long a call may wait for a connection, and then separately for its answer. A single limit would time out
+    /// calls that had only just been sent, and an overloaded server would then be measured on accepting new
+    /// connections.
     time_limit: Duration,
-    /// One for each node that has been heard of.
+    /// One for each known node.
     node_pools: RefCell<Vec<Rc<NodePool>>>,
-    /// For each shard, the position in `node_pools` of the node to ask.
+    /// For each shard, the index in `node_pools` of the node to send to.
     routes: Vec<Cell<usize>>,
 }
 
@@ -78,7 +79,7 @@ impl Pool {
         pool
     }
 
-    /// Sends `command` to the shard's leader. Neither of the replies that `done` gets is an error.
+    /// Sends `command` to the shard's leader. Error replies reach `done` as misses.
     pub(super) fn call(&self, shard: u16, command: Command, follow_up: impl FollowUp, done: impl Done<Replies>) {
         let (follow_up, done) = (Box::new(follow_up), Box::new(done));
         self.route(Call { shard, command, follow_up, done, started: Instant::now(), redirects: 0 });
@@ -103,7 +104,7 @@ impl Pool {
         })
     }
 
-    /// Makes calls to the node at `position`, for ever.
+    /// A caller task: makes calls to the node at `position`, and never returns.
     async fn caller(self: Rc<Self>, position: usize) {
         let node_pool = self.node_pool(position);
         let mut deadline = pin!(sleep(self.time_limit));
@@ -115,7 +116,7 @@ impl Pool {
             } else if self.routes[usize::from(call.shard)].get() != position {
                 self.redirect(call);
             } else {
-                // Putting a timer off is far cheaper than setting one.
+                // Resetting a timer to a later time is far cheaper than creating one.
                 deadline.as_mut().reset((now + self.time_limit).into());
                 let replies = tokio::select! {
                     biased;
@@ -128,7 +129,7 @@ impl Pool {
     }
 
     fn conclude(self: &Rc<Self>, position: usize, call: Call, replies: Result<Replies, Miss>) {
-        // A node that is cut off from its peers will never hear of the new leader.
+        // Try another node: a node that is partitioned from its peers will never learn of the new leader.
         if matches!(replies, Err(_) | Ok((Reply::Error(ErrorReply::ClusterDown(_)), _))) {
             self.abandon(position);
         }
@@ -152,7 +153,7 @@ impl Pool {
         }
     }
 
-    /// Sends a failed node's shards to the next node, which will say who leads them.
+    /// Routes a failed node's shards to the next node, which will redirect to their leaders.
     fn abandon(&self, failed: usize) {
         let next = (failed + 1) % self.node_pools.borrow().len();
         for route in self.routes.iter().filter(|route| route.get() == failed) {

@@ -1,7 +1,7 @@
-//! When each request is due, and of what kind: a Poisson process that never looks at the server.
+//! The time and the kind of each request: a Poisson process that is independent of the server.
 //!
-//! Time runs in cycles, and a cycle is a few phases of constant rates. A Poisson process has no memory, so it can be
-//! stopped at the end of one phase and begun again at the next one's rates without bending the distribution.
+//! Time runs in cycles, and a cycle is a few phases with constant rates. A Poisson process is memoryless, so stopping
+//! it at the end of one phase and restarting it at the next phase's rates does not distort the distribution.
 
 use std::time::Duration;
 
@@ -31,10 +31,10 @@ struct Phase {
     total_rate: f64,
 }
 
-/// One generator's requests, each with the time since the start of the run at which it is due.
+/// One generator's requests, each with its due time since the start of the run.
 pub(crate) struct Arrivals {
     phases: [Phase; CYCLE.len()],
-    /// How many phases have ended, in all cycles together.
+    /// How many phases have ended, over all cycles.
     phases_past: usize,
     now: f64,
     length: f64,
@@ -78,7 +78,7 @@ impl Iterator for Arrivals {
 }
 
 impl Phase {
-    /// The kind of request that a uniform `draw` stands for.
+    /// The kind of request that a uniform `draw` selects.
     fn pick(&self, draw: f64) -> Op {
         let mut left = draw * self.total_rate;
         let found = self.rates.iter().find(|(_, rate)| {

@@ -1,13 +1,13 @@
-//! The longest time that each shard went without answering anything.
+//! The longest time that each shard went without answering any request.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// Answers closer together than this are not noted, so that threads seldom write to the same cache line.
+/// Answers closer together than this are not recorded, so that threads seldom write to the same cache line.
 const RESOLUTION_MICROS: u64 = 250;
 
-/// One shard's record, in microseconds since the measurement began.
+/// One shard's last answer and longest gap, in microseconds. Times count from the start of the measurement.
 #[derive(Default)]
 #[repr(align(64))]
 pub(crate) struct Gap {
@@ -24,7 +24,7 @@ impl Gap {
         }
     }
 
-    /// The longest gap, counting one that was still open at the `end`.
+    /// The longest gap, including one that was still open at `end`.
     pub(crate) fn longest(&self, end: Duration) -> Duration {
         self.answered(end);
         Duration::from_micros(self.longest.load(Relaxed))

@@ -1,4 +1,4 @@
-//! One thread of load: its connections, and what it does for each request so that the answer can be checked.
+//! One load thread: its connections, and the bookkeeping that lets each answer be checked.
 
 use std::collections::HashSet;
 use std::rc::Rc;
@@ -18,9 +18,9 @@ use super::workload::Op;
 use crate::driver::{Driver, Miss};
 use crate::report::Stats;
 
-/// How many puts one thread keeps in flight while it writes every key once.
+/// How many puts one thread keeps in flight during the preload, which writes every key once.
 const PRELOAD_IN_FLIGHT: usize = 256;
-/// How long one of those may keep failing.
+/// How long a put of the preload is retried.
 const PRELOAD_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -36,7 +36,8 @@ impl Generator {
         Ok(Rc::new(Self { load, index, driver }))
     }
 
-    /// Writes this thread's share of the keys once, so that the servers are full and every get has a right answer.
+    /// Writes this thread's share of the keys once, so that the servers hold the full data set and every get has a
+    /// known answer.
     pub(crate) async fn preload(self: Rc<Self>) -> anyhow::Result<()> {
         let mut writers = JoinSet::new();
         for writer in 0..PRELOAD_IN_FLIGHT {
@@ -53,8 +54,9 @@ impl Generator {
         writers.join_all().await.into_iter().collect()
     }
 
-    /// A failover may have erased some of the preload, or may yet, and a key with no value would pass for a wrong answer.
-    /// One durable put syncs a shard, so any key that is still there after it will stay. The rest are written again.
+    /// Makes the preload durable. A failover may erase part of the preload, and a missing key would count as a wrong
+    /// answer. One durable put syncs a shard, so any key that is present after that put is safe. Missing keys are
+    /// written again.
     async fn make_permanent(&self, keys: impl Iterator<Item = &Key>) -> anyhow::Result<()> {
         let mut synced = HashSet::new();
         for key in keys {
@@ -66,7 +68,8 @@ impl Generator {
         Ok(())
     }
 
-    /// Reports a value that no loss explains, since it is about to be overwritten.
+    /// Whether a key holds an expected value. Reports any value that no loss can explain, since the value is about to
+    /// be overwritten.
     async fn is_intact(&self, key: &Key) -> bool {
         let get = key.versions.lock().begin_get();
         let verdict = self.driver.get(key).await.map(|value| self.judge(key, get, value));
@@ -87,7 +90,7 @@ impl Generator {
         Ok(())
     }
 
-    /// If `op` is a get and a sync, it calls `between` the two.
+    /// Performs one request. If `op` is a get and a sync, calls `between` after the get.
     pub(super) async fn perform(&self, op: Op, key: &Key, between: impl Fn() + 'static) -> Result<(), Miss> {
         match op {
             Op::Put | Op::LargePut => self.put(key, self.load.workload.durable).await,
@@ -101,7 +104,7 @@ impl Generator {
         Self::end_put(key, put, self.driver.put(key, value, durable).await)
     }
 
-    /// Enters a put among its key's versions, and makes its value.
+    /// Registers a put in its key's versions, and builds the put's value.
     pub(super) fn begin_put(&self, key: &Key) -> (OpenPut, Vec<u8>) {
         let put = key.versions.lock().begin_put();
         (put, ValueHeader { run: self.load.run, key: key.number, version: put.version }.encode(key.large))

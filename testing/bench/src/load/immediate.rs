@@ -1,4 +1,5 @@
-//! Immediate calls through `edkv-client`: nearly all of its traffic, and so kept as plain data, without an `async fn`.
+//! Immediate calls through `edkv-client`. These are nearly all the traffic, so they are stored as plain data, not as
+//! tasks.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -11,14 +12,14 @@ use super::versions::{OpenGet, OpenPut};
 use super::workload::Op;
 use crate::driver::{Driver, Miss};
 
-/// A put or get that waits for no majority. Those of one shard are answered in the order of their sending.
+/// A put or get that does not wait for a majority. One shard's immediate calls are answered in the order sent.
 pub(super) enum Immediate {
     Put(OpenPut, Pending<Answer<()>>),
     Get(OpenGet, Pending<Answer<Option<Vec<u8>>>>),
 }
 
 impl Immediate {
-    /// Sends the request, if it is of this kind.
+    /// Sends the request, if it is an immediate call.
     pub(super) fn send(generator: &Generator, op: Op, key: &Key) -> Option<Self> {
         let Driver::Client(client) = &generator.driver else { return None };
         match op {
@@ -34,7 +35,7 @@ impl Immediate {
         }
     }
 
-    /// Checks the answer, if it has come.
+    /// Checks the answer, if it has arrived.
     pub(super) fn poll(&mut self, generator: &Generator, key: &Key, context: &mut Context) -> Poll<Result<(), Miss>> {
         match self {
             Self::Put(put, pending) => Pin::new(pending)

@@ -1,7 +1,7 @@
-//! The keys that this process owns, and how popular each is.
+//! The keys that this process owns, and the popularity of each.
 //!
-//! A get can be checked only by the process that sends every put of its key. So processes that load one cluster
-//! together split the keys, and each takes the share of the traffic that goes with its keys.
+//! Only the process that sends every put of a key can check that key's gets. So processes that load one cluster
+//! together split the keys, and each process sends the share of the traffic that belongs to its keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
@@ -16,11 +16,11 @@ use super::workload::{Hot, Workload};
 use crate::layout::Layout;
 use crate::report::Class;
 
-/// A few keys, such as an airport's queue, take this share of the traffic.
+/// This many hot keys, such as an airport's queue, get `HOT_SHARE` of the traffic.
 const HOT_KEYS: usize = 16;
 const HOT_SHARE: f64 = 0.05;
 
-/// One key in this many has a companion that holds a large value.
+/// One key in this many has a companion key that holds a large value.
 const KEYS_PER_LARGE_KEY: usize = 1000;
 pub(crate) const LARGE_KEY_PREFIX: &str = "photo:{driver:";
 
@@ -42,10 +42,10 @@ impl FromStr for Part {
     }
 }
 
-/// Names are made as they are needed, on the stack.
+/// Key names are built on demand, on the stack.
 type Name = SmallVec<[u8; 32]>;
 
-/// Each has a cache line to itself, so one read fetches all of it, and the hot ones are not fought over together.
+/// One key. Each has its own cache line, so one memory read fetches the whole key, and hot keys have no false sharing.
 #[repr(align(64))]
 pub(crate) struct Key {
     pub(crate) number: u32,
@@ -61,7 +61,7 @@ impl Key {
     }
 }
 
-/// A large value's key shares the hash tag, and so the shard, of the small one with its number.
+/// A large value's key has the same hash tag, and so the same shard, as the small value's key with the same number.
 fn name(number: u32, large: bool) -> Name {
     let mut digits = itoa::Buffer::new();
     let (before, after) = if large { (LARGE_KEY_PREFIX, "}") } else { ("driver:", "") };
@@ -72,15 +72,15 @@ fn name(number: u32, large: bool) -> Name {
 }
 
 pub(crate) struct Keys {
-    /// The small ones from the most popular down, then the large ones.
+    /// The keys of small values, most popular first, followed by the keys of large values.
     pub(crate) all: Vec<Key>,
     small: usize,
-    /// How much of the workload's traffic is this process's to send.
+    /// The fraction of the workload's traffic that this process sends.
     pub(crate) share: f64,
 }
 
 impl Keys {
-    /// If the run `has_repair`, it is the home node of shard 0 that dies.
+    /// If the run `has_repair`, the node that dies is the home node of shard 0.
     pub(crate) fn new(
         workload: &Workload,
         clients: &Clients,
@@ -119,14 +119,15 @@ impl Keys {
         Ok(Self { all, small, share })
     }
 
-    /// The position in [`Keys::all`] of the next request's key.
+    /// The index in [`Keys::all`] of the next request's key.
     pub(crate) fn pick(&self, large: bool, random: &mut fastrand::Rng) -> usize {
         if large {
             random.usize(self.small..self.all.len())
         } else if random.f64() < HOT_SHARE {
             random.usize(..HOT_KEYS.min(self.small))
         } else {
-            // Squaring gives the busiest hundredth of the drivers a tenth of the traffic, and still reaches them all.
+            // Squaring gives the busiest hundredth of the drivers a tenth of the traffic, and still reaches every
+            // driver.
             (random.f64().powi(2) * self.small as f64) as usize
         }
     }

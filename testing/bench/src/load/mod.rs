@@ -1,7 +1,8 @@
-//! Sending a workload, and checking what comes back.
+//! Sending a workload, and checking the answers.
 //!
-//! A few threads, each a [`Generator`] with its own event loop and connections, send equal shares of the traffic.
-//! They share only the keys' [`versions`], so that any thread can take any key and a hot one has them all.
+//! A few threads, each a [`Generator`] with its own event loop and connections, send equal shares of the traffic. The
+//! threads share only the keys' [`versions`], so any thread can use any key, and a hot key gets requests from all
+//! threads.
 
 mod arrivals;
 mod gaps;
@@ -36,50 +37,51 @@ use crate::layout::Layout;
 use crate::report::Stats;
 use crate::{Event, Options, Target};
 
-/// Who sends the workload, and from where.
+/// The options of the clients that send the workload.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Clients")]
 pub struct Clients {
     /// How to talk to edkv and the null server. Redis always gets plain connections
     #[arg(long, value_enum, default_value = "client")]
     pub driver: DriverKind,
-    /// Plain connections for puts and gets. Billing gets as many again
+    /// How many plain connections carry puts and gets. Billing gets the same number again
     #[arg(long, default_value_t = 384)]
     pub connections: usize,
-    /// Threads that send [default: by the rate]
+    /// How many threads send requests [default: chosen from the rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub generators: Option<u16>,
-    /// Give each of the --generators a core of its own, and keep the servers off those
+    /// Pin each of the --generators to its own core, and keep the servers off those cores
     #[arg(long, requires = "generators")]
     pub pin: bool,
-    /// The least time between two turns of a generator. What falls due in between waits, and the wait is counted
+    /// The minimum time between two rounds of sending in a generator. Requests that fall due in between wait, and the
+    /// wait counts as latency
     #[arg(long, default_value = "100us", value_parser = edkv_cluster::parse_duration)]
     pub turn: Duration,
-    /// After how much silence `edkv-client` looks for another leader [default: its own]
+    /// How long `edkv-client` waits on a silent node before looking for another leader [default: the client's default]
     #[arg(long, value_name = "TIME", value_parser = edkv_cluster::parse_duration)]
     pub suspect_after: Option<Duration>,
-    /// The zone that the clients are in [default: each in its shard's home zone]
+    /// The zone that the clients are in [default: each request comes from its shard's home zone]
     #[arg(long)]
     pub zone: Option<String>,
-    /// Take only the keys that are at home in --zone, and their share of the traffic
+    /// Use only the keys whose home is --zone, and their share of the traffic
     #[arg(long, requires = "zone")]
     pub home_only: bool,
-    /// Take only this part of the keys, and its share of the traffic
+    /// Use only this part of the keys, and its share of the traffic
     #[arg(long, default_value = "1/1", value_name = "I/N")]
     pub part: Part,
-    /// Deal whole nodes to the parts, as a gateway that routes by shard would. Otherwise each part talks to every node
+    /// Assign whole nodes to the parts, like a gateway that routes by shard. Otherwise each part talks to every node
     #[arg(long)]
     pub by_node: bool,
     /// Begin the warm-up at this Unix time, together with the other parts
     #[arg(long, value_name = "SECONDS", value_parser = unix_time)]
     pub begin_at: Option<SystemTime>,
-    /// Leaders will be failed from outside: count a get of an older value as rolled back, not as wrong
+    /// Expect failovers caused from outside: count a get of an older value as rolled back, not as wrong
     #[arg(long)]
     pub expect_losses: bool,
-    /// Have a second client offer this many puts a second to half of the keys. Only the first client is timed
+    /// Add a second client that offers this many puts a second to half of the keys. Only the first client is timed
     #[arg(long, value_name = "RATE", conflicts_with_all = ["hot", "begin_at"])]
     pub flood: Option<u32>,
-    /// Beside a flood, which half of the keys takes all of this client's traffic.
+    /// In a run with a flood, which half of the keys gets all of this client's traffic.
     #[arg(skip)]
     pub(crate) half: Option<u32>,
 }
@@ -100,14 +102,14 @@ pub(crate) struct Load {
     keys: Keys,
     /// The requests a second that this process sends, outside surges and bursts.
     rate: f64,
-    /// Tells this run's values from an earlier one's.
+    /// A random id that distinguishes this run's values from an earlier run's.
     run: u32,
     expect_losses: bool,
     /// One for each generator, if they are pinned.
     cores: Vec<usize>,
     /// One for each shard.
     gaps: Vec<Gap>,
-    /// One for each generator: what it has seen since [`Load::collect`] last looked.
+    /// One for each generator: the results since the last [`Load::collect`].
     stats: Vec<Mutex<Stats>>,
 }
 
@@ -139,7 +141,8 @@ impl Load {
         self.stats.len()
     }
 
-    /// Differs between any two generators of a run, on this machine or another, since no two share a first key.
+    /// The seed of one generator. No two generators of a run share a seed, even across machines, since no two processes
+    /// share a first key.
     fn seed(&self, generator: usize) -> u64 {
         let first_key = u64::from(self.keys.all[0].number);
         fastrand::Rng::with_seed(self.workload.seed).u64(..) ^ (first_key << 16 | generator as u64)
@@ -153,7 +156,8 @@ impl Load {
     /// Sends the whole workload, whose warm-up begins at `start`.
     pub(crate) fn send(self: &Arc<Self>, start: Instant) -> anyhow::Result<()> {
         self.on_each_generator(|generator| async move {
-            // As a task it queues behind the requests that it started. The runtime's main future would jump that queue.
+            // Spawn the loop as a task, so that it queues behind the requests that it started. The runtime's main
+            // future would run first.
             tokio::task::spawn_local(open_loop::run(generator, start)).await?
         })
     }
@@ -174,7 +178,7 @@ impl Load {
         })
     }
 
-    /// Moves what the generators have seen so far into `total`.
+    /// Moves the generators' results so far into `total`.
     pub(crate) fn collect(&self, total: &mut Stats) {
         for stats in &self.stats {
             let fresh = std::mem::take(&mut *stats.lock());
@@ -182,7 +186,7 @@ impl Load {
         }
     }
 
-    /// For each shard in use, the longest time that it answered nothing.
+    /// For each shard in use, the longest time without an answer.
     pub(crate) fn longest_gaps(&self) -> impl Iterator<Item = (u16, Duration)> {
         let end = Duration::from_secs(self.workload.duration.into());
         self.shards_in_use.iter().map(move |&shard| (shard, self.gaps[usize::from(shard)].longest(end)))

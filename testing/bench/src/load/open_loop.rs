@@ -1,7 +1,8 @@
-//! A generator's loop. It starts each request when it is due, whatever became of the earlier ones, and times it.
+//! A generator's open loop: starts each request when due, regardless of earlier requests, and times the request.
 //!
-//! It works in *turns*. A turn starts all that has fallen due since the last one, so those requests can share packets
-//! and one reading of the clock. Between turns it collects answers. All times count from the start of the run.
+//! The loop works in *turns*. A turn starts every request that has fallen due since the last turn, so those requests
+//! share packets and one reading of the clock. Between turns, the loop collects answers. All times count from the start
+//! of the run.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -23,14 +24,14 @@ use super::{Load, Op};
 use crate::driver::{Driver, Miss, Plain};
 use crate::report::Latency;
 
-/// Beyond this many unanswered requests in one thread, new ones are counted as misses without being sent.
+/// Beyond this many unanswered requests in one thread, new requests are counted as misses without being sent.
 const MAX_IN_FLIGHT: usize = 100_000;
 
-/// A thread that has fallen behind starts this many requests and then sees to its answers. Starting all that is due
-/// would push them out of the processor's cache, and leave it slower and further behind.
+/// A thread that has fallen behind starts this many requests, and then collects answers. Starting the whole backlog
+/// would evict the requests from the CPU cache, and make the thread fall further behind.
 const MAX_STARTS_PER_TURN: usize = 256;
 
-/// After the last request has been started, how often to look whether all have ended.
+/// After the last request has been started, how often to check whether all have ended.
 const CLOSING_TURN: Duration = Duration::from_millis(20);
 
 struct Sent {
@@ -88,7 +89,7 @@ impl OpenLoop {
     }
 
     fn collect_answers(&mut self, context: &mut Context) {
-        // No answer can come during a sweep, since this is the thread that would read it.
+        // One reading of the clock is enough: no answer can arrive during a sweep, since this thread reads the sockets.
         let (generator, now) = (&self.generator, self.start.elapsed());
         self.queues.sweep(|&mut Sent { request, started_at, ref mut immediate }| {
             let outcome = immediate.poll(generator, &generator.load.keys.all[request.key], context);
@@ -118,7 +119,7 @@ impl OpenLoop {
     }
 }
 
-/// Starts a put or a get on a plain connection. Whichever task reads the answer checks and records it.
+/// Starts a put or a get on a plain connection. The task that reads the answer also checks and records it.
 fn send_plainly(generator: &Rc<Generator>, plain: &Plain, request: Request, start: Instant) {
     let (this, key) = (generator.clone(), &generator.load.keys.all[request.key]);
     let end = move |this: &Generator, started: Instant, outcome| {
@@ -137,7 +138,7 @@ fn send_plainly(generator: &Rc<Generator>, plain: &Plain, request: Request, star
     }
 }
 
-/// The task of any other request.
+/// The task for any other kind of request.
 async fn perform(generator: Rc<Generator>, request: Request, start: Instant) {
     let Load { workload, keys, .. } = &*generator.load;
     let (started_at, got_at) = (start.elapsed(), Rc::new(Cell::new(None)));

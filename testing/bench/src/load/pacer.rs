@@ -13,13 +13,13 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    /// One that never `sleeps` polls the clock instead.
+    /// A pacer that does not sleep busy-polls the clock instead.
     pub(crate) fn new(sleeps: bool) -> io::Result<Self> {
         let timer = Timer::new()?;
         Ok(Self { alarm: timer.alarm()?, timer, sleeps })
     }
 
-    /// Returns at `due`. The thread's other tasks and its sockets get a turn even if `due` has passed.
+    /// Returns at `due`. Always yields to the thread's other tasks and sockets, even if `due` has passed.
     pub(crate) async fn wait_until(&self, due: Instant) -> io::Result<()> {
         let wait = due.saturating_duration_since(Instant::now());
         if self.sleeps && !wait.is_zero() {

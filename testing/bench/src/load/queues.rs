@@ -1,13 +1,13 @@
 //! Waiting for many requests without a task for each.
 //!
-//! Starting, waking and ending a task costs as much as a call through `edkv-client`. Where requests are answered in the
-//! order of their sending, none of that is needed: only the oldest of each queue can be next, so only it is polled. If
-//! one does overtake another, it is seen late, which can only make the server look slower.
+//! Starting, waking and ending a task costs as much as a call through `edkv-client`. When requests are answered in the
+//! order sent, no task is needed: only the oldest request of each queue can finish next, so only that request is
+//! polled. If a request does overtake another, its answer is noticed late, which can only make the server look slower.
 
 use std::collections::VecDeque;
 use std::task::Poll;
 
-/// Requests in numbered queues. Those of one queue are expected to end in order.
+/// Requests in numbered queues. The requests of one queue are expected to end in order.
 pub(super) struct Queues<T> {
     queues: Vec<VecDeque<T>>,
     /// The queues that are not empty.
@@ -32,7 +32,7 @@ impl<T> Queues<T> {
         self.len += 1;
     }
 
-    /// Polls each queue from its oldest request on, and drops them until it meets one that is not ready.
+    /// Polls each queue from its oldest request on, removing finished requests up to the first that is not ready.
     pub(super) fn sweep(&mut self, mut poll: impl FnMut(&mut T) -> Poll<()>) {
         self.in_use.retain(|&queue| {
             let queue = &mut self.queues[queue];

@@ -1,8 +1,8 @@
-//! One generator's requests, drawn a little ahead of their time.
+//! One generator's requests, generated slightly ahead of their due times.
 //!
-//! Millions of keys fit in no cache, and waiting for one key's versions takes longer than all the rest of a request. But
-//! an open loop knows its future. So requests are drawn many at a time, and their keys are then read in a loop that
-//! does nothing else, in which the processor fetches them side by side.
+//! Millions of keys do not fit in the CPU cache, and a cache miss on one key's versions takes longer than the rest of a
+//! request. But an open loop knows its future requests. So requests are generated in batches, and their keys are then
+//! touched in a tight loop, where the processor overlaps the cache misses.
 
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -13,15 +13,15 @@ use super::arrivals::Arrivals;
 use super::keys::Keys;
 use super::workload::Op;
 
-/// Enough to keep the memory busy, and few enough that drawing them makes no request late.
+/// Enough to overlap the cache misses, and few enough that generating a batch delays no request.
 const DRAWN_AT_ONCE: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
     pub(super) op: Op,
-    /// Its position in [`Keys::all`].
+    /// The key's index in [`Keys::all`].
     pub(super) key: usize,
-    /// When it should be sent, since the start of the run. Its latency counts from here.
+    /// When the request should be sent, since the start of the run. Latency is measured from this time.
     pub(super) due: Duration,
 }
 

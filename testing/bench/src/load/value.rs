@@ -1,7 +1,7 @@
-//! Values that describe themselves, so that a get can be checked without remembering what was put.
+//! Self-describing values, so that a get can be checked without storing what was put.
 //!
-//! A value is a [`ValueHeader`] followed by noise. The header fixes the length and every byte of the noise, so no two puts
-//! carry the same data, nothing compresses, and a value that was cut short, spliced or misfiled does not decode.
+//! A value is a [`ValueHeader`] followed by pseudo-random bytes. The header determines the length and all those bytes.
+//! So no two puts carry the same data, nothing compresses, and a truncated, spliced or misplaced value fails the check.
 
 use bytes::Buf;
 
@@ -9,10 +9,10 @@ const HEADER_BYTES: usize = 12;
 const WORD_BYTES: usize = 8;
 pub(crate) const LARGE_BYTES: usize = 64 * 1024;
 
-/// The mean length of a small value, for a server that only pretends to hold them.
+/// The mean length of a small value, which the null server uses for its replies.
 pub(crate) const MEAN_BYTES: usize = 164;
 
-/// Which put of which key in which run wrote a value.
+/// Identifies the put that wrote a value: the run, the key and the key's version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ValueHeader {
     pub(crate) run: u32,
@@ -55,7 +55,7 @@ fn word(noise: &mut fastrand::Rng) -> [u8; WORD_BYTES] {
     noise.u64(..).to_le_bytes()
 }
 
-/// Most values are a bare location; some add the state of a trip; a few add its route.
+/// A value's length. Most values are just a location, some add a trip's state, and a few add the route.
 fn length(noise: &mut fastrand::Rng, large: bool) -> usize {
     match noise.u8(..100) {
         _ if large => LARGE_BYTES,

@@ -1,22 +1,22 @@
-//! What a get of one key may return.
+//! Which versions a get of one key may return.
 //!
-//! The puts of a key carry rising versions, but two that are in flight together may be applied in either order, and
-//! one that was never answered may be applied at any time. So an acknowledged put buries only the versions that had
-//! all been answered before it was sent. A get must return a version that has been sent, and that was not yet buried
-//! when the get was sent.
+//! The puts of a key carry increasing versions. But two puts in flight together may be applied in either order, and an
+//! unanswered put may be applied at any time. So an acknowledged put supersedes a version only if that version and all
+//! earlier ones were answered before the put was sent. A get must return a version that has been sent, and that was not
+//! yet superseded when the get was sent.
 
 use smallvec::SmallVec;
 
-/// The versions of one key. They count from 1.
+/// The versions of one key, counted from 1.
 #[derive(Default)]
 pub(crate) struct Versions {
     newest_sent: u32,
     oldest_visible: u32,
-    /// The puts that may yet be applied, oldest first.
+    /// The puts that may still be applied, oldest first.
     open: SmallVec<[u32; 4]>,
 }
 
-/// A put that has been sent. If its outcome stays unknown, drop this: the put stays open for good.
+/// A put that has been sent. If the outcome stays unknown, just drop this value: the put then stays open permanently.
 #[derive(Clone, Copy)]
 pub(crate) struct OpenPut {
     pub(crate) version: u32,
@@ -54,7 +54,7 @@ impl Versions {
         self.close(put);
     }
 
-    /// Notes that a put will not be applied from now on: it has been already, or it was refused.
+    /// Records that a put will not be applied in future, because the put has been applied or refused.
     pub(crate) fn close(&mut self, put: OpenPut) {
         if let Ok(at) = self.open.binary_search(&put.version) {
             self.open.remove(at);

@@ -1,4 +1,4 @@
-//! What to send: how many keys, how fast, and in what shape.
+//! The workload: how many keys, what rates, and what traffic pattern.
 
 use std::time::Duration;
 
@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 /// Kestrel's billing charges one trip for every this many location updates.
 const PUTS_PER_SYNC: f64 = 50.0;
 
-/// The traffic of a whole fleet. The defaults are Kestrel's.
+/// The traffic of a whole fleet of drivers. The defaults are Kestrel's.
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Workload")]
 pub struct Workload {
-    /// Drivers, each with one key
+    /// How many drivers there are, each with one key
     #[arg(long, default_value_t = 400_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub keys: u32,
     /// Puts a second
@@ -23,13 +23,13 @@ pub struct Workload {
     /// Charges a second, each a get and then a sync [default: one for every 50 puts]
     #[arg(long)]
     pub syncs: Option<u32>,
-    /// Puts a second of 64 KB values, and as many gets, reported apart from the small ones
+    /// Puts a second of 64 KB values, and as many gets. Reported separately from small values
     #[arg(long, default_value_t = 0, value_name = "RATE")]
     pub large: u32,
     /// Double every rate for one second in five
     #[arg(long)]
     pub surges: bool,
-    /// Every five seconds, this many more charges within 10 ms
+    /// Every five seconds, add this many charges within 10 ms
     #[arg(long, default_value_t = 0, value_name = "SYNCS")]
     pub burst: u32,
     /// Send everything to one shard, or to one key
@@ -44,10 +44,10 @@ pub struct Workload {
     /// How long to send before measuring
     #[arg(long, default_value = "3s", value_parser = whole_seconds)]
     pub warm_up: u32,
-    /// An answer that takes longer than this is a miss
+    /// A request that takes longer than this counts as a miss
     #[arg(long, default_value = "2s", value_parser = edkv_cluster::parse_duration)]
     pub timeout: Duration,
-    /// Fixes the times, kinds and keys of the requests
+    /// The seed that determines the times, kinds and keys of the requests
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -68,7 +68,7 @@ pub enum Hot {
 pub enum Op {
     /// A driver's new location.
     Put,
-    /// A look at a driver's location.
+    /// A read of a driver's location.
     Get,
     /// A get and then a sync, by a client that writes nothing, timed together.
     Sync,
@@ -111,7 +111,7 @@ impl Workload {
         self.steady_rates().iter().map(|(_, rate)| rate).sum()
     }
 
-    /// How many times the steady rate is sent in a surge.
+    /// The factor by which a surge multiplies the steady rate.
     pub(crate) fn surge_factor(&self) -> f64 {
         if self.surges { 2.0 } else { 1.0 }
     }

@@ -1,4 +1,4 @@
-//! A distribution of latencies in which a request that got no answer counts as infinitely slow.
+//! A latency distribution in which an unanswered request counts as infinitely slow.
 
 use std::fmt;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// Latencies are rounded up by less than one part in a hundred.
 const SIGNIFICANT_DIGITS: u8 = 2;
 
-/// A time in microseconds, or never. In JSON, never is `null`.
+/// A latency in microseconds, or a miss. In JSON, a miss is `null`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Latency {
@@ -20,7 +20,7 @@ pub enum Latency {
 }
 
 impl Latency {
-    /// Infinite for a miss.
+    /// The latency in milliseconds, or infinity for a miss.
     pub fn millis(self) -> f64 {
         match self {
             Latency::Micros(micros) => micros as f64 / 1000.0,
@@ -44,7 +44,7 @@ impl fmt::Display for Latency {
     }
 }
 
-/// How long some requests took. Unlike percentiles, these can be added together exactly.
+/// A histogram of latencies. Unlike percentiles, histograms can be merged exactly.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(into = "Vec<(Latency, u64)>", from = "Vec<(Latency, u64)>")]
 pub struct Latencies {
@@ -81,7 +81,7 @@ impl Latencies {
         self.misses
     }
 
-    /// The latency that this fraction of all requests met.
+    /// The latency within which this fraction of all requests was answered.
     pub fn quantile(&self, fraction: f64) -> Latency {
         let rank = (fraction * self.count() as f64).ceil();
         match self.answered.len() as f64 {

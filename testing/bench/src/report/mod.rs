@@ -1,4 +1,4 @@
-//! The result of a run: everything that was measured, and the few figures that sum it up.
+//! The result of a run: all the measurements, and the figures that summarise them.
 
 mod latencies;
 mod stats;
@@ -25,55 +25,56 @@ const PERCENTILES: [(&str, f64); 4] = [("p50", 0.5), ("p99", 0.99), ("p99.9", 0.
 /// One workload against one target.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// What was measured.
+    /// The server that was measured.
     pub target: Target,
-    /// Through which driver.
+    /// The driver that sent the requests.
     pub driver: DriverKind,
-    /// Under which load.
+    /// The workload.
     pub workload: Workload,
-    /// What befell a node on the way.
+    /// The event that was injected, if any.
     pub event: Option<Event>,
-    /// From when until when the cluster worked on that: a node getting ready again, a drain, a backup or a repair.
+    /// The period in which the cluster handled the event: a node catching up, a drain, a backup or a repair.
     pub event_work: Option<Range<Duration>>,
-    /// What became of the flood beside the workload.
+    /// The results of the flood, if there was one.
     pub flood: Option<FloodReport>,
     /// How many threads sent the load.
     pub generators: usize,
     /// The cores that the benchmark's own process used, for the load and for any delay between zones.
     pub bench_cores: f64,
-    /// The cores' worth of time for which a hypervisor kept this machine waiting. Much above zero, it sets the tail.
+    /// The CPU time that a hypervisor took from this machine, in cores. If much above zero, this dominates the tail
+    /// latency.
     pub stolen_cores: f64,
-    /// The cost of the servers about once a second, if the benchmark started them.
+    /// The servers' resource usage about once a second, if the benchmark started the servers.
     pub usage: Vec<Sample>,
-    /// For each shard, the longest time that it answered nothing.
+    /// For each shard, the longest time without an answer.
     pub longest_gaps: BTreeMap<u16, Duration>,
     /// What the clients saw.
     #[serde(rename = "tally")]
     pub stats: Stats,
 }
 
-/// What all the servers together have used at one moment.
+/// The total resource usage of all the servers at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     /// Seconds since the measurement began.
     pub at: f64,
     /// How many processes are running.
     pub processes: usize,
-    /// CPU time since they started.
+    /// The CPU time since the servers started.
     pub cpu_seconds: f64,
     /// Resident memory.
     pub rss_bytes: u64,
-    /// The size of their data directories.
+    /// The size of the data directories.
     pub disk_bytes: u64,
-    /// Their counters, such as `flushes` and `elections`, since they started.
+    /// The servers' counters, such as `flushes` and `elections`, since the servers started.
     pub counters: BTreeMap<String, f64>,
 }
 
-/// Named numbers, whose names end in their units. A percentile that is a miss is infinite.
+/// Named numbers. Each name ends in its unit. A percentile that falls on a miss is infinite.
 pub type Figures = Vec<(String, f64)>;
 
 impl Report {
-    /// The report of a run that has yet to begin.
+    /// An empty report, for a run that has not begun.
     pub(crate) fn new(options: &Options, load: &Load) -> Self {
         Self {
             target: load.target,
@@ -91,7 +92,7 @@ impl Report {
         }
     }
 
-    /// Adds up the reports of the processes that shared a run. Returns one for each target.
+    /// Merges the reports of the processes that shared a run. Returns one report for each target.
     pub fn merge_parts(parts: Vec<Self>) -> anyhow::Result<Vec<Self>> {
         let mut wholes: Vec<Self> = Vec::new();
         for part in parts {
@@ -116,7 +117,7 @@ impl Report {
         Ok(())
     }
 
-    /// The whole report on one line, with its [`Report::figures`] added for readers that want no histograms.
+    /// The whole report as one line of JSON, plus its [`Report::figures`] for readers that do not need the histograms.
     pub fn to_json(&self) -> String {
         #[derive(Serialize)]
         struct WithFigures<'a> {
@@ -133,7 +134,7 @@ impl Report {
         serde_json::from_str(line)
     }
 
-    /// The run in a few dozen numbers.
+    /// Summarises the run in a few dozen numbers.
     pub fn figures(&self) -> Figures {
         let rows = self.stats.rows();
         let mut figures = Figures::new();
@@ -164,12 +165,13 @@ impl Report {
         figures
     }
 
-    /// When the event strikes.
+    /// When the event is injected.
     pub(crate) fn event_time(&self) -> Duration {
         Duration::from_secs(self.workload.duration.into()) / 3
     }
 
-    /// How long the cluster worked on the event, and the puts of those seconds, if the load lasted that long.
+    /// How long the cluster took to handle the event, and the put latency during that time if the load lasted long
+    /// enough.
     fn event_figures(&self) -> Figures {
         let Some(Range { start, end }) = self.event_work else { return Figures::new() };
         let mut figures = vec![("ready_after_s", (end - start).as_secs_f64())];
@@ -189,14 +191,14 @@ impl Report {
         (row.latencies.count() - row.latencies.misses()) as f64 / f64::from(self.workload.duration)
     }
 
-    /// Each shard's longest gap, shortest first. With no load there are none to speak of.
+    /// Each shard's longest gap, shortest first. Empty if no request was sent.
     fn gaps_millis(&self) -> Vec<f64> {
         let mut gaps: Vec<_> = self.longest_gaps.values().filter(|_| self.stats.lateness.count() > 0).collect();
         gaps.sort_unstable();
         gaps.into_iter().map(|gap| gap.as_secs_f64() * 1000.0).collect()
     }
 
-    /// What the servers used between the first sample and the last.
+    /// The resources that the servers used between the first sample and the last.
     fn cost(&self) -> Figures {
         let [first, .., last] = self.usage.as_slice() else { return Figures::new() };
         let cores = (last.cpu_seconds - first.cpu_seconds) / (last.at - first.at);

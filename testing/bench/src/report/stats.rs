@@ -1,4 +1,4 @@
-//! What clients saw. The stats of threads, and of machines, add up to exactly that of the whole.
+//! What the clients saw. Stats from several threads or machines can be merged exactly.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -9,16 +9,16 @@ use serde::{Deserialize, Serialize};
 use super::latencies::{Latencies, Latency};
 use crate::load::Op;
 
-/// For each kind of request, the latencies of those that were due in each second.
+/// For each kind of request, the latencies of the requests that were due in each second.
 pub type Series = BTreeMap<Op, BTreeMap<u32, Latencies>>;
 
-/// Requests that are reported apart.
+/// The classes of request that are reported separately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Class {
     /// From a client in its shard's home zone.
     SameZone,
-    /// From a client elsewhere.
+    /// From a client in another zone.
     CrossZone,
     /// To a shard whose home node dies and is repaired during the run.
     Repaired,
@@ -29,19 +29,19 @@ pub enum Class {
 pub struct Stats {
     /// The requests of each class.
     pub series: BTreeMap<Class, Series>,
-    /// How long after it was due each request was started. This is part of its latency.
+    /// How long after its due time each request was started. Lateness is included in the latency.
     pub lateness: Latencies,
-    /// The part of each steady sync's latency that came after its get had been answered.
+    /// The latency of each sync without its preceding get. Syncs in bursts are not included.
     pub sync_alone: Latencies,
     /// How many requests were missed for each reason.
     pub miss_reasons: BTreeMap<String, u64>,
-    /// Gets that returned what they must not.
+    /// How many gets returned a wrong value.
     pub wrong: u64,
-    /// One of those, in words.
+    /// A description of one wrong answer.
     pub first_wrong: Option<String>,
-    /// Gets that returned an older value in a run where failovers were expected to erase puts.
+    /// How many gets returned an older value, in a run where failovers were expected to erase puts.
     pub rolled_back: u64,
-    /// Puts whose answers came during the measurement, whenever they were due.
+    /// How many puts were answered during the measurement, regardless of when they were due.
     pub puts_answered: u64,
 }
 
@@ -87,13 +87,13 @@ impl Stats {
         self.puts_answered += other.puts_answered;
     }
 
-    /// One row for each kind of request that was sent, those within a zone first.
+    /// One row for each class and kind of request that was sent, same-zone requests first.
     pub fn rows(&self) -> Vec<Row> {
         let rows = |(&class, series)| BTreeMap::iter(series).map(move |(&op, seconds)| Row::new(op, class, seconds));
         self.series.iter().flat_map(rows).collect()
     }
 
-    /// The puts from their shards' home zones, by second.
+    /// The latencies of same-zone puts, by second.
     pub(crate) fn puts(&self) -> Option<&BTreeMap<u32, Latencies>> {
         self.series.get(&Class::SameZone)?.get(&Op::Put)
     }
@@ -104,9 +104,9 @@ impl Stats {
 pub struct Row {
     /// The kind.
     pub op: Op,
-    /// Which requests of that kind.
+    /// The class.
     pub class: Class,
-    /// Of all seconds together.
+    /// The latencies over the whole run.
     pub latencies: Latencies,
     /// The highest p99 of any one second, and which second that was.
     pub worst_second: (Latency, u32),

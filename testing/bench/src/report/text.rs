@@ -1,4 +1,4 @@
-//! Reports for people to read, and for `grep`.
+//! Reports as text, for people and for `grep`.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -7,7 +7,7 @@ use super::{MIB, PERCENTILES, Report};
 /// The table of usage over time has about this many rows, however long the run.
 const USAGE_ROWS: usize = 6;
 
-/// The figures worth setting against another target's.
+/// The figures that are compared between targets.
 const COMPARED: [&str; 7] =
     ["put_p99_ms", "put_p99.9_ms", "get_p99_ms", "get_p99.9_ms", "sync_p99_ms", "cores", "rss_mib"];
 
@@ -87,7 +87,7 @@ impl Report {
     }
 }
 
-/// How `ours` stands to `theirs`, as ratios.
+/// The ratios of `ours` to `theirs`.
 pub fn comparison(ours: &Report, theirs: &Report) -> String {
     let (our_figures, their_figures) = (ours.figures(), theirs.figures());
     let ratios = COMPARED.iter().filter_map(|&name| {

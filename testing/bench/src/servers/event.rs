@@ -1,4 +1,4 @@
-//! The one thing that may befall a node during a run.
+//! The event that a run can inject: one fault, or one piece of planned work.
 
 use std::ops::Range;
 use std::thread;
@@ -9,7 +9,7 @@ use edkv_cluster::{AdminOp, NodeState};
 use edkv_lab::{Cluster, Flushes, LinkLimit, Node, PATIENCE};
 use serde::{Deserialize, Serialize};
 
-/// How often a repair is looked at. More often would be a load of its own.
+/// How often to poll a repair. Polling more often would add noticeable load.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const HICCUP: Duration = Duration::from_millis(50);
 
@@ -19,19 +19,20 @@ const HICCUP: Duration = Duration::from_millis(50);
 pub enum Event {
     /// A leading node's process is killed, and stays down
     Kill,
-    /// A leading node is frozen, and stays so. As when its machine dies, nobody is told and no connection is closed
+    /// A leading node is frozen, and stays frozen. As when a machine dies, no notice is sent and no connection is
+    /// closed
     Freeze,
-    /// A leading node is cut off from its peers, and stays so
+    /// A leading node is partitioned from its peers, and stays partitioned
     Cut,
-    /// A leading node gets SIGTERM and is started again, so its shards are handed over and back
+    /// A leading node gets SIGTERM and is restarted, so leadership moves away and back
     Handover,
-    /// A leading node is killed, and started again at once
+    /// A leading node is killed, and restarted immediately
     Restart,
-    /// A leading node that was killed at the start of the warm-up is started again, so its shards are handed back
+    /// A leading node that was killed at the start of the warm-up is restarted, so leadership moves back to it
     Return,
-    /// A node that leads nothing is killed, and started again with an empty disk
+    /// A node that leads no shard is killed, and restarted with an empty disk
     Wipe,
-    /// A node is added, and a leading node is drained into it
+    /// A node is added, and a leading node is drained onto it
     Drain,
     /// A leading node's machine dies, and repair rebuilds its replicas. Needs --nodes-per-zone 2 or more
     Repair,
@@ -46,19 +47,19 @@ pub enum Event {
 }
 
 impl Event {
-    /// Whether it may erase puts that were acknowledged.
+    /// Whether the event may erase acknowledged puts.
     pub(crate) fn loses_puts(self) -> bool {
         matches!(self, Event::Kill | Event::Freeze | Event::Cut | Event::Restart | Event::Return | Event::Repair)
     }
 
-    /// Does the part that belongs to the warm-up, and is not measured.
+    /// Does the part of the event that belongs to the warm-up, and is not measured.
     pub(crate) fn prepare(self, cluster: &Cluster) {
         if self == Event::Return {
             cluster.home_node(0).kill_sparing_watchdog();
         }
     }
 
-    /// Makes it happen. Unless it is for good, returns from when until when the cluster worked on it.
+    /// Injects the event. Unless the fault is permanent, returns the period in which the cluster handled the event.
     pub(crate) fn inject(self, cluster: &Cluster) -> anyhow::Result<Option<Range<Instant>>> {
         let leader = cluster.home_node(0);
         match self {
@@ -130,7 +131,7 @@ fn narrow(cluster: &Cluster, node: &Node) -> anyhow::Result<()> {
     cluster.wait_ready()
 }
 
-/// Slows the disks of the zones that lead nothing, for as long as `trouble` takes with the other nodes.
+/// Slows the disks of the zones that lead no shard, while `trouble` runs on the other nodes.
 fn beside_slow_disks(
     cluster: &Cluster,
     trouble: impl FnOnce(&[&Node]) -> anyhow::Result<()>,

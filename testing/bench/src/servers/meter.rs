@@ -1,4 +1,4 @@
-//! What the servers cost, from the kernel's accounts and their own metrics.
+//! The servers' resource usage, from the kernel's statistics and from the servers' own metrics.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
@@ -11,7 +11,7 @@ use crate::report::Sample;
 /// Each is `edkv_<name>_total` in a node's metrics.
 const COUNTERS: [&str; 5] = ["flushes", "peer_packets", "elections", "shard_backpressure", "shard_throttled_writes"];
 
-/// Remembers the last reading of every process, so that totals do not fall when a node dies or starts again.
+/// Keeps the last reading of every process, so that totals do not fall when a node dies or restarts.
 #[derive(Default)]
 pub(crate) struct Meter {
     cpu_seconds: HashMap<u32, f64>,
@@ -22,7 +22,7 @@ impl Meter {
     pub(crate) fn sample(&mut self, cluster: &Cluster, target: Target, began: Instant) -> Sample {
         let mut total = Sample { at: began.elapsed().as_secs_f64(), ..Sample::default() };
         let running: Vec<_> = cluster.members().into_iter().filter_map(|node| Some((node, node.pid()?))).collect();
-        // The kernel's accounts come first, all at nearly the same moment. The rest may be slow.
+        // Read the kernel's statistics first, all at nearly the same moment. The other readings may be slow.
         for (pid, usage) in running.iter().filter_map(|&(node, pid)| Some((pid, node.usage().ok()?))) {
             self.cpu_seconds.insert(pid, usage.cpu.as_secs_f64());
             total.processes += 1;

@@ -1,5 +1,5 @@
-//! Starting a target on this machine. All three take the places of the nodes of a lab [`Cluster`], so they get the
-//! same zones, the same delays and the same metering.
+//! Starting a target on this machine. Every target runs as the nodes of a lab [`Cluster`], so all get the same zones,
+//! the same delays and the same metering.
 
 mod event;
 mod meter;
@@ -19,37 +19,38 @@ use crate::Target;
 use crate::cores::Reservation;
 use crate::layout::Layout;
 
-/// The shape of the cluster to start.
+/// The options of the cluster to start.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Servers on this machine")]
 #[group(requires = "start")]
 pub struct Setup {
-    /// Start each target afresh on this machine, and report what it costs
+    /// Start each target on this machine, and report its resource usage
     #[arg(long)]
     pub start: bool,
-    /// Shards
+    /// How many shards there are
     #[arg(long, default_value_t = 64)]
     pub shards: u32,
-    /// Replicas of each shard, and so zones
+    /// Replicas of each shard, and so the number of zones
     #[arg(long, default_value_t = 3)]
     pub replicas: usize,
     /// Nodes in each zone
     #[arg(long, default_value_t = 1)]
     pub nodes_per_zone: usize,
-    /// The zones that shards are at home in [default: all; with --event wipe, all but the last]
+    /// The zones that lead shards [default: all; with --event wipe, all but the last]
     #[arg(long, value_delimiter = ',', value_name = "ZONES")]
     pub leader_zones: Vec<String>,
     /// The round trip between zones: one value, or a range
     #[arg(long, default_value = "4-8ms")]
     pub rtt: Rtt,
-    /// edkv's lease. One that is shorter than the default is set online. A longer one has eight heartbeats to it
+    /// edkv's lease. A lease shorter than the default is set online. For a longer lease, the heartbeat is an eighth of
+    /// the lease
     #[arg(long, value_parser = edkv_cluster::parse_duration)]
     pub lease: Option<Duration>,
-    /// Threads in each node of edkv and of the null server [default: for the null server, by the rate; for edkv, its own choice if a
-    /// zone has one node, and otherwise the nodes share half of the cores]
+    /// Threads in each node of edkv and of the null server [default: for the null server, chosen from the rate; for
+    /// edkv, the node's own default if a zone has one node, and otherwise the nodes share half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
-    /// Give each node so many cores of its own, as a small machine has. Redis's processes share the same cores
+    /// Pin each node to this many cores of its own, like a small machine. Redis's processes share the same cores
     #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u16).range(1..))]
     pub node_cores: Option<u16>,
     /// Give edkv's nodes passwords, TLS for clients, and mutual TLS among themselves
@@ -61,10 +62,10 @@ pub struct Setup {
     /// Masters in Redis Cluster [default: as many as edkv has leading nodes]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub redis_masters: Option<u16>,
-    /// What befalls one of edkv's nodes a third of the way through
+    /// The fault or planned work to apply to one of edkv's nodes, a third of the way through the run
     #[arg(long, value_enum)]
     pub event: Option<Event>,
-    /// With --event repair, how long the node is dead before that begins [default: that of a cluster file]
+    /// With --event repair, how long the node is dead before repair begins [default: as in a cluster file]
     #[arg(long, requires = "event", value_parser = edkv_cluster::parse_duration)]
     pub repair_after: Option<Duration>,
     /// Keep the nodes' data and logs in a new directory under this one [default: a temporary directory]
@@ -72,11 +73,11 @@ pub struct Setup {
     pub data: Option<PathBuf>,
 }
 
-/// A running target. Dropping it ends its processes.
+/// A running target. Dropping this value kills the target's processes.
 pub(crate) struct Servers {
     pub(crate) cluster: Cluster,
     layout: Layout,
-    /// What stands between Redis's masters and their replicas.
+    /// The relays between Redis's masters and their replicas.
     _relays: Vec<Relay>,
 }
 
@@ -92,7 +93,7 @@ impl Servers {
         Ok(Self { layout: Layout::discover(&first, cluster.credentials())?, cluster, _relays: Vec::new() })
     }
 
-    /// The layout as clients in `zone` find it: their way to other zones leads through the lab's relay.
+    /// The layout for clients in `zone`, whose connections to other zones go through the lab's relay.
     pub(crate) fn layout_from(&self, zone: Option<&str>) -> anyhow::Result<Layout> {
         let Some(zone) = zone else { return Ok(self.layout.clone()) };
         let zones = self.cluster.file().zones();
@@ -102,7 +103,7 @@ impl Servers {
 }
 
 impl Setup {
-    /// The cluster for `target`. If that is the null server, its leading nodes have `null_server_threads` between them.
+    /// The lab's options for `target`. For the null server, the leading nodes have `null_server_threads` in total.
     pub(crate) fn lab_options(&self, target: Target, null_server_threads: usize) -> anyhow::Result<edkv_lab::Options> {
         let has_own_cores = target == Target::Edkv && (self.nodes_per_zone == 1 || self.node_cores.is_some());
         let default_threads = if has_own_cores { Threads::NodesChoice } else { Threads::FairShare };
@@ -122,11 +123,11 @@ impl Setup {
         match (self.event, self.nodes_per_zone) {
             (Some(Event::Repair), 1) => bail!("repair needs another node in the zone: add --nodes-per-zone 3"),
             (Some(Event::Repair), _) => options.repair_after = self.repair_after.or(options.repair_after),
-            // These measure a cluster that goes on without the node.
+            // These events measure a cluster that continues without the node, so turn repair off.
             (Some(Event::Kill | Event::Cut), 2..) => options.repair_after = None,
             _ => {}
         }
-        // A fair share is fixed now, of all the cores, though the generators may go on to reserve some.
+        // Fix the fair share now, from all the cores, before the generators reserve any.
         options.threads = options.threads_per_node().map_or(options.threads, Threads::Each);
         if options.leader_zones.is_empty() {
             let follower_zones = usize::from(self.event == Some(Event::Wipe));
@@ -136,7 +137,7 @@ impl Setup {
         if let (Target::Null | Target::Floor, None, Some(fair_share)) =
             (target, self.threads, options.threads_per_node())
         {
-            // Each thread polls, and more than are needed would only crowd the machine.
+            // Each thread busy-polls, so unneeded threads would only crowd the machine.
             let leaders = (options.leader_zones.len() * self.nodes_per_zone).max(1);
             options.threads = Threads::Each(null_server_threads.div_ceil(leaders).clamp(1, fair_share));
         }
@@ -147,7 +148,7 @@ impl Setup {
         Ok(options)
     }
 
-    /// Sets cores aside for each node of `lab`, if the nodes are to have their own.
+    /// Reserves cores for each node of `lab`, if `--node-cores` is given.
     pub(crate) fn reserve_cores(&self, lab: &mut edkv_lab::Options) -> anyhow::Result<Option<Reservation>> {
         let Some(each) = self.node_cores else { return Ok(None) };
         let nodes = lab.zones().len() * (lab.nodes_per_zone + lab.spares_per_zone);

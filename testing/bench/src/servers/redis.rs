@@ -1,7 +1,8 @@
-//! Redis Cluster, laid out like the edkv cluster that it is set against.
+//! Redis Cluster, laid out like the edkv cluster that it is compared with.
 //!
-//! Each master has a replica in every other zone. A replica dials the port that its master announces, so a master
-//! announces that of a relay, which adds the round trip from its zone to a majority. Clients get the real ports.
+//! Each master has a replica in every other zone. A replica dials the port that its master announces. So each master
+//! announces the port of a relay, which adds the round trip from the master's zone to a majority. Clients use the real
+//! ports.
 
 use std::fs;
 
@@ -12,7 +13,7 @@ use edkv_wire::slots_of;
 use super::Servers;
 use crate::layout::{Layout, Shard};
 
-/// The log is flushed once a second. A busy master is never failed over, and a lagging replica is never dropped.
+/// The AOF is flushed once a second. A busy master is never failed over, and a lagging replica is never dropped.
 const SETTINGS: &str = r#"
 cluster-enabled yes
 cluster-replica-no-failover yes
@@ -26,7 +27,7 @@ client-output-buffer-limit replica 0 0 0
 
 pub(super) fn start(options: Options, masters: Option<u16>) -> anyhow::Result<Servers> {
     let masters = masters.map_or(options.leader_zones.len() * options.nodes_per_zone, usize::from);
-    // A zone's processes share the cores that edkv's nodes have there.
+    // A zone's Redis processes share the cores that edkv's nodes would have in that zone.
     let zones = options.cores.chunks(options.nodes_per_zone);
     let cores = zones.flat_map(|zone| zone.iter().cycle().take(masters).cloned()).collect();
     let cluster = Cluster::prepare(Options { nodes_per_zone: masters, cores, ..options })?;
@@ -48,7 +49,7 @@ pub(super) fn start(options: Options, masters: Option<u16>) -> anyhow::Result<Se
     Ok(Servers { cluster, layout: Layout::new(shards), _relays: relays })
 }
 
-/// Redis has no use for a node's HTTP port, so its cluster bus takes it.
+/// Starts one Redis process. Redis does not need the node's HTTP port, so the cluster bus uses that port.
 fn launch(node: &Node, relay: &Relay) -> anyhow::Result<()> {
     let (target, bus_port) = (node.addresses().client, node.addresses().http.port());
     let (ip, port) = (target.ip(), target.port());
@@ -64,7 +65,7 @@ fn launch(node: &Node, relay: &Relay) -> anyhow::Result<()> {
     started.context("is redis-server installed?")
 }
 
-/// Joins the nodes up. The first of each group is its master.
+/// Forms the cluster. The first node of each group is the group's master.
 fn form_cluster(groups: &[Vec<&Node>]) -> anyhow::Result<()> {
     for node in groups.iter().flatten() {
         for master in groups.iter().map(|group| group[0].addresses()).filter(|&master| master != node.addresses()) {
@@ -89,7 +90,7 @@ fn call_until_ok(node: &Node, command: &[&str]) -> anyhow::Result<()> {
     await_text(node, command, "OK").map(drop)
 }
 
-/// Repeats `command` until the node is up and its reply holds `wanted`. Returns that reply.
+/// Repeats `command` until the node is up and the reply contains `wanted`. Returns that reply.
 fn await_text(node: &Node, command: &[&str], wanted: &str) -> anyhow::Result<String> {
     wait_for(&format!("Redis to answer {}", command.join(" ")), || {
         let reply = node.connect()?.call(command)?;
