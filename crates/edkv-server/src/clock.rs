@@ -1,4 +1,4 @@
-//! The node's only sources of time and chance.
+//! The node's clocks and its source of randomness.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -6,24 +6,25 @@ use ed_raft::Time;
 use edkv_core::replica::Now;
 use rustix::time::{ClockId, clock_gettime};
 
-/// Reads both clocks. The boot clock runs on through a suspend, as a lease requires, and nobody can set it.
+/// Reads the boot clock and the wall clock. Leases use the boot clock, which keeps running during a suspend and cannot
+/// be set.
 pub(crate) fn now() -> Now {
     let time = Time(nanos(ClockId::Boottime));
     Now { time, unix_ms: UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64) }
 }
 
-/// A clock that is nearly free to read, and moves in steps of a few milliseconds.
+/// A monotonic clock that is very cheap to read, with a resolution of a few milliseconds.
 pub(crate) fn coarse() -> Duration {
     Duration::from_nanos(nanos(ClockId::MonotonicCoarse))
 }
 
-/// The processor time that the calling thread has used.
-pub(crate) fn worked() -> Duration {
+/// The CPU time that the calling thread has used.
+pub(crate) fn thread_cpu_time() -> Duration {
     Duration::from_nanos(nanos(ClockId::ThreadCPUTime))
 }
 
-/// The processor time that the whole process has used.
-pub(crate) fn process_worked() -> Duration {
+/// The CPU time that the whole process has used.
+pub(crate) fn process_cpu_time() -> Duration {
     Duration::from_nanos(nanos(ClockId::ProcessCPUTime))
 }
 

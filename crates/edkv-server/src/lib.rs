@@ -1,23 +1,31 @@
-//! The sockets, threads and files of an edkv node, around the decisions of [`edkv_core`].
+//! The sockets, threads and files of an edkv node. The decisions are in [`edkv_core`], which does no I/O.
 //!
 //! ```text
-//!  clients ──▶ client threads ──▶ ┌────────┐ ◀──▶ workers ◀──▶ peers
-//!              (`pool`, `clients`,│ shards │      (`worker`,   (`peers`)
-//!               `session`)        └────────┘        │ ▲
-//!                                      ▲            ▼ │
-//!                        checkpoint thread ◀── log thread ──▶ disk
-//!                                    (both in `storage`)
+//!  clients ──▶ client threads ──▶ shards ◀──▶ replication workers ◀──▶ peers
+//!                                   ▲                │ ▲
+//!                                   │                ▼ │
+//!                        checkpoint thread ◀──── log thread ──▶ disk
 //! ```
 //!
-//! Each shard sits behind a lock of its own (`node`). The thread that reads a put takes that lock, changes the keys,
-//! appends to the log in memory, and writes the reply: no other thread, no disk and no peer is on its path. Afterwards
-//! the shard's *worker* collects what is new, sends it to the peers and hands it to the log thread. Only the few
-//! peer messages that keep or find a leader go another way, by the `control` thread.
+//! Each shard has its own lock. The client thread that reads a put takes that lock, changes the keys, appends to the
+//! log in memory, and writes the reply. No other thread, disk or peer is on that path. Later the shard's worker sends
+//! the new entries to the peers and submits them to the log thread.
 //!
-//! Which shards a node holds can change while it runs. Each node keeps a copy of the placement on its disk, and its
-//! `reconciler` acts on it. Before all that, `startup` makes the node a member of a cluster.
+//! A module imports only the modules below it in this table, which `tests/layers.rs` checks.
 //!
-//! No connection reaches a client thread or a worker until the `sender` knows whose it is.
+//! | Module | What it has |
+//! |---|---|
+//! | `lifecycle` | Startup, the wiring of all the rest, following the placement, and shutdown. Start at [`serve`]. |
+//! | `client` | The client port, and the pool of client threads. |
+//! | `commands` | The table of commands, their handlers, and a client's session. |
+//! | `replication` | The replication workers, and the control thread for votes and lease probes. |
+//! | `storage` | The log thread, the checkpoint thread, and backup files. |
+//! | `peer` | Connections between nodes, gossip, and the watchdog. |
+//! | `observe` | Status, metrics, HTTP, and the audit log. |
+//! | `state` | What the threads share: the replicas, the view of the cluster, and the queues between threads. |
+//! | `memory` | The accounting that enforces `max_memory`. |
+//! | `net` | The accept loop, read buffers, and access control, for every port. |
+//! | `threads`, `clock` | Starting threads and event loops, and reading the time. |
 
 mod client;
 mod clock;

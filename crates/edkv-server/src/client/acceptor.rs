@@ -1,8 +1,7 @@
-//! Accepting connections, and finding out whose they are.
+//! Accepts connections on the client port.
 //!
-//! All of it happens on the node's first thread, which serves no put. A caller stays in a [`HandshakeLimiter`] there until it has
-//! proved itself, and only then is passed to a client thread or a worker. So strangers, and TLS handshakes, never take
-//! time from either.
+//! The TLS handshake and the password check run on the main thread, within a [`HandshakeLimiter`]. Only an
+//! authenticated connection reaches a client thread, so unauthenticated callers never delay a put.
 
 use std::io;
 use std::sync::Arc;
@@ -22,14 +21,14 @@ use crate::net::accept::{accept_each, max_clients};
 use crate::net::buffer::ReadBuffer;
 use crate::net::limiter::HandshakeLimiter;
 
-/// What a client is told when there is no room for it, in the words that Redis's clients know.
+/// Redis's own error for too many connections, which its clients recognise.
 const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
 
-/// Lets clients in, and gives them to `pool` with whatever they have sent already.
+/// Authenticates each new connection, and gives it to `pool` together with the input that has already been read.
 pub(crate) async fn accept_clients(context: &'static Context, listener: Arc<TcpListener>, pool: Arc<ClientPool>) {
     let (limiter, permits) = (Arc::new(HandshakeLimiter::default()), Arc::new(Semaphore::new(max_clients())));
     let pacer = Arc::new(Pacer::new(context.host.cluster.shards));
-    let visit = |tcp: TcpStream| {
+    let handle = |tcp: TcpStream| {
         let (pacer, limiter, permits, pool) = (pacer.clone(), limiter.clone(), permits.clone(), pool.clone());
         async move {
             let mut input = ReadBuffer::new(connection::READ_BYTES);
@@ -51,9 +50,9 @@ pub(crate) async fn accept_clients(context: &'static Context, listener: Arc<TcpL
                     };
                     pool.add(Box::pin(task)).await;
                 }
-                Err(why) => tracing::debug!("a client did not get in: {why}"),
+                Err(why) => tracing::debug!("refused a client: {why}"),
             }
         }
     };
-    accept_each(listener, visit).await;
+    accept_each(listener, handle).await;
 }

@@ -1,4 +1,4 @@
-//! What a client must do before it gets a session: the TLS handshake, and then a password.
+//! The steps before a connection gets a session: the TLS handshake, then `AUTH` or `HELLO` with a password.
 
 use std::io;
 
@@ -14,11 +14,12 @@ use crate::observe::audit::Who;
 
 /// Enough for `HELLO` with all its options.
 const LIMITS: Limits = Limits { request_bytes: 4 << 10, args: 16, inline_bytes: 4 << 10 };
-/// A stranger is hung up on at its first wrong password, or after this many requests without one. Some clients send
-/// several before they read the first refusal.
+/// An unauthenticated connection is closed at its first wrong password, or after this many requests without a password.
+/// Some clients pipeline several requests before they read the first `NOAUTH`.
 const MAX_REQUESTS: usize = 16;
 
-/// Returns once `input` starts with a request that has a right password. That request is left for the session to run.
+/// Returns once `input` starts with a request that has a correct password, or after TLS if no password is needed. That
+/// request stays in `input` for the session to run.
 pub(crate) async fn authenticate(security: &Security, tcp: TcpStream, input: &mut ReadBuffer) -> io::Result<Stream> {
     let mut login = Login::new(security, Who::at(tcp.peer_addr()?));
     let mut stream = match &security.client_tls {
@@ -54,7 +55,7 @@ pub(crate) async fn authenticate(security: &Security, tcp: TcpStream, input: &mu
         stream.write_all(refusal.as_bytes()).await?;
         stream.flush().await?;
     }
-    // To close with requests unread would reset the connection, and the client might never see the refusal.
+    // Drain the input: closing with unread requests resets the connection, and the client may miss the error.
     stream.shutdown().await?;
     tokio::io::copy(&mut (&mut stream).take(LIMITS.request_bytes as u64), &mut tokio::io::sink()).await?;
     Err(io::ErrorKind::PermissionDenied.into())

@@ -1,20 +1,20 @@
-//! Which client thread should pass connections to which. Among those in use the load is kept level, since the tail of the
-//! latency is that of the busiest.
+//! Decides which client thread moves connections to which. The active threads are kept equally loaded, because the
+//! busiest thread sets the tail latency.
 
 use ed_raft::Time;
 use edkv_core::flow::Scaler;
 use edkv_core::flow::tuning::TARGET_UTILIZATION;
 
-/// What one thread does with its connections, for one period.
+/// What one thread does with its connections until its next load report.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Plan {
     Keep,
-    /// Pass on connections that make up about `surplus` of its load.
+    /// Move connections worth about `surplus` (a fraction of one thread) to thread `to`.
     Shed {
         to: usize,
         surplus: f32,
     },
-    /// Deal them all out to the first `threads`.
+    /// This thread is no longer needed. Move all its connections to the first `threads`, round-robin.
     Leave {
         threads: usize,
         assigned: usize,
@@ -26,7 +26,7 @@ impl Plan {
     pub(super) fn new(scaler: &Scaler, me: usize, now: Time) -> Self {
         let (threads, loads) = (scaler.in_use(), scaler.utilizations(now).collect::<Vec<_>>());
         let idlest = (0..threads).min_by(|&a, &b| loads[a].total_cmp(&loads[b])).unwrap_or(0);
-        // The fuller a thread is, the less difference it tolerates: a full thread hides its backlog.
+        // A busier thread tolerates less imbalance, because utilization stops rising once a thread is saturated.
         let tolerated = (1.0 - loads[me]).min(1.0 - TARGET_UTILIZATION) / 2.0;
         if me >= threads {
             Self::Leave { threads, assigned: 0 }
@@ -37,10 +37,10 @@ impl Plan {
         }
     }
 
-    /// Where a connection should go, if anywhere, given the `share` of a thread that it takes.
+    /// The thread to move a connection to, if any. The connection uses `share` of one thread.
     pub(super) fn place(&mut self, share: f32) -> Option<usize> {
         match self {
-            // A heavier one would leave the two threads about as uneven as they are, and come straight back.
+            // Moving a heavier connection would only reverse the imbalance, and the connection would move back.
             Self::Shed { to, surplus } if share < *surplus * 1.5 => {
                 *surplus -= share;
                 Some(*to)
@@ -58,13 +58,13 @@ impl Plan {
 mod tests {
     use std::time::Duration;
 
-    use edkv_core::flow::tuning::SCALE_DOWN_AFTER as LULL;
+    use edkv_core::flow::tuning::SCALE_DOWN_AFTER;
 
     use super::*;
 
     const PERIOD: Duration = Scaler::REPORT_EVERY;
 
-    /// Eight threads, and connections that each take a known share of whichever thread they are on.
+    /// Eight threads, and connections that each use a known share of a thread.
     struct Model {
         scaler: Scaler,
         now: Time,
@@ -101,7 +101,7 @@ mod tests {
 
     #[test]
     fn a_load_that_one_thread_can_carry_stays_on_it() {
-        assert_eq!(Model::new(&[0.006; 100]).run(LULL, 1.0).len(), 1);
+        assert_eq!(Model::new(&[0.006; 100]).run(SCALE_DOWN_AFTER, 1.0).len(), 1);
     }
 
     #[test]
@@ -110,21 +110,21 @@ mod tests {
         let loads = model.run(30 * PERIOD, 1.0);
         assert!(loads.len() == 3 && loads.iter().all(|&load| load < 0.75), "{loads:?}");
         let moves = model.moves;
-        model.run(LULL * 2, 1.0);
+        model.run(SCALE_DOWN_AFTER * 2, 1.0);
         assert_eq!(model.moves, moves);
     }
 
     #[test]
     fn light_connections_leave_a_heavy_one_and_it_stays_put() {
         let mut model = Model::new(&[0.85, 0.02, 0.02, 0.02]);
-        model.run(LULL, 1.0);
+        model.run(SCALE_DOWN_AFTER, 1.0);
         assert_eq!((model.threads[0].as_slice(), model.moves), ([0.85].as_slice(), 3));
     }
 
     #[test]
     fn a_thread_that_goes_out_of_use_passes_on_all_its_connections() {
         let mut model = Model::new(&[0.005; 100]);
-        assert_eq!(model.run(LULL, 2.0).len(), 2);
-        assert_eq!(model.run(LULL * 2, 1.0).len(), 1);
+        assert_eq!(model.run(SCALE_DOWN_AFTER, 2.0).len(), 2);
+        assert_eq!(model.run(SCALE_DOWN_AFTER * 2, 1.0).len(), 1);
     }
 }

@@ -22,14 +22,14 @@ use crate::memory::Account;
 use crate::net::buffer::ReadBuffer;
 use crate::observe::audit::Who;
 
-/// The most requests' worth that one connection runs before it lets the others on its thread run.
+/// A connection reads and runs at most this much input before it yields to the others on its thread.
 pub(crate) const READ_BYTES: usize = 32 << 10;
-/// A client that takes none of its replies for this long, or whose machine is silent for this long, is hung up on.
+/// A connection is closed if its client reads no replies for this long, or its host stops answering.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The kernel would otherwise take megabytes of replies for each client that does not read, and charge no connection.
+/// Without this limit the kernel buffers megabytes of replies for a client that does not read, outside `max_memory`.
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 
-/// Serves one client until it goes away. `input` holds what it sent at the door.
+/// Serves one client until it disconnects. `input` holds what was read during authentication.
 pub(crate) async fn serve(
     context: &'static commands::Context,
     pacer: &Pacer,
@@ -59,15 +59,15 @@ struct Connection<'a> {
     session: Session,
     account: Arc<Account>,
     pacer: &'a Pacer,
-    /// Its place in the queue for a turn.
+    /// This connection's place in the queue for a [`Permit`].
     queued: Option<Pin<Box<dyn Future<Output = Permit<'a>> + Send + 'a>>>,
-    /// The thread that gave it its last stint.
+    /// The thread that last polled this connection. The balancer may move the connection between polls.
     thread: Option<ThreadId>,
-    /// Whether the client has sent all that it will. It may still be waiting for replies.
+    /// The client has shut down its side. It may still be waiting for replies.
     at_end: bool,
 }
 
-/// What to do after a stint that ends with nothing to wait for.
+/// What to do after a poll that has nothing to wait for.
 #[derive(PartialEq)]
 enum Next {
     Yield,
@@ -75,7 +75,7 @@ enum Next {
 }
 
 impl<'a> Connection<'a> {
-    /// Polls the connection, and then charges it for all that it holds. It is closed if it may not keep that.
+    /// Polls the connection, then charges its memory to its account. Closes the connection if the account refuses.
     fn poll_within_budget(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
         let next = self.poll_io(cx);
         let holds_snapshot = self.session.holds_snapshot();
@@ -101,17 +101,17 @@ impl<'a> Connection<'a> {
         Poll::Ready(Ok(Next::Close))
     }
 
-    /// Runs, writes and reads until each of the three has to wait.
+    /// Runs requests, writes replies and reads input, until all three would block.
     fn poll_io(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
         let thread = Some(std::thread::current().id());
         if std::mem::replace(&mut self.thread, thread) != thread {
-            // With no descriptor to spare, the old thread goes on watching the socket. That is only slower.
+            // If no file descriptor is free, the old thread keeps watching the socket. That only costs time.
             let _ = self.stream.move_here();
             self.session.wake_through(cx.waker().clone());
             self.account.wake_through(cx.waker().clone());
         }
 
-        let mut has_had_enough = false;
+        let mut has_read_enough = false;
         loop {
             let is_queued = self.run(cx);
             if self.session.has_overflowed() {
@@ -126,7 +126,7 @@ impl<'a> Connection<'a> {
             if is_written && !was_backed_up && !self.session.needs_permit() && self.session.is_finished(self.at_end) {
                 return Poll::Ready(Ok(Next::Close));
             }
-            if has_had_enough
+            if has_read_enough
                 || self.session.is_yielding()
                 || self.session.needs_permit()
                 || (was_backed_up && !self.session.is_backed_up())
@@ -143,11 +143,11 @@ impl<'a> Connection<'a> {
             }
             self.at_end = ready!(self.input.poll_fill(cx, &mut self.stream))? == 0;
             self.session.begin_batch(continues);
-            has_had_enough = self.input.is_full();
+            has_read_enough = self.input.is_full();
         }
     }
 
-    /// Runs the session. Returns true if that now waits for a [turn](crate::client::pacing), for which `cx` will be woken.
+    /// Runs the session. Returns true if the session is queued for a [`Permit`], in which case `cx` will be woken.
     fn run(&mut self, cx: &mut Context) -> bool {
         let permit = self.poll_permit(cx);
         let is_waiting = permit.is_none() && self.queued.is_some();

@@ -1,4 +1,4 @@
-//! Measuring how hard a client thread works, and how much of that is for each of its connections.
+//! Measures the utilization of a client thread, and of each of its connections.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -7,26 +7,27 @@ use edkv_core::flow::Scaler;
 use edkv_core::flow::tuning::{AMPLE_GAP, LONGEST_POLL, MOST_RUNNING};
 
 thread_local! {
-    /// The time that the stint under way has spent on commands.
+    /// The time that the current poll has spent running commands, as opposed to reading and writing.
     static RUNNING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// Counts `time` as spent on commands.
+/// Adds `time` to the current poll's time in commands.
 pub(crate) fn count_running(time: Duration) {
     RUNNING.set(RUNNING.get() + time);
 }
 
-/// One connection's use of its thread, from when it is polled until it has to wait or lets others run.
+/// The time that one poll of one connection took.
 #[derive(Clone, Copy)]
 pub(super) struct PollTime {
     pub(super) ended: Instant,
     worked: Duration,
-    /// How much of a thread's time it is worth. A few connections that pipeline can keep one busy without needing to.
+    /// The estimated time if requests were batched. A few clients that pipeline keep a thread busy with system calls,
+    /// and would gain nothing from a second thread.
     needed: Duration,
 }
 
 impl PollTime {
-    /// The one that has just ended on this thread, of a connection whose last stint ended at `previous`.
+    /// Ends the poll that started at `began`. The same connection's last poll ended at `previous`.
     pub(super) fn new(previous: Instant, began: Instant) -> Self {
         let ended = Instant::now();
         let [worked, running] = [ended - began, RUNNING.take()].map(|time| time.min(LONGEST_POLL));
@@ -35,20 +36,20 @@ impl PollTime {
     }
 }
 
-/// Adds up the stints of one thread, or of one connection.
+/// Sums the poll times of one thread, or of one connection.
 pub(super) struct Meter {
     since: Instant,
     worked: Duration,
     needed: Duration,
 }
 
-/// What a [`Meter`] shows after a period.
+/// A [`Meter`]'s result for one period.
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
-    /// The share of the time that went on stints. The event loop's own work is left out, so a thread that has no time to
-    /// spare shows about 0.9.
+    /// The fraction of the period spent in polls. The event loop's own work is not counted, so a saturated thread shows
+    /// about 0.9.
     pub(super) share: f32,
-    /// As much of that as was needed.
+    /// The same fraction by [`PollTime::needed`]. It is at most `share`.
     pub(super) need: f32,
 }
 
@@ -57,7 +58,7 @@ impl Meter {
         Self { since, worked: Duration::ZERO, needed: Duration::ZERO }
     }
 
-    /// Once a [period](Scaler::REPORT_EVERY) or more has passed, gives a reading and starts again.
+    /// Adds `poll`. Once [`Scaler::REPORT_EVERY`] has passed, returns a reading and starts a new period.
     pub(super) fn count(&mut self, poll: PollTime) -> Option<Reading> {
         self.worked += poll.worked;
         self.needed += poll.needed;

@@ -1,27 +1,29 @@
-//! Keeping heavy commands from taking the client threads away from all other commands.
+//! Keeps heavy commands from starving other commands of client threads.
 //!
-//! The store bounds one command, but a crowd of connections can send any number that are just within the bound. So a
-//! command first runs with [`Work::LIGHT`](edkv_store::Work::LIGHT). If that is too little, it is undone, and runs again
-//! when its connection has the node's one [`Permit`]. Heavy commands thus run one at a time, for at most half of the time.
-//! Shards take turns, so the heavy command of one shard, such as a large put, does not wait for the crowd on another.
+//! The store bounds the work of one command, but many connections can each send commands just within that bound. So a
+//! command first runs with [`Work::LIGHT`](edkv_store::Work::LIGHT). If it needs more, it is undone, and runs again
+//! once its connection has the node's single [`Permit`]. Heavy commands thus run one at a time, for at most half of the
+//! time.
+//!
+//! Shards get the permit round-robin, so a large put on one shard does not queue behind many heavy commands on another.
 
 use std::time::Duration;
 
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep_until};
 
-/// Shorter pauses are added up, because a timer cannot keep them.
+/// Shorter pauses accumulate until they reach this, because tokio's timer cannot time them.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 
-/// The queues for turns.
+/// The queues for the [`Permit`].
 pub(crate) struct Pacer {
-    /// Only the first in each of these waits in the node's queue.
+    /// One queue for each shard. Only the head of each waits for `node`.
     shards: Vec<Mutex<()>>,
-    /// It holds the time at which the pause after the last turn ends.
+    /// The permit itself. The value is the earliest time at which the next heavy command may start.
     node: Mutex<Instant>,
 }
 
-/// Leave to run one heavy command. Dropping it begins a pause as long as the turn was.
+/// Permission to run one heavy command. Dropping the permit starts a pause as long as the command took.
 pub(crate) struct Permit<'a> {
     pause_ends: MutexGuard<'a, Instant>,
     began: Instant,
@@ -54,7 +56,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn turns_take_at_most_half_of_the_time_however_short_they_are() {
+    async fn permits_take_at_most_half_of_the_time_however_short_they_are() {
         for length in [Duration::from_micros(200), Duration::from_millis(5)] {
             let (pacer, began) = (Pacer::new(1), Instant::now());
             for _ in 0..40 {

@@ -1,9 +1,8 @@
-//! The threads that serve clients: as few as the load needs, and those kept awake.
+//! The pool of client threads. It uses as few threads as the load needs, and keeps those awake.
 //!
-//! Waking a thread costs more than a put does, and now and then takes a millisecond. A load that is spread thinly over
-//! many threads has them all sleeping between requests. So every connection starts on the first thread, and others
-//! come into use only as a [`Scaler`] calls for them. A thread whose requests are coming thick and fast polls briefly
-//! for the next before it sleeps.
+//! Waking a thread costs more than a put, and sometimes takes a millisecond. A light load on many threads would let
+//! each sleep between requests. So every connection starts on the first thread, and the [`Scaler`] adds threads as
+//! utilization rises. A thread under heavy traffic busy-polls briefly before it sleeps.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -28,7 +27,7 @@ use crate::threads::{self, EventLoop};
 /// How many connections may wait for the thread that will serve them.
 const MAX_WAITING: usize = 256;
 
-/// All that there is to do for one client. It may be polled on one thread and then on another.
+/// One client's task. The pool may move the task to another thread between polls.
 pub(crate) type Connection = Pin<Box<dyn Future<Output = io::Result<()>> + Send>>;
 
 pub(crate) struct ClientPool {
@@ -37,7 +36,7 @@ pub(crate) struct ClientPool {
 }
 
 impl ClientPool {
-    /// Serves clients on `loops`, each of which polls for up to `busy_poll` before it sleeps.
+    /// Serves clients on `loops`. Each thread busy-polls for at most `busy_poll` before it sleeps.
     pub(crate) fn start(loops: &[EventLoop], busy_poll: Duration) -> Arc<Self> {
         let (threads, receivers): (Vec<_>, Vec<_>) = loops.iter().map(|_| mpsc::channel(MAX_WAITING)).unzip();
         let pool = Arc::new(Self { threads, scaler: Mutex::new(Scaler::new(loops.len())) });
@@ -56,7 +55,7 @@ impl ClientPool {
     }
 
     async fn pass(&self, connection: Connection, to: usize) {
-        // A thread outlives its senders, so this cannot fail.
+        // Client threads never exit, so this cannot fail.
         let _ = self.threads[to].send(connection).await;
     }
 }
@@ -65,9 +64,9 @@ struct Thread {
     pool: Arc<ClientPool>,
     number: usize,
     meter: RefCell<Meter>,
-    /// The share of its time that goes on stints, needed or not.
+    /// The fraction of this thread's time spent polling connections.
     busy: Cell<Utilization>,
-    /// Whether it polls before it sleeps.
+    /// Whether traffic is heavy enough for the thread to busy-poll before it sleeps.
     is_busy_polling: Cell<bool>,
     plan: RefCell<Plan>,
     busy_poll: Rc<BusyPoll>,
@@ -86,7 +85,7 @@ impl Thread {
         }
     }
 
-    /// Gives a connection its stints, until it ends or goes to another thread.
+    /// Polls and meters a connection, until the connection closes or moves to another thread.
     async fn serve(self: Rc<Self>, mut connection: Connection) -> io::Result<()> {
         let mut previous = Instant::now();
         let mut meter = Meter::new(previous);

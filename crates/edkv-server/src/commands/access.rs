@@ -1,4 +1,4 @@
-//! `AUTH` and `HELLO`, the check that a client may run a command, and the auditing of administrative ones.
+//! `AUTH` and `HELLO`, the check of a client's rights, and the auditing of admin commands.
 
 use std::fmt::Display;
 
@@ -13,7 +13,7 @@ use crate::observe::audit::{self, Topic, Who};
 
 const DEFAULT_USER: &[u8] = b"default";
 
-/// What `AUTH` or `HELLO` asks for.
+/// The parsed arguments of `AUTH` or `HELLO`.
 #[derive(Default)]
 struct HelloArgs<'a> {
     protocol: Option<Protocol>,
@@ -23,16 +23,17 @@ struct HelloArgs<'a> {
 }
 
 impl<'a> HelloArgs<'a> {
-    /// `AUTH [user] password`, or `HELLO [version [AUTH user password] [SETNAME name]]`. Any other asks for nothing.
+    /// `AUTH [user] password`, or `HELLO [version [AUTH user password] [SETNAME name]]`. Any other command parses as
+    /// empty.
     fn parse(args: Args<'a>) -> Result<Self, ErrorReply> {
         let is = |word: &[u8], keyword: &str| word.eq_ignore_ascii_case(keyword.as_bytes());
-        let mut greeting = Self::default();
+        let mut hello = Self::default();
         match *args {
-            [command, password] if is(command, "auth") => greeting.login = Some((DEFAULT_USER, password)),
-            [command, user, password] if is(command, "auth") => greeting.login = Some((user, password)),
+            [command, password] if is(command, "auth") => hello.login = Some((DEFAULT_USER, password)),
+            [command, user, password] if is(command, "auth") => hello.login = Some((user, password)),
             [command, ..] if is(command, "auth") => return Err(ErrorReply::Err("syntax error".into())),
             [command, version, ..] if is(command, "hello") => {
-                greeting.protocol = Some(match version {
+                hello.protocol = Some(match version {
                     b"2" => Protocol::Resp2,
                     b"3" => Protocol::Resp3,
                     _ => return Err(refusal("NOPROTO unsupported protocol version")),
@@ -42,9 +43,9 @@ impl<'a> HelloArgs<'a> {
                     let taken;
                     match *options {
                         [word, user, password, ..] if is(word, "auth") => {
-                            (greeting.login, taken) = (Some((user, password)), 3)
+                            (hello.login, taken) = (Some((user, password)), 3)
                         }
-                        [word, name, ..] if is(word, "setname") => (greeting.name, taken) = (Some(name), 2),
+                        [word, name, ..] if is(word, "setname") => (hello.name, taken) = (Some(name), 2),
                         _ => return Err(ErrorReply::Err("syntax error in HELLO's options".into())),
                     }
                     options = &options[taken..];
@@ -52,7 +53,7 @@ impl<'a> HelloArgs<'a> {
             }
             _ => {}
         }
-        Ok(greeting)
+        Ok(hello)
     }
 }
 
@@ -60,11 +61,11 @@ fn refusal(text: &'static str) -> ErrorReply {
     ErrorReply::Other(text.into())
 }
 
-/// Who a connection's client is, and what it may do.
+/// A client's identity and rights.
 pub(crate) struct Login {
     pub(crate) who: Who,
     pub(crate) rights: Rights,
-    /// It has given a wrong password, and must be hung up on.
+    /// The client gave a wrong password, and its connection must be closed.
     pub(crate) has_failed: bool,
 }
 
@@ -74,9 +75,10 @@ impl Login {
         Self { who, rights: security.unauthenticated_rights(), has_failed: false }
     }
 
-    /// Judges the password in a request. If it has none, or a wrong one, the error is the reply to give.
+    /// Checks the password in a request. If the password is missing or wrong, returns the error to reply with.
     ///
-    /// Every guess comes here, and none is judged after a wrong one, however the client has batched them.
+    /// Every password check goes through here. After one wrong password no other is checked, even within the same
+    /// pipeline or transaction.
     pub(crate) fn attempt(&mut self, security: &Security, args: Args) -> Result<(), ErrorReply> {
         let login = HelloArgs::parse(args)?.login.filter(|_| !self.has_failed);
         let (user, password) = login.ok_or(refusal("NOAUTH Authentication required."))?;
@@ -101,14 +103,14 @@ impl Session {
         if command.has(table::DATA) && !self.login.rights.data { Err(no_access_to_keys()) } else { Ok(command) }
     }
 
-    /// Runs an administrative command, and enters it in the audit log. Its arguments may hold keys and values, so the
-    /// line has only its name, and whatever it has chosen to tell [`Self::audit`].
-    pub(super) fn administer(&mut self, name: &'static str, run: Method, args: Args) -> Result<(), Stop> {
+    /// Runs an admin command and writes it to the audit log. Arguments may hold keys and values, so the log gets only
+    /// the command's name and what the handler passed to [`Self::audit`].
+    pub(super) fn run_admin(&mut self, name: &'static str, run: Method, args: Args) -> Result<(), Stop> {
         let outcome = run(self, args);
         let (who, detail) = (self.login.who, std::mem::take(&mut self.audit_detail));
         match &outcome {
             Ok(()) => audit::record(Topic::Done(name), who, detail),
-            // The rest of an error may repeat the request.
+            // Log only the error's code, because its text may quote the request.
             Err(Stop::Error(error)) => {
                 let code = error.to_string().split(' ').next().unwrap_or_default().to_owned();
                 audit::record(Topic::Failed(name), who, format!("{code} {detail}").trim_end());
@@ -118,7 +120,7 @@ impl Session {
         outcome
     }
 
-    /// Says what the administrative command that is running does.
+    /// Sets the detail that the audit log shows for the running admin command.
     pub(super) fn audit(&mut self, detail: impl Display) {
         self.audit_detail = detail.to_string();
     }
@@ -126,7 +128,7 @@ impl Session {
     /// `AUTH [user] password`
     pub(super) fn auth(&mut self, args: Args) -> Result<(), Stop> {
         self.log_in(args)?;
-        self.accept(args)
+        self.reply_ok(args)
     }
 
     /// `HELLO [version [AUTH user password] [SETNAME name]]`
@@ -157,7 +159,7 @@ impl Session {
         Ok(())
     }
 
-    /// A node that has no password takes any, so that clients can be given theirs before the nodes ask for it.
+    /// A node without passwords accepts any password, so that clients can be given theirs before the nodes require it.
     fn log_in(&mut self, args: Args) -> Result<(), ErrorReply> {
         HelloArgs::parse(args)?;
         if !self.context.security.unauthenticated_rights().admin {

@@ -1,8 +1,8 @@
-//! Where the shards are: in edkv's words (`ED.SHARDS`, `ED.NODES`), and in Redis Cluster's (`CLUSTER`).
+//! The cluster's topology: `ED.SHARDS` and `ED.NODES` for edkv's clients, and `CLUSTER` for Redis's.
 //!
-//! A node here leads some shards and follows others, but Redis gives a node one role, and its libraries count on that:
-//! they send a `SCAN` or a `FLUSHALL` to no node that they have seen called a replica. So every `CLUSTER` reply tells
-//! the same story. A node that leads any shard is a *master*, and only one that leads none is anybody's replica.
+//! An edkv node leads some shards and follows others. Redis gives a node one role, and its libraries rely on that: they
+//! never send `SCAN` or `FLUSHALL` to a node that any reply has called a replica. So in every `CLUSTER` reply, a node
+//! that leads any shard is a *master*, and only a node that leads none is a replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -16,7 +16,7 @@ use edkv_wire::{NodeInfo, SLOTS, ShardInfo, slot, slots_of};
 use super::table::unknown_subcommand;
 use super::{Args, Session, Stop, bad_input};
 
-/// What Redis calls a shard: a master, all of its slots, and the replicas that stand behind it.
+/// What Redis calls a shard: one master, all of its slots, and its replicas.
 struct RedisShard<'p> {
     master: &'p Node,
     slots: Vec<RangeInclusive<u16>>,
@@ -74,8 +74,8 @@ impl Session {
         Ok(())
     }
 
-    /// For each shard, whom a stock client should ask. It needs a node for every slot, even during an election. Some
-    /// libraries follow this and not the address in a `MOVED`, so a node that is partitioned must not name itself.
+    /// The master of each shard, as Redis clients are told. They need a node for every slot, even during an election.
+    /// Some libraries follow this list and ignore the address in `MOVED`, so a partitioned node must not name itself.
     fn masters<'p>(&self, placement: &'p Placement) -> Vec<&'p Node> {
         let mut homes = placement.homes();
         let master = |shard| {
@@ -89,8 +89,9 @@ impl Session {
         (0..self.cluster.shards).map(master).collect()
     }
 
-    /// The shards for which that is this node, and those of its replicas that know of no leader. A client may have been
-    /// sent here for any of them, and an answer that left one out would look complete.
+    /// The shards that `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` cover here: those whose master is this node, and those
+    /// that have a replica here and no known leader. A client may be sent here for any of them, and a reply that
+    /// omitted one would look complete.
     pub(super) fn shards_mastered(&self) -> Vec<u32> {
         let (placement, me) = (self.cluster.placement(), self.cluster.me.number);
         let is_leaderless =
@@ -99,7 +100,8 @@ impl Session {
         (0..).zip(self.masters(&placement)).filter_map(is_me).collect()
     }
 
-    /// Puts every node in one household. One that leads nothing joins the master of the first shard that it follows.
+    /// Puts every node in exactly one [`RedisShard`]. A node that leads nothing is listed as a replica of the master of
+    /// the first shard that it follows.
     fn redis_shards<'p>(&self, placement: &'p Placement) -> Vec<RedisShard<'p>> {
         let masters = self.masters(placement);
         let mut redis_shards = BTreeMap::new();
@@ -116,8 +118,8 @@ impl Session {
         redis_shards.into_values().collect()
     }
 
-    /// Followers serve nothing, but a client whose master has died needs someone to ask. So those that it would not
-    /// know as masters are listed as replicas.
+    /// Followers serve no commands, but a client whose master has died needs another node to ask. So the followers that
+    /// are not masters of any shard are listed as replicas.
     fn cluster_slots(&mut self, placement: &Placement) {
         let (masters, shards) = (self.masters(placement), self.cluster.shards);
         let leading: BTreeSet<_> = masters.iter().map(|master| master.number).collect();
@@ -171,9 +173,9 @@ impl Session {
         self.out().verbatim(&text);
     }
 
-    /// Shards fail one by one, and ioredis connects to no cluster whose state is `fail`. So that state is kept for a
-    /// cluster in which no shard serves, and one that has lost only some is `degraded`. A shard that has no leader but
-    /// served a moment ago, as in an ordinary failover, counts as `pfail` and leaves the state alone, as in Redis.
+    /// Shards fail independently, and ioredis will not connect to a cluster whose state is `fail`. So the state is
+    /// `fail` only if no shard serves, and `degraded` if some do. A shard that served a moment ago and has no leader
+    /// now, as in an ordinary failover, counts as `pfail` and does not change the state, as in Redis.
     fn cluster_info(&mut self, placement: &Placement) {
         let (nodes, shards) = (placement.nodes.len(), placement.shards.len() as u32);
         let heartbeat = placement.settings.timing.heartbeat_interval();
@@ -204,7 +206,8 @@ fn write_range(slots: &RangeInclusive<u16>, out: &mut Writer) {
     out.int((*slots.end()).into());
 }
 
-/// A node, in `CLUSTER SHARDS`. It has a log for each shard, and so no one offset. Whether it is up, we do not know.
+/// Writes one node of `CLUSTER SHARDS`. A node has a log for each shard, so its offset is given as 0. Its health is not
+/// known here, and is given as `online`.
 fn write_member(node: &Node, role: &str, out: &mut Writer) {
     let (id, (host, port)) = (redis_id(node), host_and_port(node));
     let words = [("id", id.as_str()), ("ip", host), ("endpoint", host), ("role", role), ("health", "online")];
@@ -225,7 +228,7 @@ fn host_and_port(node: &Node) -> (&str, i64) {
     (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
 }
 
-/// Redis's clients expect a node's name to be forty hexadecimal digits.
+/// Redis clients expect a node id of forty hexadecimal digits.
 fn redis_id(node: &Node) -> String {
     format!("{:08x}{:032x}", crc32fast::hash(node.id.as_bytes()), node.number)
 }

@@ -1,4 +1,4 @@
-//! The commands that read and write keys, with and without receipts.
+//! Runs the store's data commands on their shard, with or without a receipt.
 
 use edkv_store::{Spec, Transaction};
 use edkv_wire::resp::Writer;
@@ -8,17 +8,17 @@ use super::{Args, Session, Stop};
 
 impl Session {
     /// A plain command, such as `SET` or `GET`.
-    pub(super) fn data(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
+    pub(super) fn run_data(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
         self.execute(common_slot(spec.keys(args))?, spec.writes, |transaction, out| transaction.run(spec, args, out))
             .map(drop)
     }
 
     /// `ED.SET`, `ED.GET` or `ED.DEL`: the reply of the plain command `spec`, and its receipt.
-    pub(super) fn receipted(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
+    pub(super) fn run_with_receipt(&mut self, spec: &Spec, args: Args) -> Result<(), Stop> {
         let (args, durable) = without_durable(spec, args)?;
         let (slot, start) = (slot(args[1]), self.out().len());
         let receipt = self.execute(slot, spec.writes, |transaction, out| {
-            open_pair(out, |out| transaction.run(spec, args, out));
+            begin_receipt_pair(out, |out| transaction.run(spec, args, out));
         })?;
         if !is_error(self.out(), start) {
             self.out().receipt(receipt);
@@ -29,7 +29,7 @@ impl Session {
         Ok(())
     }
 
-    /// Runs `command` in the shard of `slot`, within the work that the session may do now.
+    /// Runs `command` on the shard of `slot`, within the session's current [work limit](Self::work).
     fn execute(
         &mut self,
         slot: u16,
@@ -47,7 +47,7 @@ impl Session {
         self.check_work(is_out_of_work, start).map(|()| receipt)
     }
 
-    /// Takes back the reply from `start` on, if the store has run out of work for it.
+    /// If the command passed its work limit, removes its reply from `start` on, and blocks or refuses the command.
     pub(super) fn check_work(&mut self, is_out_of_work: bool, start: usize) -> Result<(), Stop> {
         if is_out_of_work {
             self.out().truncate(start);
@@ -62,7 +62,7 @@ impl Session {
     }
 }
 
-/// The slot that all of `keys` are in.
+/// The slot of `keys`, or `CROSSSLOT` if they are in more than one.
 pub(super) fn common_slot<'a>(keys: impl IntoIterator<Item = &'a [u8]>) -> Result<u16, Stop> {
     let mut slots = keys.into_iter().map(slot);
     let first = slots.next().unwrap_or_default();
@@ -73,7 +73,8 @@ pub(super) fn cross_slot() -> Stop {
     ErrorReply::Other("CROSSSLOT Keys in request don't hash to the same slot".into()).into()
 }
 
-/// Splits a last `DURABLE` off the arguments of an `ED.` command, leaving those of the plain command `spec`.
+/// Removes a trailing `DURABLE` from an `ED.` command. Returns the arguments for the plain command `spec`, and whether
+/// `DURABLE` was there.
 pub(super) fn without_durable<'a>(spec: &Spec, args: Args<'a>) -> Result<(Args<'a>, bool), Stop> {
     let required = spec.arity.unsigned_abs() as usize;
     let options = args.get(required..).unwrap_or_default();
@@ -81,7 +82,7 @@ pub(super) fn without_durable<'a>(spec: &Spec, args: Args<'a>) -> Result<(Args<'
     let after_value = options.iter().position(|option| option.eq_ignore_ascii_case(b"ifeq")).map_or(0, |at| at + 2);
     let durable = options.len() > after_value && options[options.len() - 1].eq_ignore_ascii_case(b"durable");
     let args = &args[..args.len() - usize::from(durable)];
-    // Only `SET` has options. To `DEL`, another argument would be another key.
+    // Only `SET` has options. `DEL` would take an extra argument for another key.
     if args.len() > required && spec.name != "set" {
         Err(super::bad_input("syntax error"))
     } else {
@@ -89,8 +90,9 @@ pub(super) fn without_durable<'a>(spec: &Spec, args: Args<'a>) -> Result<(Args<'
     }
 }
 
-/// Starts a pair of `reply` and a receipt, and returns true; but an error stands alone.
-pub(super) fn open_pair(out: &mut Writer, reply: impl FnOnce(&mut Writer)) -> bool {
+/// Writes an array of two with `reply` as its first element, and returns true: the caller adds the receipt. If `reply`
+/// is an error, writes the error alone and returns false.
+pub(super) fn begin_receipt_pair(out: &mut Writer, reply: impl FnOnce(&mut Writer)) -> bool {
     let start = out.len();
     out.array(2);
     let inside = out.len();

@@ -1,8 +1,8 @@
-//! The commands about many keys: `SCAN`, `KEYS`, `DBSIZE`, `FLUSHALL`, and `ED.SCAN`.
+//! The commands on many keys: `SCAN`, `KEYS`, `DBSIZE`, `FLUSHALL`, and `ED.SCAN`.
 //!
-//! As in Redis Cluster, those without a key cover one node: the shards that it tells clients to ask it about. That
-//! includes any that has no leader, or is settling. If one of them cannot serve, the answer is an error and never a
-//! smaller number. Each visit to a shard checks its lease, and looks at a bounded number of keys.
+//! As in Redis Cluster, a command without a key covers one node: the shards of [`Session::shards_mastered`]. If one of
+//! those shards cannot serve, the reply is an error and never a partial result. Each access to a shard checks its
+//! lease, and reads a bounded number of keys.
 
 use ed_raft::Refusal;
 use edkv_core::replica::{Now, Shard};
@@ -12,21 +12,21 @@ use edkv_wire::{ErrorReply, slot, slots_of};
 
 use super::{Args, Session, Stop, bad_input, number};
 
-/// How many keys `KEYS` looks at before it lets go of the shard, and lets its thread serve other clients.
+/// How many keys `KEYS` reads before it releases the shard lock and yields to other clients.
 const KEYS_AT_ONCE: usize = 100;
 
-/// The keys that a scan has found, as the elements of a reply.
+/// The keys that a scan has found, already encoded as the elements of a reply.
 struct Found {
     count: usize,
     keys: Writer,
 }
 
-/// A `KEYS` that is under way.
+/// The progress of a `KEYS` command between its steps.
 pub(super) struct KeysProgress {
-    /// The shards that are not finished. The last is the one being read.
+    /// The shards that remain. The last is being read.
     shards: Vec<u32>,
     cursor: u64,
-    /// The epoch in which the reading of that shard began. Keys from two epochs might be of no one history.
+    /// The epoch in which that shard's scan began. Keys read in two epochs could mix lost writes with later ones.
     epoch: Option<u64>,
     found: Found,
 }
@@ -38,7 +38,7 @@ impl KeysProgress {
 }
 
 impl Found {
-    /// Charged to the same connection as `out`.
+    /// Starts an empty list, whose memory is charged to the same connection as `out`.
     fn for_reply_to(out: &Writer) -> Self {
         Self { count: 0, keys: out.sibling() }
     }
@@ -65,7 +65,8 @@ impl Found {
 }
 
 impl Session {
-    /// `ED.SCAN key cursor [SCAN's options]`: one step through the shard of `key`, wherever that is led.
+    /// `ED.SCAN key cursor [SCAN's options]`: one step of a scan of the shard of `key`. Redirected like any keyed
+    /// command.
     pub(super) fn scan_shard(&mut self, args: Args) -> Result<(), Stop> {
         let (cursor, scan) = cursor_and_options(&args[2..])?;
         let (mut found, mut work) = (Found::for_reply_to(self.out()), self.work());
@@ -79,8 +80,9 @@ impl Session {
 
     /// `SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]`
     ///
-    /// Above the shard's own cursor, this one holds the shard's place among those led here, and a digest of that list.
-    /// If the list changes then some shard may be scanned on neither node, so the scan fails.
+    /// The cursor's low bits are the store's cursor within one shard. The high bits hold that shard's position in this
+    /// node's list of shards, and a hash of the list. The scan fails if the list changes, because a shard that changed
+    /// leaders might be scanned on neither node.
     pub(super) fn scan(&mut self, args: Args) -> Result<(), Stop> {
         let ((cursor, scan), shards) = (cursor_and_options(&args[1..])?, self.shards_mastered());
         let places = u64::from(self.cluster.shards);
@@ -92,7 +94,7 @@ impl Session {
         }
 
         let (mut place, mut found) = (upper % places, Found::for_reply_to(self.out()));
-        // Small shards go several to a step, so that a scan of a few keys takes one call.
+        // One step may cover several small shards, so that scanning a few keys takes one call.
         let (mut looked_at, mut work) = (0, self.work());
         while let Some(&shard) = shards.get(place as usize) {
             let (next, size) = self.on_mastered(shard, false, |shard, now| {
@@ -110,7 +112,7 @@ impl Session {
         Ok(())
     }
 
-    /// `KEYS pattern`. It takes one step, and holds itself until it has taken the last.
+    /// `KEYS pattern`. Each call takes one step and returns `Blocked`, so the session runs it again until it is done.
     pub(super) fn keys(&mut self, args: Args) -> Result<(), Stop> {
         let found = Found::for_reply_to(self.out());
         let begin = |shards| Box::new(KeysProgress { shards, cursor: 0, epoch: None, found });
@@ -166,7 +168,8 @@ impl Session {
         if args.len() > 2 || !args[1..].iter().all(|word| is_mode(word)) {
             return Err(bad_input("syntax error"));
         }
-        // Once one shard has been emptied, it is too late to be held and run again, or to say that nothing was applied.
+        // Check every shard first. Once one is emptied, the command can no longer be retried or reported as not
+        // applied.
         let shards = self.shards_mastered();
         shards.iter().try_for_each(|&shard| self.on_mastered(shard, true, |shard, now| shard.writable(now)))?;
         for number in shards {
@@ -175,10 +178,11 @@ impl Session {
                 return Err(ErrorReply::Unknown(words.into()).into());
             }
         }
-        self.accept(args)
+        self.reply_ok(args)
     }
 
-    /// Like [`Self::on_shard`], but with no redirection: a client would send the whole command to the other node.
+    /// Like [`Self::on_shard`], but replies `TRYAGAIN` in place of `MOVED`, which would send the whole command to
+    /// another node.
     fn on_mastered<T>(
         &mut self,
         shard: u32,

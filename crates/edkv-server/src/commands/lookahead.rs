@@ -1,4 +1,4 @@
-//! Glancing at the requests that are about to run, so that their keys can be fetched from memory side by side.
+//! Prefetches the keys of the next few pipelined requests, so that their cache misses overlap.
 
 use edkv_store::PREFETCH_KEYS;
 use edkv_wire::resp::RequestParser;
@@ -19,7 +19,7 @@ impl Session {
             && let Ok(Some(request)) = parser.parse(&input[seen..])
         {
             seen += request.wire.len();
-            // Nearly every command has a key there, and a wrong guess does no harm.
+            // Nearly every command has a key as its first argument, and a wrong guess is harmless.
             let Some(key) = request.args.get(1) else { continue };
             let number = self.shard_of(slot(key));
             underway.extend(self.replicas.try_with_shard(number, |shard| (number, shard.store().start_prefetch(key))));

@@ -49,11 +49,11 @@ pub(crate) struct Context {
 /// A request: the command's name, and then its arguments.
 type Args<'a> = &'a [&'a [u8]];
 
-/// Why a command was not answered as usual.
+/// Why a handler returned without writing a reply.
 enum Stop {
-    /// This is its reply.
+    /// The session writes this error as the reply.
     Error(ErrorReply),
-    /// It has been held, and must be run again.
+    /// The command has had no effect. The request stays in the input, and the session runs it again when woken.
     Blocked,
 }
 

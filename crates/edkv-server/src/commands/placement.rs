@@ -1,5 +1,5 @@
-//! The commands behind `edkv node`: reading the placement, and giving orders about it. Both speak JSON. And
-//! `ED.INIT`, which does its work only on a node that is [not sealed yet](crate::lifecycle::startup).
+//! `ED.PLACEMENT` and `ED.PLACE`, by which `edkv node` and `edkv config` read and change the placement, in JSON. Also
+//! `ED.INIT`, which acts only on a node that is not yet in a cluster (see `lifecycle/startup/`).
 
 use edkv_cluster::AdminOp;
 use edkv_core::bootstrap::{Request, Stage};
@@ -8,7 +8,7 @@ use edkv_wire::ErrorReply;
 
 use super::{Args, Session, Stop, bad_input};
 
-/// The request in `ED.INIT node request`, if it is meant for this `node`.
+/// Decodes the request in `ED.INIT node request`. Fails if the request is addressed to another node.
 pub(crate) fn init_request(node: &str, args: Args) -> Result<Request, ErrorReply> {
     let refuse = |why: String| ErrorReply::Err(why.into());
     match args {
@@ -24,7 +24,7 @@ pub(crate) fn init_reply(stage: Stage) -> Vec<u8> {
 }
 
 impl Session {
-    /// `ED.INIT node request`: no request changes a node that is sealed.
+    /// `ED.INIT node request`. This node is already in a cluster, so it only replies with the cluster's id.
     pub(super) fn init(&mut self, args: Args) -> Result<(), Stop> {
         init_request(&self.cluster.me.id, args)?;
         let stage = Stage::Sealed(self.cluster.placement().cluster_id);
@@ -32,14 +32,15 @@ impl Session {
         Ok(())
     }
 
-    /// `ED.PLACEMENT`: the latest that this node has heard of.
+    /// `ED.PLACEMENT`: the latest placement that this node knows.
     pub(super) fn show_placement(&mut self, _: Args) -> Result<(), Stop> {
         let placement = serde_json::to_string(&*self.cluster.placement()).expect("a placement is plain data");
         self.out().bulk(placement);
         Ok(())
     }
 
-    /// `ED.PLACE op`: a version in which the operation is in force, or `PENDING` if it should be given again.
+    /// `ED.PLACE operation`: replies with a placement version that includes the operation, or with `PENDING` if the
+    /// caller should send the operation again.
     pub(super) fn place(&mut self, args: Args) -> Result<(), Stop> {
         let op: AdminOp =
             serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad operation: {error}")))?;
@@ -48,7 +49,7 @@ impl Session {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),
             Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),
-            Err(refusal) => return Err(self.explain_for(self.cluster.meta_group_number(), 0, refusal).into()),
+            Err(refusal) => return Err(self.refusal_reply_for(self.cluster.meta_group_number(), 0, refusal).into()),
         }
         Ok(())
     }

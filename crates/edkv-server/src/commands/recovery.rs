@@ -1,5 +1,5 @@
-//! The node's side of `edkv backup` and `edkv recover`. Each command is about this node's own replica of a shard,
-//! whatever its role: the tool chooses the node.
+//! The server's side of `edkv backup` and `edkv recover`. These commands act on this node's replica whatever its role,
+//! and are never redirected: the tool chooses the node.
 
 use std::sync::atomic::Ordering;
 
@@ -11,8 +11,8 @@ use super::table::unknown_subcommand;
 use super::{Args, Session, Stop, bad_input, number};
 
 impl Session {
-    /// `ED.BACKUP BEGIN shard` replies with a receipt for the durable state. Each `ED.BACKUP NEXT` then replies with a
-    /// chunk of the keys in that state, and at last with nil.
+    /// `ED.BACKUP BEGIN shard` snapshots the durable state, and replies with its receipt. Each `ED.BACKUP NEXT` replies
+    /// with one chunk of that snapshot, and with nil after the last.
     pub(super) fn backup(&mut self, args: Args) -> Result<(), Stop> {
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..], self.backup.as_deref_mut()) {
             (b"begin", [shard], _) => {
@@ -31,7 +31,8 @@ impl Session {
         Ok(())
     }
 
-    /// `ED.RECOVER node request` takes one of `edkv recover`'s requests, and replies. Both are in `postcard`.
+    /// `ED.RECOVER node request` runs one step of `edkv recover`. The request and the reply are encoded with
+    /// `postcard`.
     pub(super) fn recover(&mut self, args: Args) -> Result<(), Stop> {
         let request =
             postcard::from_bytes::<Request>(args[2]).ok().filter(|_| args[1] == self.cluster.me.id.as_bytes());

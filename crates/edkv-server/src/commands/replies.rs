@@ -1,4 +1,5 @@
-//! A session's replies, which must leave in the order of their requests though some wait for a verdict.
+//! A session's output buffer. Replies leave in the order of their requests, so a command that waits for durability
+//! leaves a *gap*, and later replies are buffered behind the gap.
 //!
 //! ```text
 //! [ ready to send ] [ a wait | the replies behind it ] [ a wait | the replies behind it ] ◀ the next reply
@@ -11,30 +12,30 @@ use edkv_wire::resp::Writer;
 
 use super::waits::Waiter;
 
-/// With so much unsent, a session stops running requests until its client has read some. The bound is high while memory
+/// At this much unsent output, a session stops running requests until the client reads. The limit is high while memory
 /// is plentiful, because many clients send a whole pipeline before they read.
 const MAX_UNSENT_BYTES: RangeInclusive<usize> = 64 << 10..=32 << 20;
-/// The same for commands that are waiting for a verdict.
+/// A session also stops running requests at this many gaps.
 const MAX_WAITS: usize = 16_384;
-/// A buffer that has grown beyond this is not kept for use again.
+/// A buffer larger than this is shrunk once it has been sent.
 const KEPT_BYTES: usize = 256 << 10;
-/// What a wait takes in its shard.
+/// The memory that one wait uses inside its shard.
 const WAKER_BYTES: usize = 192;
 
 pub(super) struct Replies {
     ready: Writer,
-    /// How much of `ready` has gone.
+    /// How many bytes of `ready` have been sent.
     sent: usize,
     waits: VecDeque<Gap>,
-    /// The number of the first of `waits`.
+    /// Gaps are numbered consecutively. This is the number of the first in `waits`.
     first: u64,
-    /// The memory that `waits` hold, apart from the replies behind the last.
+    /// The memory of the buffers in `waits`, except the last gap's `behind`, which is still growing.
     gap_bytes: usize,
     max_unsent: usize,
 }
 
 struct Gap {
-    /// Until its reply is known.
+    /// `None` once the reply is known.
     waiter: Option<Waiter>,
     reply: Writer,
     behind: Writer,
@@ -47,7 +48,7 @@ impl Replies {
         Self { ready, sent: 0, waits: VecDeque::new(), first: 0, gap_bytes: 0, max_unsent: *MAX_UNSENT_BYTES.start() }
     }
 
-    /// Lets the unsent replies take a small part of the memory that all connections have `free`.
+    /// Limits unsent output to a quarter of the memory that is `free` for all connections.
     pub(super) fn limit_to_part_of(&mut self, free: usize) {
         self.max_unsent = (free / 4).clamp(*MAX_UNSENT_BYTES.start(), *MAX_UNSENT_BYTES.end());
     }
@@ -58,12 +59,12 @@ impl Replies {
         self.ready.memory() + self.gap_bytes + behind_last + waits
     }
 
-    /// Whether some of a reply has been left out, so that nothing more can be sent.
+    /// Whether part of a reply was dropped for lack of memory. Nothing more may be sent after that.
     pub(super) fn has_overflowed(&self) -> bool {
         self.ready.overflow().is_some() || self.waits.back().is_some_and(|gap| gap.behind.overflow().is_some())
     }
 
-    /// Gives back the memory that is not in use, if that is most of it.
+    /// Frees unused buffer space, if most of the space is unused.
     pub(super) fn shrink(&mut self) {
         if self.unsent().len() <= self.ready.memory() / 4 {
             self.ready.drop_front(std::mem::take(&mut self.sent));
@@ -88,8 +89,8 @@ impl Replies {
         self.unsent().len() + self.gap_bytes + behind_last >= self.max_unsent || self.waits.len() >= MAX_WAITS
     }
 
-    /// Leaves a gap for the reply to `waiter`, and returns its number. The tail's bytes from `reply_start` on are that reply
-    /// if all goes well.
+    /// Opens a gap for `waiter`, and returns the gap's number. The output from `reply_start` on moves into the gap, and
+    /// is the reply if the wait succeeds.
     pub(super) fn leave_gap(&mut self, waiter: Waiter, reply_start: usize) -> u64 {
         let (reply, behind) = (self.tail().split_off(reply_start), self.tail().sibling());
         if let Some(last) = self.waits.back_mut() {
@@ -114,7 +115,7 @@ impl Replies {
         &mut self.gap(number).expect("no gap closes while its waiter is out").reply
     }
 
-    /// Makes ready all that no longer has an unfilled gap before it.
+    /// Moves the leading filled gaps, and the replies behind them, to the output that is ready to send.
     pub(super) fn close_gaps(&mut self) {
         while let Some(gap) = self.waits.pop_front_if(|gap| gap.waiter.is_none()) {
             self.first += 1;

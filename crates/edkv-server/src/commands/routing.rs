@@ -1,5 +1,5 @@
-//! Taking a command to its shard. If the shard refuses, the command is held here, or its client is told where or when
-//! to try again.
+//! Routes a command to its shard. If the shard refuses, the command is blocked and retried here, or the client gets
+//! `MOVED`, `TRYAGAIN` or `CLUSTERDOWN`.
 
 use std::time::Duration;
 
@@ -11,28 +11,29 @@ use edkv_wire::{ErrorReply, shard_of};
 
 use super::{Args, Session, Stop, number};
 
-/// A client that never pauses between requests still starts a new batch this often.
+/// A new batch starts at least this often, even if every read ends in the middle of a request.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
 
-/// The requests that arrived together.
+/// The requests that arrived together, such as one pipeline.
 #[derive(Default)]
 pub(super) struct Batch {
     pub(super) began: Option<Time>,
-    /// The shards that have refused one of them. A client sends that one again, so the writes that it sent behind it
-    /// must not overtake it.
+    /// The shards that have refused a request of this batch. The client will retry that request, so the batch's later
+    /// writes to the shard are refused too, to keep them in order.
     refused: Vec<(u32, Refusal)>,
-    /// Once the client has said `ED.RESUME`, the refusals of earlier batches that it has not yet answered with another.
-    standing: Option<Vec<(u32, Refusal)>>,
+    /// `Some` once the client has sent `ED.RESUME`. Refusals then outlast their batch, until the next `ED.RESUME` for
+    /// the shard.
+    unresumed: Option<Vec<(u32, Refusal)>>,
 }
 
 impl Session {
-    /// Notes that more input has arrived, which `continues` a request that was cut short, or not.
+    /// Call when input arrives. `continues` means that the previous read ended in the middle of a request.
     pub(crate) fn begin_batch(&mut self, continues: bool) {
         if !continues || self.batch.began.is_some_and(|began| self.now.time - began > MAX_BATCH_AGE) {
-            // A redirection would go out of date, and the client may not come back to end it.
+            // Drop redirections: they go stale, and the redirected client may never send `ED.RESUME` here.
             let lasting = self.batch.refused.drain(..).filter(|(_, it)| !matches!(it, Refusal::NotLeader(_)));
-            if let Some(standing) = &mut self.batch.standing {
-                standing.extend(lasting);
+            if let Some(unresumed) = &mut self.batch.unresumed {
+                unresumed.extend(lasting);
             }
         }
         if self.batch.refused.is_empty() {
@@ -40,20 +41,21 @@ impl Session {
         }
     }
 
-    /// `ED.RESUME shard`: the client has seen the shard's refusals so far, and what it sends next is in order.
+    /// `ED.RESUME shard`: the client has seen the shard's refusals so far, so its next writes are in order.
     pub(super) fn resume(&mut self, args: Args) -> Result<(), Stop> {
-        let (resumed, Batch { refused, standing, .. }) = (number(args[1])?, &mut self.batch);
-        for refusals in [refused, standing.get_or_insert_default()] {
+        let (resumed, Batch { refused, unresumed, .. }) = (number(args[1])?, &mut self.batch);
+        for refusals in [refused, unresumed.get_or_insert_default()] {
             refusals.retain(|&(shard, _)| u64::from(shard) != resumed);
         }
-        self.accept(args)
+        self.reply_ok(args)
     }
 
     pub(super) fn shard_of(&self, slot: u16) -> u32 {
         shard_of(slot, self.cluster.shards)
     }
 
-    /// Runs `visit` on the shard that owns `slot`. If that refuses, the command is held, redirected or refused.
+    /// Runs `visit` under the lock of the shard that owns `slot`. If the shard refuses, the command is blocked,
+    /// redirected or refused.
     pub(super) fn on_shard<T>(
         &mut self,
         slot: u16,
@@ -62,10 +64,10 @@ impl Session {
     ) -> Result<T, Stop> {
         let (number, now) = (self.shard_of(slot), self.now);
         self.last_shard = number;
-        let mut refusals = self.batch.refused.iter().chain(self.batch.standing.iter().flatten());
+        let mut refusals = self.batch.refused.iter().chain(self.batch.unresumed.iter().flatten());
         let earlier = refusals.find(|(shard, _)| *shard == number).map(|&(_, refusal)| refusal);
         if let Some(refusal) = earlier.filter(|_| writes) {
-            return Err(self.explain(slot, refusal).into());
+            return Err(self.refusal_reply(slot, refusal).into());
         }
 
         let began = self.batch.began.unwrap_or(now.time);
@@ -74,13 +76,15 @@ impl Session {
             let visit = |shard: &mut Shard| visit(shard, now, self.replies.tail());
             let admitted = if writes { shard.admit(now, &mut self.write_rate, visit) } else { Ok(visit(shard)) };
             let (refusal, awaited, until) = match admitted {
-                // No leader can come, and the client's next address may be one of the cluster that it means.
+                // Most replicas now belong to another cluster, so no election can succeed. Let the client try another
+                // node at once.
                 Ok(Err(refusal @ Refusal::NotLeader(None))) if is_among_foreigners() => return Err(refusal),
                 Ok(Err(refusal)) if is_worth_blocking(shard, now, refusal) => {
                     (refusal, Awaited::EndOf(refusal), began + self.block_limit)
                 }
                 Ok(outcome) => return outcome.map(Some),
-                // To refuse a flood would take about as long as to serve it, so it waits even after `ED.HOLD 0`.
+                // Refusing a flood costs about as much as serving it, so a throttled write blocks even after `ED.HOLD
+                // 0`.
                 Err(Throttled) => {
                     (Refusal::WindowFull, Awaited::Admission, began + self.block_limit.max(LONGEST_THROTTLE))
                 }
@@ -96,30 +100,30 @@ impl Session {
             Ok(answer) => answer.ok_or(Stop::Blocked),
             Err(refusal) => {
                 self.batch.refused.extend(earlier.is_none().then_some((number, refusal)));
-                Err(self.explain(slot, refusal).into())
+                Err(self.refusal_reply(slot, refusal).into())
             }
         }
     }
 
-    /// The error for a refusal. All of them mean that the command was certainly not applied.
-    pub(super) fn explain(&self, slot: u16, refusal: Refusal) -> ErrorReply {
+    /// The error reply for a refusal. Every such error means that the command was not applied.
+    pub(super) fn refusal_reply(&self, slot: u16, refusal: Refusal) -> ErrorReply {
         let shard = self.shard_of(slot);
-        // A client that has said `ED.HOLD 0` looks for leaders by itself, and takes a `MOVED` to name one.
+        // A client that sent `ED.HOLD 0` finds leaders itself, and trusts `MOVED`. Other clients get a guess.
         let refusal = match refusal {
             Refusal::NotLeader(None) if !self.block_limit.is_zero() => self.context.host.redirection(shard, self.now),
             other => other,
         };
-        self.explain_for(shard, slot, refusal)
+        self.refusal_reply_for(shard, slot, refusal)
     }
 
-    pub(super) fn explain_for(&self, shard: u32, slot: u16, refusal: Refusal) -> ErrorReply {
+    pub(super) fn refusal_reply_for(&self, shard: u32, slot: u16, refusal: Refusal) -> ErrorReply {
         let Refusal::NotLeader(named) = refusal else {
             return ErrorReply::TryAgain(format!("shard {shard}: {refusal}").into());
         };
         let placement = self.cluster.placement();
         let leader =
             named.or_else(|| self.context.host.leader_info(shard).1).and_then(|leader| placement.node(leader.0));
-        // One of the shard's own replicas will know more than a node that has heard nothing.
+        // With no known leader, a node that has no replica redirects to the home replica, which will know more.
         let is_replica = placement.group(shard).is_held_by(self.cluster.me.number);
         match leader.or((!is_replica).then(|| placement.home_node(shard))) {
             Some(node) if node.number != self.cluster.me.number => {
@@ -130,7 +134,7 @@ impl Session {
     }
 }
 
-/// Whether waiting here might do better than going elsewhere.
+/// Whether to block a refused command here. It is better to redirect if another node is the likely leader.
 pub(super) fn is_worth_blocking(shard: &Shard, now: Now, refusal: Refusal) -> bool {
     !matches!(shard.replica().guess(now.time).unwrap_or(refusal), Refusal::NotLeader(Some(_)))
 }

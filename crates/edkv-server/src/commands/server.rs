@@ -1,4 +1,4 @@
-//! The commands about this node and this session, most of which stock clients send when they connect.
+//! Small commands about this node or this connection. Redis clients send most of them when they connect.
 
 use std::time::Duration;
 
@@ -7,16 +7,16 @@ use edkv_wire::status::MemoryStatus;
 use super::table::unknown_subcommand;
 use super::{Args, Session, Stop, bad_input, number};
 
-/// The version of Redis whose replies edkv follows. Clients choose their features by it.
+/// The Redis version whose replies edkv follows. Clients enable features by this number.
 pub(super) const REDIS_VERSION: &str = "7.0.15";
-/// The longest that a client may ask for its commands to be held.
+/// The most that `ED.HOLD` can set.
 const MAX_BLOCK_LIMIT: Duration = Duration::from_secs(60);
 
 impl Session {
-    /// `ED.HOLD ms`
+    /// `ED.HOLD ms`: how long this connection's commands may stay blocked before they are refused.
     pub(super) fn set_block_limit(&mut self, args: Args) -> Result<(), Stop> {
         self.block_limit = Duration::from_millis(number(args[1])?).min(MAX_BLOCK_LIMIT);
-        self.accept(args)
+        self.reply_ok(args)
     }
 
     /// `ED.STATUS`
@@ -26,15 +26,15 @@ impl Session {
         Ok(())
     }
 
-    /// For commands that change nothing here.
-    pub(super) fn accept(&mut self, _: Args) -> Result<(), Stop> {
+    /// Replies `OK`. Also the handler of commands that need no action, such as `ASKING`.
+    pub(super) fn reply_ok(&mut self, _: Args) -> Result<(), Stop> {
         self.out().ok();
         Ok(())
     }
 
     pub(super) fn quit(&mut self, args: Args) -> Result<(), Stop> {
         self.is_closing = true;
-        self.accept(args)
+        self.reply_ok(args)
     }
 
     pub(super) fn ping(&mut self, args: Args) -> Result<(), Stop> {
@@ -47,10 +47,14 @@ impl Session {
     }
 
     pub(super) fn select(&mut self, args: Args) -> Result<(), Stop> {
-        if number(args[1])? == 0 { self.accept(args) } else { Err(bad_input("SELECT is not allowed in cluster mode")) }
+        if number(args[1])? == 0 {
+            self.reply_ok(args)
+        } else {
+            Err(bad_input("SELECT is not allowed in cluster mode"))
+        }
     }
 
-    /// `WAIT` covers one connection's writes, so after a silent reconnect it would confirm a put that was lost.
+    /// `WAIT` is refused. It covers one connection's writes, so after a silent reconnect it would confirm a lost put.
     pub(super) fn refuse_wait(&mut self, _: Args) -> Result<(), Stop> {
         Err(bad_input("edkv has no WAIT or WAITAOF, because they could confirm a lost put; use ED.SYNC key receipt"))
     }
@@ -70,7 +74,8 @@ impl Session {
         Ok(())
     }
 
-    /// `TIME`. Clients compute deadlines from it, so it is the time by which keys expire, whatever this node's clock says.
+    /// `TIME`. Clients compute expiry times from the reply, so it gives the time by which keys expire, and not this
+    /// node's clock.
     pub(super) fn time(&mut self, _: Args) -> Result<(), Stop> {
         let (unix_ms, out) = (self.replicas.shard_time(self.now), self.out());
         out.array(2);
@@ -79,17 +84,17 @@ impl Session {
         Ok(())
     }
 
-    /// `FUNCTION FLUSH`, which has no functions to remove.
+    /// `FUNCTION FLUSH` succeeds, because there are no functions. Redis's test suite sends it.
     pub(super) fn function(&mut self, args: Args) -> Result<(), Stop> {
-        if args[1].eq_ignore_ascii_case(b"flush") { self.accept(args) } else { Err(unknown_subcommand(args)) }
+        if args[1].eq_ignore_ascii_case(b"flush") { self.reply_ok(args) } else { Err(unknown_subcommand(args)) }
     }
 
     /// `CONFIG GET name ...`, for the few settings that Redis's tools ask about.
     pub(super) fn config(&mut self, args: Args) -> Result<(), Stop> {
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
             (b"get", _) => {}
-            // These only choose how Redis lays a hash out in memory, so no reply depends on them.
-            (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.accept(args),
+            // These settings only choose Redis's encoding of a hash, so no reply depends on them.
+            (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.reply_ok(args),
             _ => return Err(bad_input("only CONFIG GET is supported; `edkv config set` changes a setting")),
         }
         let limit = self.context.memory.limit().to_string();
@@ -106,7 +111,7 @@ impl Session {
         Ok(())
     }
 
-    /// `INFO`, whatever sections are asked for.
+    /// `INFO`. The reply has every section, whichever were asked for.
     pub(super) fn info(&mut self, _: Args) -> Result<(), Stop> {
         let (version, node) = (env!("CARGO_PKG_VERSION"), &self.cluster.me.id);
         let (used, limit, memory) =

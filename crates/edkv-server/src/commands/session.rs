@@ -1,8 +1,10 @@
-//! One client's conversation with the node: requests in, replies out, in order.
+//! One client's session: parses requests, dispatches them, and keeps the replies in order. It does no I/O.
 //!
-//! Most commands are answered at once. A sync, a fate or a `DURABLE` write *waits* in [`replies`], while the commands
-//! behind it go on running. A command that its shard refuses for the moment is *held*: it stays in the input, and
-//! nothing behind it runs until it has, or until the client's limit on holding has passed.
+//! Most commands are answered at once. There are two ways to answer later:
+//!
+//! - A sync, a fate or a `DURABLE` command *waits*. It leaves a gap in [`Replies`], and later commands keep running.
+//! - A command that its shard refuses for the moment is *blocked*. It stays in the input, and no later command runs
+//!   until it succeeds or the block limit passes.
 
 use std::sync::Arc;
 use std::task::Waker;
@@ -29,11 +31,11 @@ use crate::memory::Account;
 use crate::observe::audit::Who;
 use crate::state::{Cluster, Replicas};
 
-/// How long a command is held, unless the client says otherwise with `ED.HOLD`.
+/// How long a command may stay blocked, unless the client changes that with `ED.HOLD`.
 const DEFAULT_BLOCK_LIMIT: Duration = Duration::from_millis(200);
-/// A pipeline that has run for this long lets the other connections of its thread run.
+/// A pipeline that has run for this long yields to the other connections of its thread.
 const LONGEST_RUN: Duration = Duration::from_millis(2);
-/// A command with more arguments is heavy, whatever it does with them.
+/// A command with more arguments than this needs a permit (`client/pacing.rs`).
 const MOST_LIGHT_ARGS: usize = 2048;
 
 pub(crate) struct Session {
@@ -43,34 +45,34 @@ pub(crate) struct Session {
     pub(super) replicas: &'static Replicas,
     pub(super) account: Arc<Account>,
     pub(super) login: Login,
-    /// What the administrative command that is running has said of itself.
+    /// The running admin command's detail for the audit log.
     pub(super) audit_detail: String,
-    /// Taken out while a request borrows from it.
+    /// `None` during [`Self::run`], while a request borrows from the parser.
     parser: Option<RequestParser>,
     pub(super) replies: Replies,
     pub(super) wakeups: Wakeups,
-    /// Read after the requests that are running were.
+    /// Read after the running requests arrived, as the lease check requires.
     pub(super) now: Now,
     pub(super) batch: Batch,
     pub(super) block_limit: Duration,
     pub(super) write_rate: WriteRate,
     pub(super) is_blocked: bool,
-    /// The shard that last held a command.
+    /// The shard that last blocked a command.
     pub(super) blocked_on: Option<u32>,
-    /// The held command waits for nothing but the other connections of its thread.
+    /// The blocked command is only yielding to other connections, and may run again at the next poll.
     pub(super) is_yielding: bool,
-    /// The held command is heavy, and needs a [turn](crate::client::pacing).
+    /// The blocked command is heavy, and needs a permit (`client/pacing.rs`).
     needs_permit: bool,
-    /// The command that is running has one.
+    /// The running command has that permit.
     has_permit: bool,
-    /// The shard of the latest command that had one. A heavy command waits in that shard's queue.
+    /// The shard of the latest keyed command. A heavy command queues for its permit under this shard.
     pub(super) last_shard: u32,
     pub(super) transaction: Transaction,
     pub(super) keys_progress: Option<Box<KeysProgress>>,
-    /// The keys that `ED.BACKUP` is reading.
+    /// The snapshot that `ED.BACKUP` is reading.
     pub(super) backup: Option<Box<edkv_store::Snapshot>>,
     pub(super) name: Vec<u8>,
-    /// Nothing more is run: the client has quit, or its input cannot be followed.
+    /// No more requests run: the client has quit, failed to log in, or sent input that cannot be parsed.
     pub(super) is_closing: bool,
 }
 
@@ -104,13 +106,13 @@ impl Session {
         }
     }
 
-    /// Has `waker` woken from now on whenever [`Self::run`] may get further without new input. Call `run` next.
+    /// Registers `waker`, to be woken whenever [`Self::run`] can progress without new input. Call `run` next.
     pub(crate) fn wake_through(&mut self, waker: Waker) {
         self.wakeups.wake_through(waker);
     }
 
-    /// Answers the waits that are over, and runs the requests in `input`. Returns how much of it is finished with.
-    /// If it [needs a turn](Self::needs_permit), it runs requests only if it `has_permit`.
+    /// Answers the waits that have ended, and runs the requests in `input`. Returns how many bytes were consumed. A
+    /// session that [needs a permit](Self::needs_permit) runs requests only if it `has_permit`.
     pub(crate) fn run(&mut self, input: &[u8], has_permit: bool) -> usize {
         if self.is_blocked || self.replies.has_waits() {
             self.is_blocked &= !std::mem::take(&mut self.is_yielding);
@@ -125,7 +127,8 @@ impl Session {
         self.replies.limit_to_part_of(self.account.free_bytes());
 
         let (mut parser, mut consumed, mut seen) = (self.parser.take().unwrap_or_default(), 0, 0);
-        // Before the request runs, or a connection that has been idle would ask for its reply as the greediest of all.
+        // Note progress first. Otherwise a connection that was idle looks stalled when its reply needs memory, and is
+        // evicted.
         if parser.is_between_requests() {
             self.note_progress(self.now.time);
         }
@@ -140,7 +143,7 @@ impl Session {
                             break;
                         }
                     }
-                    // A lone request has nothing to overlap with.
+                    // Prefetching helps only if more requests follow.
                     if consumed >= seen && consumed + request.wire.len() < input.len() {
                         seen = consumed + self.look_ahead(&input[consumed..]);
                     }
@@ -168,7 +171,7 @@ impl Session {
         consumed
     }
 
-    /// Whether it can run nothing until it has a [turn](crate::client::pacing).
+    /// Whether the session can run nothing until it has a permit (`client/pacing.rs`).
     pub(crate) fn needs_permit(&self) -> bool {
         self.needs_permit && !self.is_backed_up()
     }
@@ -177,12 +180,12 @@ impl Session {
         self.last_shard
     }
 
-    /// The work that the command which is running may do.
+    /// The work limit of the running command.
     pub(super) fn work(&self) -> Work {
         if self.has_permit { Work::LIMIT } else { Work::LIGHT }
     }
 
-    /// Holds a command that `is_heavy`, unless it has a turn.
+    /// Blocks a command that `is_heavy`, unless the session has the permit.
     pub(super) fn require_permit(&mut self, is_heavy: bool) -> Result<(), Stop> {
         if is_heavy && !self.has_permit {
             self.needs_permit = true;
@@ -192,7 +195,8 @@ impl Session {
         Ok(())
     }
 
-    /// For a command that has needed more than [`Self::work`], and has changed nothing.
+    /// For a command that passed [`Self::work`] and changed nothing: blocks it to retry with the permit, or refuses it
+    /// if it had the permit.
     pub(super) fn out_of_work(&mut self) -> Stop {
         self.require_permit(true).err().unwrap_or_else(|| TooMuchWork.into())
     }
@@ -206,12 +210,12 @@ impl Session {
         !self.is_blocked && !self.is_closing && !self.is_backed_up() && !self.has_overflowed()
     }
 
-    /// Whether a reply could be neither written nor refused, for want of memory. The connection must be closed.
+    /// Whether memory was too short for a reply and for an error too. The connection must then be closed.
     pub(crate) fn has_overflowed(&self) -> bool {
         self.replies.has_overflowed()
     }
 
-    /// The bytes that it holds, besides its own.
+    /// The heap memory that the session holds.
     pub(crate) fn memory(&self) -> usize {
         let Self { parser, replies, transaction, keys_progress, name, .. } = self;
         let in_progress =
@@ -219,23 +223,23 @@ impl Session {
         replies.memory() + transaction.memory() + name.capacity() + in_progress
     }
 
-    /// Whether a command waits for a verdict.
+    /// Whether any command is waiting for durability.
     pub(crate) fn has_waits(&self) -> bool {
         self.replies.has_waits()
     }
 
-    /// Whether it keeps a snapshot of a shard alive, for a backup.
+    /// Whether a backup is keeping a shard's snapshot alive.
     pub(crate) fn holds_snapshot(&self) -> bool {
         self.backup.is_some()
     }
 
-    /// Gives back the memory that it keeps only to use again.
+    /// Frees spare buffer capacity.
     pub(crate) fn shrink(&mut self) {
         self.replies.shrink();
         self.parser.iter_mut().for_each(RequestParser::shrink);
     }
 
-    /// Tells the client why it is being dropped, unless earlier replies would have to go first.
+    /// The error to send before an eviction closes the connection. It is empty if earlier replies are still unsent.
     pub(crate) fn eviction_reply(&self) -> &'static [u8] {
         let is_next = self.unsent().is_empty() && !self.replies.has_waits() && !self.has_overflowed();
         if is_next {
@@ -245,17 +249,17 @@ impl Session {
         }
     }
 
-    /// Whether [`Self::run`] stopped only to let others run.
+    /// Whether [`Self::run`] stopped only to yield to other connections.
     pub(crate) fn is_yielding(&self) -> bool {
         self.is_yielding
     }
 
-    /// Whether so many replies are waiting, to be sent or for a verdict, that no more requests are run.
+    /// Whether so many replies are unsent or waiting that no more requests run.
     pub(crate) fn is_backed_up(&self) -> bool {
         self.replies.is_full()
     }
 
-    /// The replies that can go.
+    /// The replies that are ready to send.
     pub(crate) fn unsent(&self) -> &[u8] {
         self.replies.unsent()
     }
@@ -264,7 +268,7 @@ impl Session {
         self.replies.sent(count);
     }
 
-    /// Whether there will never be another reply, given whether the input is `at_end`.
+    /// Whether no further reply will be produced. `at_end` means that the client will send nothing more.
     pub(crate) fn is_finished(&self, at_end: bool) -> bool {
         (self.is_closing || (at_end && !self.is_blocked)) && !self.replies.has_waits()
     }
@@ -275,28 +279,28 @@ impl Session {
         }
         let outcome = match table::find(args).and_then(|command| self.check_rights(command)) {
             Ok(command) if self.transaction.is_open() && !command.has(table::IMMEDIATE) => self.enqueue(command, args),
-            Ok(command) => self.perform(command, args),
+            Ok(command) => self.execute_command(command, args),
             Err(stop) => {
-                // A web page can make a browser post to loopback. Its body must not be taken for commands.
+                // A web page can make a browser send HTTP to loopback. Close before the body is run as commands.
                 self.is_closing = args[0] == b"POST" || args[0].eq_ignore_ascii_case(b"host:");
                 self.transaction.mark_failed();
                 Err(stop)
             }
         };
-        self.conclude(outcome);
+        self.finish_command(outcome);
     }
 
-    pub(super) fn perform(&mut self, command: &Command, args: Args) -> Result<(), Stop> {
+    pub(super) fn execute_command(&mut self, command: &Command, args: Args) -> Result<(), Stop> {
         match command.handler {
-            Handler::Store(spec) => self.data(spec, args),
-            Handler::WithReceipt(spec) => self.receipted(spec, args),
+            Handler::Store(spec) => self.run_data(spec, args),
+            Handler::WithReceipt(spec) => self.run_with_receipt(spec, args),
             Handler::Mark => self.mark(args),
-            Handler::Method(run) if command.has(table::ADMIN) => self.administer(command.name, run, args),
+            Handler::Method(run) if command.has(table::ADMIN) => self.run_admin(command.name, run, args),
             Handler::Method(run) => run(self, args),
         }
     }
 
-    pub(super) fn conclude(&mut self, outcome: Result<(), Stop>) {
+    pub(super) fn finish_command(&mut self, outcome: Result<(), Stop>) {
         match outcome {
             Ok(()) => {}
             Err(Stop::Error(error)) => self.out().error(error),
@@ -304,7 +308,7 @@ impl Session {
         }
     }
 
-    /// Where the next reply goes.
+    /// The buffer for the next reply.
     pub(super) fn out(&mut self) -> &mut Writer {
         self.replies.tail()
     }

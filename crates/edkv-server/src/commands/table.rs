@@ -1,4 +1,4 @@
-//! Every command that a node knows, and `COMMAND`, by which stock clients learn where a command's keys are.
+//! The table of every command, and `COMMAND`, from which Redis clients learn where a command's keys are.
 
 use std::sync::LazyLock;
 
@@ -7,7 +7,7 @@ use edkv_wire::resp::Writer;
 
 use super::{Args, Session, Stop, bad_input};
 
-/// The most names that `COMMAND INFO` takes: several times as many as there are commands.
+/// The most names that one `COMMAND INFO` may ask about.
 const MAX_DESCRIBED: usize = 1024;
 
 /// One row of the table.
@@ -89,7 +89,7 @@ static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
         row("dbsize", 1, DATA | NO_MULTI, NO_KEYS, Session::count_keys),
         row("flushall", -1, ADMIN | NO_MULTI, NO_KEYS, Session::flush_all),
         row("flushdb", -1, ADMIN | NO_MULTI, NO_KEYS, Session::flush_all),
-        row("asking", 1, NONE, NO_KEYS, Session::accept),
+        row("asking", 1, NONE, NO_KEYS, Session::reply_ok),
         row("auth", -2, NONE, NO_KEYS, Session::auth),
         row("client", -2, NONE, NO_KEYS, Session::client),
         row("cluster", -2, NONE, NO_KEYS, Session::cluster),
@@ -100,8 +100,8 @@ static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
         row("hello", -1, NONE, NO_KEYS, Session::hello),
         row("info", -1, NONE, NO_KEYS, Session::info),
         row("ping", -1, NONE, NO_KEYS, Session::ping),
-        row("readonly", 1, NONE, NO_KEYS, Session::accept),
-        row("readwrite", 1, NONE, NO_KEYS, Session::accept),
+        row("readonly", 1, NONE, NO_KEYS, Session::reply_ok),
+        row("readwrite", 1, NONE, NO_KEYS, Session::reply_ok),
         row("select", 2, NONE, NO_KEYS, Session::select),
         row("time", 1, NONE, NO_KEYS, Session::time),
         row("wait", -1, NONE, NO_KEYS, Session::refuse_wait),
@@ -129,7 +129,7 @@ fn named(name: &[u8]) -> Option<&'static Command> {
     TABLE.iter().find(|command| command.name.as_bytes().eq_ignore_ascii_case(name))
 }
 
-/// The command that a request asks for, if it has a possible number of arguments.
+/// Looks up a request's command, and checks its arity.
 pub(super) fn find(args: Args) -> Result<&'static Command, Stop> {
     let Some(command) = named(args[0]) else {
         return Err(bad_input(format!(
@@ -143,7 +143,7 @@ pub(super) fn find(args: Args) -> Result<&'static Command, Stop> {
     Ok(command)
 }
 
-/// A client's word, made fit to repeat in an error.
+/// A client's argument, shortened and escaped for an error message.
 pub(super) fn quoted(word: &[u8]) -> String {
     word[..word.len().min(64)].escape_ascii().to_string()
 }
@@ -153,7 +153,8 @@ impl Command {
         self.flags & flag != 0
     }
 
-    /// Only the leader can answer a read, so nothing is flagged `readonly`: clients would send that to a follower.
+    /// Writes the command's entry in the reply to `COMMAND`. No command is flagged `readonly`: clients would send it to
+    /// followers, and only leaders answer reads.
     fn describe(&self, out: &mut Writer) {
         out.array(10);
         out.bulk(self.name);
@@ -161,7 +162,7 @@ impl Command {
         out.set(1);
         out.simple(if self.has(WRITE) { "write" } else { "fast" });
         self.keys.into_iter().for_each(|position| out.int(position.into()));
-        // Its categories, tips, key specifications and subcommands.
+        // ACL categories, tips, key specifications and subcommands are all empty.
         (0..4).for_each(|_| out.array(0));
     }
 }

@@ -1,5 +1,5 @@
-//! `MULTI`, `EXEC`, `DISCARD`, `WATCH` and `UNWATCH`. A transaction stays within one slot and is one log entry, so no
-//! cut can split it.
+//! `MULTI`, `EXEC`, `DISCARD`, `WATCH` and `UNWATCH`. A transaction stays within one slot and becomes one log entry, so
+//! a failover loses all of it or none.
 
 use ed_raft::Refusal;
 use edkv_core::replica::{Now, Shard};
@@ -8,27 +8,27 @@ use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt, slot};
 
 use super::access::no_access_to_keys;
-use super::keyed::{common_slot, cross_slot, is_error, open_pair, without_durable};
+use super::keyed::{begin_receipt_pair, common_slot, cross_slot, is_error, without_durable};
 use super::table::{Command, Handler, NO_KEYS, NO_MULTI};
 use super::{Args, Session, Stop, bad_input};
 
-/// The most that a session may have queued, or be watching, counting a little for each argument.
+/// The most bytes of queued commands and watched keys in one session.
 const MAX_BYTES: usize = 2 * MAX_REQUEST_BYTES;
-/// A short command such as `ED.NODES` can take long to answer.
+/// The most queued commands without a key. A short request such as `ED.NODES` can be slow to answer.
 const MAX_KEYLESS: usize = 256;
-/// With more than this, it is a [heavy](crate::client::pacing) command.
+/// A transaction with more commands without a key needs a permit (`client/pacing.rs`).
 const MOST_LIGHT_KEYLESS: usize = 4;
-/// What an argument takes beyond that count: its allocation's rounding, and its part of a command or of a watch.
+/// The overhead of one argument: allocator rounding, and its part of a queued command or a watch.
 const BYTES_PER_ARG: usize = 48;
 
 #[derive(Default)]
 pub(super) struct Transaction {
-    /// The commands since `MULTI`.
+    /// The commands since `MULTI`, or `None` outside a transaction.
     queued: Option<Vec<Queued>>,
-    /// Whether one of them was refused, so that `EXEC` must fail.
+    /// A command was refused while queueing, so `EXEC` must reply `EXECABORT`.
     has_failed: bool,
     watches: Vec<Watch>,
-    /// What is left for watches. `EXEC` checks them all while it holds the shard.
+    /// The work budget left for watches. `EXEC` checks every watch under the shard lock.
     watch_work: Work,
     /// The slot of every key that is queued or watched.
     slot: Option<u16>,
@@ -42,8 +42,8 @@ struct Queued {
     args: Vec<Vec<u8>>,
 }
 
-/// A part of the reply that can be written only once the shard is let go.
-enum Late<'a> {
+/// A part of `EXEC`'s reply that is written after the shard lock is released.
+enum Deferred<'a> {
     Receipt,
     Mark,
     Local(&'a Queued),
@@ -62,7 +62,7 @@ impl Transaction {
         self.has_failed = self.is_open();
     }
 
-    /// Makes room for a command about `slot`.
+    /// Checks that a command fits the transaction's slot and its size limit, and counts the command.
     fn admit(&mut self, slot: Option<u16>, args: Args) -> Result<(), Stop> {
         if slot.is_some_and(|slot| *self.slot.get_or_insert(slot) != slot) {
             return Err(cross_slot());
@@ -109,7 +109,7 @@ impl Session {
             return Err(no_access_to_keys());
         }
         let (slot, keys) = (common_slot(args[1..].iter().copied())?, &args[1..]);
-        // Whoever is redirected starts again elsewhere, and must not find this session tied to the slot.
+        // Check leadership first, so that a redirected `WATCH` does not tie this session to the slot.
         self.on_shard(slot, false, |shard, now, _| shard.serving(now))?;
         let mut work = self.transaction.watch_work;
         keys.iter().try_for_each(|key| work.pay_for_watch(key))?;
@@ -158,13 +158,15 @@ impl Session {
                 return Err(bad_input(format!("a transaction may hold {MAX_KEYLESS} commands without a key at most")));
             }
         };
-        // As in Redis, a client hears at once that it has the wrong node. Other refusals may be over by `EXEC`.
+        // As in Redis, `MOVED` is sent while queueing. Other refusals may have ended by `EXEC`.
         if let Some(slot) = slot {
             self.last_shard = self.shard_of(slot);
             let serving = self.replicas.with_shard(self.last_shard, |shard| shard.serving(self.now));
             match serving {
-                None => return Err(self.explain(slot, Refusal::NotLeader(None)).into()),
-                Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => return Err(self.explain(slot, refusal).into()),
+                None => return Err(self.refusal_reply(slot, Refusal::NotLeader(None)).into()),
+                Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => {
+                    return Err(self.refusal_reply(slot, refusal).into());
+                }
                 Some(_) => {}
             }
         }
@@ -192,11 +194,11 @@ impl Session {
         let (start, work, mut is_out_of_work) = (self.out().len(), self.work(), false);
         let Some(slot) = self.transaction.slot else {
             self.out().array(queued.len());
-            queued.iter().for_each(|local| self.run_late(&Late::Local(local), None));
+            queued.iter().for_each(|local| self.write_deferred(&Deferred::Local(local), None));
             return Ok(());
         };
 
-        let (watches, mut late) = (std::mem::take(&mut self.transaction.watches), Vec::new());
+        let (watches, mut deferred) = (std::mem::take(&mut self.transaction.watches), Vec::new());
         let receipts = self.on_shard(slot, true, |shard, now: Now, out| {
             shard.serving(now)?;
             if !watches.iter().all(|watch| shard.store().is_unchanged(watch, shard.wall_time(now).earliest_ms)) {
@@ -205,7 +207,7 @@ impl Session {
             }
             let receipt = shard.execute(now, out, |keys, out| {
                 keys.limit_work(work);
-                late = run_all(queued, keys, out);
+                deferred = run_all(queued, keys, out);
                 is_out_of_work = keys.is_out_of_work();
             })?;
             Ok(Some((receipt, shard.mark(now)?)))
@@ -213,29 +215,31 @@ impl Session {
         self.transaction.watches = watches;
         self.check_work(is_out_of_work, start)?;
 
-        if let Some(receipts) = receipts?.filter(|_| !late.is_empty() && !is_error(self.out(), start)) {
+        if let Some(receipts) = receipts?.filter(|_| !deferred.is_empty() && !is_error(self.out(), start)) {
             let reply = self.out().split_off(start);
             if reply.overflow().is_some() {
                 self.out().append(&reply);
                 return Ok(());
             }
             let (reply, mut copied) = (reply.as_bytes(), 0);
-            for (place, part) in late {
+            for (place, part) in deferred {
                 self.out().raw(&reply[copied..place - start]);
                 copied = place - start;
-                self.run_late(&part, Some(receipts));
+                self.write_deferred(&part, Some(receipts));
             }
             self.out().raw(&reply[copied..]);
         }
         Ok(())
     }
 
-    fn run_late(&mut self, part: &Late, receipts: Option<(Receipt, Receipt)>) {
+    fn write_deferred(&mut self, part: &Deferred, receipts: Option<(Receipt, Receipt)>) {
         match (part, receipts) {
-            (Late::Receipt, Some((receipt, _))) | (Late::Mark, Some((_, receipt))) => self.out().receipt(receipt),
-            (Late::Local(local), _) => {
-                let outcome = self.perform(local.command, &local.args());
-                self.conclude(outcome);
+            (Deferred::Receipt, Some((receipt, _))) | (Deferred::Mark, Some((_, receipt))) => {
+                self.out().receipt(receipt)
+            }
+            (Deferred::Local(local), _) => {
+                let outcome = self.execute_command(local.command, &local.args());
+                self.finish_command(outcome);
             }
             (_, None) => unreachable!("a command with a key gives its transaction a slot"),
         }
@@ -255,25 +259,29 @@ impl Session {
     }
 }
 
-/// Runs the commands that need the keys, and returns the places in `out` where the rest of the reply belongs.
-fn run_all<'a>(queued: &'a [Queued], keys: &mut edkv_store::Transaction, out: &mut Writer) -> Vec<(usize, Late<'a>)> {
+/// Runs the queued data commands. Returns the remaining parts of the reply, each with its offset in `out`.
+fn run_all<'a>(
+    queued: &'a [Queued],
+    keys: &mut edkv_store::Transaction,
+    out: &mut Writer,
+) -> Vec<(usize, Deferred<'a>)> {
     out.array(queued.len());
     let run = |queued: &'a Queued| {
-        let late = match queued.command.handler {
+        let deferred = match queued.command.handler {
             Handler::Store(spec) => {
                 keys.run(spec, &queued.args(), out);
                 None
             }
             Handler::WithReceipt(spec) => {
-                open_pair(out, |out| keys.run(spec, &queued.args(), out)).then_some(Late::Receipt)
+                begin_receipt_pair(out, |out| keys.run(spec, &queued.args(), out)).then_some(Deferred::Receipt)
             }
             Handler::Mark => {
                 keys.count_command();
-                Some(Late::Mark)
+                Some(Deferred::Mark)
             }
-            Handler::Method(_) => Some(Late::Local(queued)),
+            Handler::Method(_) => Some(Deferred::Local(queued)),
         };
-        (!keys.is_aborted()).then(|| late.map(|late| (out.len(), late)))
+        (!keys.is_aborted()).then(|| deferred.map(|deferred| (out.len(), deferred)))
     };
     queued.iter().map_while(run).flatten().collect()
 }

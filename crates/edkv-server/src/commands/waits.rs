@@ -1,4 +1,6 @@
-//! The commands that wait for a verdict: `ED.SYNC`, `ED.FATE`, and any with `DURABLE`.
+//! The commands that wait for durability: `ED.SYNC`, `ED.FATE`, and any command with `DURABLE`.
+//!
+//! Each leaves a gap in the replies and a waker with its shard. When woken, the session asks the shard again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,17 +14,17 @@ use super::wakeups::Ticket;
 use super::{Args, Session, Stop, bad_input, number};
 use crate::clock;
 
-/// How long a verdict is waited for, unless the command says otherwise.
+/// How long a command waits, unless it has a `TIMEOUT`.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A command whose reply depends on a verdict.
+/// A command that is waiting for a [`DurabilityResult`].
 pub(super) struct Waiter {
     slot: u16,
     kind: Kind,
     wait: Wait,
     began: Time,
     deadline: Time,
-    /// Set when the shard first refuses the query. It is then held, like any command, but it holds up no other.
+    /// Set when the shard first refuses the query. The query is retried until then, without blocking later commands.
     blocked_until: Option<Time>,
 }
 
@@ -65,13 +67,13 @@ impl Session {
         Ok(())
     }
 
-    /// Keeps back the reply that begins at `reply_start` until `receipt` is durable.
+    /// Withholds the reply that begins at `reply_start` until `receipt` is durable.
     pub(super) fn await_durable(&mut self, slot: u16, receipt: Receipt, writes: bool, reply_start: usize) {
         let kind = if writes { Kind::DurableWrite } else { Kind::DurableRead };
         self.begin_wait(slot, kind, DurabilityQuery::Durable(receipt), DEFAULT_TIMEOUT, reply_start);
     }
 
-    /// Goes on with each command that a shard has rung for.
+    /// Continues each command that a shard has woken.
     pub(super) fn handle_wakeups(&mut self) {
         let tickets = self.wakeups.take();
         if !tickets.is_empty() {
@@ -85,7 +87,7 @@ impl Session {
         }
     }
 
-    /// Takes this session's wakers out of the shards. Once it has ended, no connection would be charged for them.
+    /// Removes this session's wakers from the shards. After the session ends, their memory would be charged to nobody.
     pub(super) fn cancel_waits(&self) {
         let waiting = self.replies.waiters().map(|waiter| self.shard_of(waiter.slot));
         for shard in waiting.chain(self.blocked_on.filter(|_| self.is_blocked)).collect::<BTreeSet<_>>() {
@@ -115,7 +117,7 @@ impl Session {
         self.poll_wait(number);
     }
 
-    /// Asks the shard, and either writes the reply or arranges to be rung.
+    /// Asks the shard about wait `number`. Fills the gap, or leaves a waker with the shard.
     fn poll_wait(&mut self, number: u64) {
         let Some(mut waiter) = self.replies.take_waiter(number) else { return };
         let shard = self.shard_of(waiter.slot);
@@ -156,12 +158,12 @@ impl Session {
                              a recovery or a restore?";
                 ErrorReply::Err(words.into())
             }
-            // It was applied, so it must get no error that invites sending it again.
+            // The write was applied, so the error must not be one that clients retry.
             (_, Kind::DurableWrite) => {
                 ErrorReply::Unknown("no majority confirmed the write in time; it may or may not survive".into())
             }
-            (End::Refused(refusal), _) => self.explain(waiter.slot, refusal),
-            (End::TimedOut, _) => ErrorReply::Timeout("no verdict yet; ask again, from the same receipt".into()),
+            (End::Refused(refusal), _) => self.refusal_reply(waiter.slot, refusal),
+            (End::TimedOut, _) => ErrorReply::Timeout("no result yet; ask again, from the same receipt".into()),
         };
         let reply = self.replies.reply_in(number);
         reply.clear();
@@ -170,7 +172,7 @@ impl Session {
 }
 
 impl Waiter {
-    /// How the wait ends, or else what to be woken for, and when at the latest.
+    /// Returns how the wait ends, or else the event to be woken for and the latest time to be woken.
     fn ask(&mut self, shard: &mut Shard, now: Now, block_limit: Duration) -> Result<End, (Awaited, Time)> {
         match shard.ask(now, &mut self.wait) {
             Ok(Some(verdict)) => Ok(End::Resolved(verdict)),

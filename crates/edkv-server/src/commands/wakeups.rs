@@ -1,11 +1,11 @@
-//! How a shard, on another thread, tells a session which of its commands may now get further.
+//! The wakers by which a shard, on any thread, tells a session which of its commands can continue.
 
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 
 use parking_lot::Mutex;
 
-/// One of a session's commands that is not finished.
+/// Identifies the blocked command, or a wait by its gap's number.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Ticket {
     Blocked,
@@ -15,7 +15,7 @@ pub(super) enum Ticket {
 pub(super) struct Wakeups(Arc<Mutex<Shared>>);
 
 struct Shared {
-    /// Bounded, because a command has one waker out at a time.
+    /// Bounded, because a command has one waker at a time.
     woken: Vec<Ticket>,
     task: Waker,
 }
@@ -48,7 +48,7 @@ impl Wake for TicketWaker {
     fn wake(self: Arc<Self>) {}
 }
 
-/// Letting go of a waker rings too, so a replica that leaves the node leaves nobody waiting.
+/// Dropping a waker wakes the session too, so no command is left waiting on a replica that has been removed.
 impl Drop for TicketWaker {
     fn drop(&mut self) {
         let mut shared = self.0.lock();

@@ -6,7 +6,7 @@ use super::error::Error;
 use super::options::Options;
 use crate::peer::PlacementQuery;
 
-/// The node's entry in `placement`, with the addresses that it is to have.
+/// This node's entry in `placement`, with its current addresses: the cluster file's, or else the latest placement's.
 pub(super) async fn identify(options: &Options, placement: &Placement) -> Result<edkv_cluster::Node, Error> {
     let id = &options.node;
     if placement.has_removed(id) {
@@ -23,7 +23,7 @@ pub(super) async fn identify(options: &Options, placement: &Placement) -> Result
         me.take_addresses(entry);
         return Ok(me);
     }
-    // It may have been given new addresses while it was down. Gossip could never say so, because that goes to the new ones.
+    // The addresses may have changed while the node was down. Gossip goes to the new ones, so the node has to ask.
     let answers = PlacementQuery::ask_members(placement, id, options.security.peer_tls.as_ref()).await;
     let later = answers.iter().map(|answer| &answer.placement).filter(|later| later.version > placement.version);
     if let Some(told) = later.max_by_key(|later| later.version).and_then(|latest| latest.node_named(id)) {
@@ -32,8 +32,8 @@ pub(super) async fn identify(options: &Options, placement: &Placement) -> Result
     Ok(me)
 }
 
-/// Fails if the node still answers at the peer address in `me`. This process is then a copy, as of a staging cluster that
-/// was made from snapshots, and would draw the cluster's clients and replicas to itself.
+/// Fails if this node's id still answers at the peer address in `me`. This process then runs on a copy of the disk,
+/// such as a staging clone, and would take over the real node's clients and replicas.
 async fn check_not_running(options: &Options, placement: &Placement, me: &edkv_cluster::Node) -> Result<(), Error> {
     let (cluster, id, tls) = (Some(&*placement.name), Some(placement.cluster_id), options.security.peer_tls.as_ref());
     let (answers, _) = PlacementQuery { node: &me.id, cluster, id, tls }.ask_some([&me.peer], 1).await;

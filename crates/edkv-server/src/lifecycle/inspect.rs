@@ -1,4 +1,4 @@
-//! Reading a data directory as a start would, but taking no lock and changing nothing.
+//! `edkv inspect`: reads a data directory as startup would, without locking or changing it.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,23 +17,23 @@ use crate::storage::backup;
 /// What a data directory holds.
 #[derive(Debug, Serialize)]
 pub struct Inspection {
-    /// The id of its node, if the directory still says.
+    /// The node's id, if the directory records it.
     pub node: Option<String>,
-    /// How many shards its cluster has, likewise. The meta group has the next number.
+    /// The cluster's number of shards, if the directory records it. This is also the meta group's number.
     pub shards: Option<u32>,
-    /// Its log and checkpoints.
+    /// The log and the checkpoints.
     pub files: edkv_log::Report,
-    /// Each replica, as it would be just after a start.
+    /// Each replica, as it would be just after startup.
     pub replicas: Vec<ReplicaStatus>,
-    /// Why any others would not start.
+    /// The error of each replica that would not start.
     pub unreadable: Vec<String>,
-    /// The remains of replicas whose histories were superseded.
+    /// Backup files with the keys of replicas whose history a recovery replaced.
     pub superseded: Vec<PathBuf>,
     /// The backup files that were written.
     pub exported: Vec<PathBuf>,
 }
 
-/// Replays every replica in `data`. Given `export_to`, it also writes all that each shard holds there, as a backup.
+/// Replays every replica in `data`. With `export_to`, also writes each shard's keys there as a backup file.
 pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Error> {
     let read = || edkv_log::read(Arc::new(RealDisk::existing(data)?));
     let (files, log) = read().map_err(|error: edkv_log::Error| Error::Open(data.to_owned(), error.into()))?;

@@ -12,7 +12,8 @@ use crate::net::security::Port;
 /// How many connections may wait to be accepted.
 const BACKLOG: i32 = 4096;
 
-/// A node's ports. It keeps them from before it is sealed, so that nobody finds them closed in between.
+/// The listening sockets. A node binds them before it joins a cluster and keeps them, so that no caller finds a port
+/// closed in between.
 #[derive(Clone, Default)]
 pub(crate) struct Listeners {
     pub(crate) client: Option<Arc<TcpListener>>,
@@ -21,7 +22,7 @@ pub(crate) struct Listeners {
 }
 
 impl Listeners {
-    /// Binds each that is not bound yet, if a flag or `entry` gives it an address.
+    /// Binds each port that is not bound yet, if a flag or `entry` gives its address.
     pub(crate) async fn bind(&mut self, options: &Options, entry: Option<&NodeEntry>) -> Result<(), Error> {
         let ports = [
             (Port::Client, &mut self.client, options.listen_client.as_ref().or(entry.map(|entry| &entry.client))),

@@ -40,7 +40,7 @@ use crate::state::{Cluster, ControlQueue, DiskSpace, LocalHost, LogQueue, MAX_WO
 use crate::storage::Storage;
 use crate::threads::{self, EventLoop, Slice};
 
-/// Sending a put to one follower takes about a quarter of the time that answering it does.
+/// Sizes the pool of workers: sending a put to one follower costs about a quarter as much as answering the put.
 const SENDS_PER_ANSWER: usize = 4;
 
 /// What the main thread keeps of a node that has started.
@@ -51,11 +51,11 @@ struct Running {
     disk_failure: mpsc::Receiver<edkv_log::Error>,
 }
 
-/// Runs a node until SIGTERM or SIGINT, or until it is removed or its disk fails. Some threads outlive the call: exit
-/// after it.
+/// Runs a node until SIGTERM or SIGINT, its removal from the cluster, or a disk failure. Threads outlive the call, so
+/// the process must exit afterwards.
 ///
-/// `watchdog` must run [`run_watchdog`](peer::run_watchdog), as a direct child. Without one, the followers of a node
-/// that has died wait out their promises.
+/// `watchdog` must run [`run_watchdog`](crate::run_watchdog) as a direct child. Without a watchdog, failover after a
+/// crash waits for the lease to expire.
 pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
     let certified = options.security.peer_tls.as_ref().map(PeerTls::cluster);
     if let Some((other, file)) = certified.zip(options.origin.file()).filter(|(name, file)| *name != file.name) {
@@ -64,7 +64,8 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
     threads::runtime()?.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let mut signalled = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
-        // With a handler, a limit on file sizes shows as a failed write, like any other full disk.
+        // With SIGXFSZ handled, a limit on file sizes fails the write as a full disk does, and does not kill the
+        // process.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         tokio::spawn(audit::count_suppressed());
         let mut listeners = Listeners::default();
@@ -145,7 +146,7 @@ fn leak<T>(part: T) -> &'static T {
     Box::leak(Box::new(part))
 }
 
-/// Opens the data directory, and rebuilds the node's shards from it side by side.
+/// Opens the data directory, and rebuilds the node's replicas from it in parallel.
 fn recover(host: LocalHost, memory: &Memory, options: &Options) -> Result<(Log, Reconciler), Error> {
     let opened =
         Directories::of(options).open_log(&bootstrap::owner(&host.cluster.placement(), host.cluster.me.number));

@@ -11,28 +11,28 @@ use super::error::Error;
 use crate::memory::Allocator;
 use crate::net::security::Security;
 
-/// What to run, and where.
+/// The settings of [`serve`](crate::serve).
 #[derive(Clone)]
 pub struct Options {
     /// Where to find the cluster.
     pub origin: Origin,
-    /// The id of the node to be.
+    /// This node's id.
     pub node: String,
-    /// Its data directory.
+    /// The data directory.
     pub data: PathBuf,
-    /// A directory in memory, for its freshness marker.
+    /// A directory on tmpfs, for the freshness marker.
     pub runtime_dir: PathBuf,
     /// Where to listen for clients, if not on the cluster file's address.
     pub listen_client: Option<String>,
-    /// The same for peers.
+    /// Where to listen for peers, if not on the cluster file's address.
     pub listen_peer: Option<String>,
-    /// The same for HTTP.
+    /// Where to listen for HTTP, if not on the cluster file's address.
     pub listen_http: Option<String>,
     /// The most threads that serve clients.
     pub threads: NonZeroUsize,
     /// The cores that the process may use, by its affinity and by its cgroup's quota.
     pub cores: usize,
-    /// How long a thread polls before it sleeps: for a shard's lock, or under heavy traffic for the next request.
+    /// How long a thread spins before it sleeps: on a shard lock, or for the next request under heavy traffic.
     pub busy_poll: Duration,
     /// Who may connect.
     pub security: Security,

@@ -1,5 +1,8 @@
-//! The reconciler gives [`placing`] its clock and its disk. It saves each placement and then has the replicas reconciled, and
-//! it runs the planner. It also sets aside the keys of any replica whose history has been superseded.
+//! The background tasks that follow the placement. [`edkv_core::rebalance`] decides, and these tasks supply its timers
+//! and its files.
+//!
+//! The [`Reconciler`] saves each new placement, and then starts and removes replicas to match. [`plan_for_ever`] plans
+//! moves while this node leads the meta group.
 
 use std::io;
 use std::path::PathBuf;
@@ -18,29 +21,28 @@ use crate::clock;
 use crate::state::LocalHost;
 use crate::storage::backup;
 
-/// How often it has the replicas reconciled while the placement stays the same.
+/// How often the replicas are reconciled while the placement does not change.
 const RECONCILE_EVERY: Duration = Duration::from_millis(250);
-/// How long it waits after a file has found no room on the disk.
+/// The pause before retrying a file that did not fit on the disk.
 const FULL_DISK_PAUSE: Duration = Duration::from_secs(2);
-/// How often the meta group's leader looks for moves to end and to begin.
+/// How often the meta group's leader looks for moves to finish or start.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
-/// How often it, or a follower, looks when there was nothing to do last time.
+/// How often a replica of the meta group looks, after a review that found nothing to do.
 const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(500);
-/// After a start, a replica that has heard no leader for the first of these has none. The second ends the wait for one
-/// that cannot catch up.
+/// How long after startup a replica may count as catching up: without a known leader, and with one.
 const CATCH_UP_LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 
 pub(crate) struct Reconciler {
     host: LocalHost,
     data: PathBuf,
-    /// The same directory, for the placement. That must be saved on a full disk too.
+    /// The data directory with its reserved space, because the placement must be saved even on a full disk.
     disk: Reserve,
-    /// What the log found out about the disk at the start.
+    /// What opening the log found out about the disk: its incarnation, and any loss.
     boot: Boot,
 }
 
 impl Reconciler {
-    /// Puts the node's placement in its data directory, before anything is done that rests on it.
+    /// Saves the current placement, before anything that depends on it is done.
     pub(crate) fn new(host: LocalHost, data: PathBuf, disk: Reserve, log: &Recovered) -> io::Result<Self> {
         let placement = host.cluster.placement();
         save_placement(&disk, &placement)?;
@@ -72,7 +74,7 @@ impl Reconciler {
 
     async fn follow(&mut self, placement: &Placement, is_quiet: bool) -> io::Result<()> {
         let saved = self.host.cluster.saved_version.load(Ordering::Relaxed);
-        // News of other nodes can wait for a lull.
+        // A change that concerns only other nodes is saved once the placement stops changing.
         if placement.version > saved && (is_quiet || rebalance::concerns(&self.host, placement, saved)) {
             let (latest, disk) = (placement.clone(), self.disk.clone());
             tokio::task::spawn_blocking(move || save_placement(&disk, &latest)).await??;
@@ -85,7 +87,8 @@ impl Reconciler {
         Ok(())
     }
 
-    /// A superseded replica may hold the only copy of some synced puts. So nothing ever deletes these files.
+    /// Saves the keys of each replica whose history a recovery has replaced, and then empties the replica. The file may
+    /// hold the only copy of some synced puts, so edkv never deletes it.
     async fn set_aside_superseded(&self) -> io::Result<()> {
         let superseded = self.host.replicas.each_group(|shard| shard.is_superseded().then(|| shard.number())).flatten();
         for group in superseded.collect::<Vec<_>>() {
@@ -106,7 +109,7 @@ impl Reconciler {
     }
 }
 
-/// Lets leadership come home, once every replica that the node started with has caught up.
+/// Clears `is_catching_up` once every replica that the node started with has caught up. Leadership can then return.
 pub(crate) async fn await_catch_up(host: LocalHost) {
     let (began, mut behind) =
         (clock::now().time, host.cluster.placement().groups_on(host.cluster.me.number).collect::<Vec<_>>());
@@ -130,7 +133,7 @@ pub(crate) async fn plan_for_ever(host: LocalHost) {
         drop(placements.wait_for(is_here).await);
         tokio::time::sleep(REVIEW_EVERY).await;
         if !planning.review(&host) {
-            // An order that is confirmed changes the placement. The limit is for anything else, such as an election.
+            // A committed admin operation changes the placement. The timeout covers other events, such as an election.
             drop(tokio::time::timeout(IDLE_REVIEW_EVERY, placements.changed()).await);
         }
     }

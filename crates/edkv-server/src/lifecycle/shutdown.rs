@@ -1,4 +1,4 @@
-//! Stopping in good order. [`Stopping`] decides when the node may exit.
+//! Graceful shutdown. [`Stopping`] decides when the node may exit.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -13,14 +13,14 @@ use crate::state::{LocalHost, LogQueue};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Hands over every shard that can be handed over, and ends the terms of the others with nothing lost. Fails if writes
-/// that the node acknowledged are not known to have survived.
+/// Transfers the leadership of every shard that has a successor, and ends the other terms without loss. Fails if any
+/// acknowledged write is not known to be durable.
 pub(crate) async fn stop(host: LocalHost, log: &LogQueue) -> Result<(), Error> {
     tracing::info!("stopping");
     host.replicas.is_stopping.store(true, Ordering::Relaxed);
     let mut stopping = Stopping::new(clock::now().time, host.cluster.settings().timing.lease);
     loop {
-        // A move may give the node a new replica meanwhile.
+        // Retire on every pass, because a move may add a replica during shutdown.
         let retire = |shard: &mut Shard| {
             shard.retire();
             shard.stop_status()

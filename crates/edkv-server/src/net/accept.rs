@@ -6,17 +6,17 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
-/// The pause after `accept` fails, which it does when there are no file descriptors left.
+/// The pause after `accept` fails, usually for lack of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Starts a task for each connection that comes to `listener`. The tasks must bound their own number, with a `HandshakeLimiter`.
-pub(crate) async fn accept_each<Visit>(listener: Arc<TcpListener>, mut visit: impl FnMut(TcpStream) -> Visit)
+/// Spawns a task for each connection to `listener`. The tasks must bound their own number, with a `HandshakeLimiter`.
+pub(crate) async fn accept_each<Task>(listener: Arc<TcpListener>, mut handle: impl FnMut(TcpStream) -> Task)
 where
-    Visit: Future<Output: Send> + Send + 'static,
+    Task: Future<Output: Send> + Send + 'static,
 {
     loop {
         match listener.accept().await {
-            Ok((tcp, _)) => drop(tokio::spawn(visit(tcp))),
+            Ok((tcp, _)) => drop(tokio::spawn(handle(tcp))),
             Err(error) => {
                 tracing::warn!("cannot accept a connection: {error}");
                 tokio::time::sleep(ACCEPT_PAUSE).await;
@@ -25,7 +25,8 @@ where
     }
 }
 
-/// Half of the process's descriptors. If clients could take them all, the log could open no file, and the node would stop.
+/// Half of the process's file descriptors. If clients took them all, the log could not open a file and the node would
+/// stop.
 pub(crate) fn max_clients() -> usize {
     max_descriptors() / 2
 }

@@ -8,8 +8,8 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 const FIRST_BYTES: usize = 2 << 10;
 
-/// Starts small, grows while reads fill it, and outgrows `usual_bytes` only for as long as one message needs that.
-/// Whoever parses it must refuse a message that is too long: that is what bounds it.
+/// Starts small, and grows to `usual_bytes` while reads fill it. It grows further only while one message needs the
+/// room. The buffer has no limit of its own: the parser must refuse a message that is too long.
 pub(crate) struct ReadBuffer {
     bytes: Vec<u8>,
     start: usize,
@@ -30,7 +30,7 @@ impl ReadBuffer {
         self.start += count;
     }
 
-    /// Whether the last read filled it, so that the socket probably has more.
+    /// Whether the last read filled the buffer, so that the socket probably has more.
     pub(crate) fn is_full(&self) -> bool {
         self.end == self.bytes.len()
     }
@@ -39,12 +39,12 @@ impl ReadBuffer {
         self.bytes.capacity()
     }
 
-    /// The memory that the next read must add, because one message fills the whole buffer.
+    /// How many bytes the next read must add, because one incomplete message fills the buffer.
     pub(crate) fn needed_growth(&self) -> usize {
         if self.unread().len() == self.bytes.len() { self.bytes.len() / 2 } else { 0 }
     }
 
-    /// Gives back the memory that is not in use, if that is most of it.
+    /// Frees unused space, if most of the buffer is unused.
     pub(crate) fn shrink(&mut self) {
         let len = self.unread().len();
         if len <= self.bytes.len() / 4 && self.bytes.len() > FIRST_BYTES {

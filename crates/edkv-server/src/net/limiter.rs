@@ -1,4 +1,4 @@
-//! Where a connection waits until it has shown who it is. Both the room and the stay are bounded.
+//! Bounds the connections that have not authenticated yet, in number and in time.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,48 +8,48 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// The most strangers at one port.
+/// The most unauthenticated connections on one port.
 const MAX_PENDING: usize = 1024;
-/// Nor may they hold more than one in so many of the process's descriptors, or they could leave none for the disk.
+/// The limit is also at most the process's file descriptors divided by this, so that the log can always open a file.
 const DESCRIPTOR_DIVISOR: usize = 16;
-/// The longest that one may stay.
+/// How long a connection may stay unauthenticated.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// When it is full, the stranger that has waited longest is turned out. If the newest were, then idle connections could
-/// keep everybody else out. As it is, an honest caller needs only to be quicker than a thousand others.
+/// At the limit, the oldest connection is closed. Refusing the newest would let idle connections lock everybody out.
+/// This way a real client only has to authenticate before a thousand more connections arrive.
 pub(crate) struct HandshakeLimiter {
-    room: usize,
-    /// In order of arrival. Dropping a sender turns its stranger out.
+    limit: usize,
+    /// In order of arrival. Dropping a sender closes its connection.
     pending: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
-    arrivals: AtomicU64,
+    next_id: AtomicU64,
 }
 
 impl Default for HandshakeLimiter {
     fn default() -> Self {
-        let room = MAX_PENDING.min(super::accept::max_descriptors() / DESCRIPTOR_DIVISOR);
-        Self { room, pending: Mutex::default(), arrivals: AtomicU64::new(0) }
+        let limit = MAX_PENDING.min(super::accept::max_descriptors() / DESCRIPTOR_DIVISOR);
+        Self { limit, pending: Mutex::default(), next_id: AtomicU64::new(0) }
     }
 }
 
 impl HandshakeLimiter {
-    /// Runs `visit`, which owns a stranger's connection, until it ends or the stranger is turned out.
-    pub(crate) async fn run<T>(&self, visit: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let (place, evicted) = self.enter();
+    /// Runs `visit`, which owns an unauthenticated connection, until it finishes, times out or is evicted.
+    pub(crate) async fn run<T>(&self, handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let (id, evicted) = self.enter();
         let outcome = tokio::select! {
-            outcome = visit => outcome,
+            outcome = handshake => outcome,
             _ = tokio::time::timeout(TIMEOUT, evicted) => Err(io::ErrorKind::TimedOut.into()),
         };
-        self.pending.lock().remove(&place);
+        self.pending.lock().remove(&id);
         outcome
     }
 
     fn enter(&self) -> (u64, oneshot::Receiver<()>) {
-        let (place, (sender, receiver)) = (self.arrivals.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        let (id, (sender, receiver)) = (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         let mut pending = self.pending.lock();
-        pending.insert(place, sender);
-        if pending.len() > self.room {
+        pending.insert(id, sender);
+        if pending.len() > self.limit {
             pending.pop_first();
         }
-        (place, receiver)
+        (id, receiver)
     }
 }

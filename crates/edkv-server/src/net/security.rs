@@ -4,18 +4,18 @@ use std::net::SocketAddr;
 
 use edkv_secure::{Acceptor, Password, PeerTls};
 
-/// A node's defences. The default has none, and is fit only for loopback.
+/// A node's passwords and TLS settings. The default has none, and is safe only on loopback.
 #[derive(Clone, Default)]
 pub struct Security {
-    /// Any of these lets a client read and write keys. There are several while one is being replaced.
+    /// Any of these lets a client read and write keys. There are several during a rotation.
     pub data_passwords: Vec<Password>,
     /// Any of these lets a client change the cluster, back it up or empty it, but not run commands on keys.
     pub admin_passwords: Vec<Password>,
-    /// If set, clients must speak TLS.
+    /// If set, clients must use TLS.
     pub client_tls: Option<Acceptor>,
-    /// If set, nodes prove to each other who they are.
+    /// If set, nodes authenticate each other with certificates.
     pub peer_tls: Option<PeerTls>,
-    /// Whether to listen beyond loopback even where nothing keeps strangers out.
+    /// Whether a port without authentication may listen beyond loopback.
     pub insecure: bool,
 }
 
@@ -45,13 +45,14 @@ impl Port {
 }
 
 impl Security {
-    /// The rights of a client that has given no password. Once data has a password, administration is never open.
+    /// The rights of a client that has given no password. Setting either kind of password closes the admin commands.
     pub(crate) fn unauthenticated_rights(&self) -> Rights {
         let data = self.data_passwords.is_empty();
         Rights { data, admin: data && self.admin_passwords.is_empty() }
     }
 
-    /// The rights that `password` earns. Stock clients name the user `default` when they have been given none.
+    /// The rights for `password`, or `None` if it is wrong. Redis clients send the user `default` when they have no
+    /// other.
     pub(crate) fn log_in(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
         let is_among = |passwords: &[Password]| passwords.iter().any(|known| known.matches(password));
         let data = is_among(&self.data_passwords) && user == b"default";
@@ -59,7 +60,7 @@ impl Security {
         (data || admin).then_some(Rights { data: data || self.unauthenticated_rights().data, admin })
     }
 
-    /// The flags that are missing for `port` to listen on `address`, if any are.
+    /// The flags that the operator must add before `port` may listen on `address`, if any.
     pub(crate) fn missing_for(&self, port: Port, address: SocketAddr) -> Option<&'static str> {
         let missing = match port {
             Port::Client | Port::Http => self.data_passwords.is_empty().then_some("--password-file"),

@@ -1,8 +1,7 @@
-//! The audit log: who failed to log in, who was refused, and who ran which administrative command.
+//! The audit log: failed logins, refused peers, and admin commands.
 //!
-//! Callers cause these lines, so they must not be able to fill the disk with them. Each [`Topic`] has an allowance of its
-//! own, so that a flood of one kind hides no other, and what is left out is counted. Like the log itself, the allowances
-//! belong to the process.
+//! Callers cause these lines, so the lines are rate-limited to protect the disk. Each [`Topic`] has its own limit, so a
+//! flood of one kind cannot hide another, and suppressed lines are counted. The limits are global to the process.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
@@ -11,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// The time for which an allowance is given.
+/// The period of the rate limits.
 const PERIOD: Duration = Duration::from_secs(60);
-/// How often the count of what was left out is logged.
+/// How often the count of suppressed lines is logged.
 const COUNT_EVERY: Duration = Duration::from_secs(5);
 const MAX_LINE_CHARS: usize = 400;
 
@@ -24,18 +23,18 @@ static LIMITER: Mutex<RateLimiter> = Mutex::new(RateLimiter(BTreeMap::new()));
 pub(crate) enum Topic {
     FailedLogin,
     RefusedPeer,
-    /// An administrative command of this name, from a client without the right to it.
+    /// A client without the admin password sent this admin command.
     Forbidden(&'static str),
-    /// One that was allowed, but failed.
+    /// An admin command was allowed, and failed.
     Failed(&'static str),
-    /// One that succeeded.
+    /// An admin command succeeded.
     Done(&'static str),
 }
 
 impl Topic {
-    /// The most lines in a [`PERIOD`], and how long a line is not repeated. Whoever is refused keeps trying, and once is
-    /// enough to say so. A command that is run again is news, unless it is one of many steps, as in a backup.
-    fn allowance(self) -> (usize, Duration) {
+    /// The most lines in a [`PERIOD`], and how long an identical line is suppressed. A refused caller retries, and one
+    /// line is enough. A repeated command is logged again after a second, which still thins out a backup's many steps.
+    fn rate_limit(self) -> (usize, Duration) {
         match self {
             Self::FailedLogin | Self::RefusedPeer | Self::Forbidden(_) => (32, PERIOD),
             Self::Failed(_) | Self::Done(_) => (128, Duration::from_secs(1)),
@@ -57,7 +56,7 @@ impl Topic {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Who {
     pub(crate) address: SocketAddr,
-    /// Never a caller's own word, which might be a password in the wrong place.
+    /// Never text from the caller, which might be a password typed in the wrong place.
     pub(crate) user: &'static str,
 }
 
@@ -68,11 +67,11 @@ impl Who {
     }
 }
 
-/// Logs a line, if its topic's allowance permits. `detail` must hold no password and no value.
+/// Logs a line, within its topic's rate limit. `detail` must hold no password and no stored value.
 pub(crate) fn record(topic: Topic, Who { address, user }: Who, detail: impl Display) {
-    let printable = |letter: char| if letter.is_control() { ' ' } else { letter };
+    let printable = |character: char| if character.is_control() { ' ' } else { character };
     let detail: String = detail.to_string().chars().take(MAX_LINE_CHARS).map(printable).collect();
-    // Without the port, which is new for each connection.
+    // Compare lines without the port, which differs for each connection.
     if LIMITER.lock().admits(topic, format!("{} {user} {detail}", address.ip()), Instant::now()) {
         let line = format!("audit: {}{}{detail}", topic.words(), if detail.is_empty() { "" } else { ": " });
         match topic {
@@ -82,7 +81,7 @@ pub(crate) fn record(topic: Topic, Who { address, user }: Who, detail: impl Disp
     }
 }
 
-/// Logs how many lines have been left out, now and then and when it is dropped.
+/// Logs the counts of suppressed lines periodically, and once more when the task is dropped at exit.
 pub(crate) async fn count_suppressed() {
     struct Count;
     impl Drop for Count {
@@ -110,7 +109,7 @@ struct Recent {
 
 impl RateLimiter {
     fn admits(&mut self, topic: Topic, line: String, now: Instant) -> bool {
-        let (recent, (most, quiet_for)) = (self.0.entry(topic).or_default(), topic.allowance());
+        let (recent, (most, quiet_for)) = (self.0.entry(topic).or_default(), topic.rate_limit());
         recent.lines.retain(|&(at, _)| now - at < PERIOD);
         let is_repeat = recent.lines.iter().any(|(at, earlier)| now - *at < quiet_for && *earlier == line);
         if is_repeat || recent.lines.len() == most {

@@ -1,4 +1,5 @@
-//! `/health`, `/ready` and `/metrics`. They need no password, so every caller stays a stranger, with one request.
+//! `/health`, `/ready` and `/metrics`. They need no password, so each connection stays within a [`HandshakeLimiter`]
+//! and gets one request.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -19,11 +20,11 @@ use crate::net::limiter::HandshakeLimiter;
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const METRICS_FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// For how long a page of metrics is given to further callers, if an earlier one has yet to read it. A page can be a
-/// megabyte, and a thousand callers that read nothing must not get one each.
+/// How long a rendered page of metrics is shared with new callers while it is still being sent. A page can be a
+/// megabyte, and a thousand callers that do not read must not get a copy each.
 const SHARE_PAGE_FOR: Duration = Duration::from_secs(1);
 
-/// A page of metrics, for as long as somebody is being sent it, and when it was made.
+/// A page of metrics, alive while some response holds it, and when it was rendered.
 type Page = (Weak<[u8]>, Instant);
 
 #[derive(Clone, Default)]
@@ -41,7 +42,7 @@ impl LatestPage {
     }
 }
 
-/// The three pages, given how to tell whether the node is ready, and how to render its metrics.
+/// The routes of the three pages.
 pub(crate) fn routes(
     is_ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
     metrics: impl Fn() -> String + Clone + Send + Sync + 'static,
@@ -64,11 +65,11 @@ pub(crate) fn routes_of(reporter: &'static StatusReporter) -> Router {
 
 pub(crate) async fn serve(routes: Router, listener: Arc<TcpListener>) {
     let (service, limiter) = (TowerToHyperService::new(routes), Arc::new(HandshakeLimiter::default()));
-    let visit = |tcp| {
+    let handle = |tcp| {
         let mut server = hyper::server::conn::http1::Builder::new();
         server.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
         let (exchange, limiter) = (server.serve_connection(TokioIo::new(tcp), service.clone()), limiter.clone());
         async move { limiter.run(async { exchange.await.map_err(io::Error::other) }).await }
     };
-    accept_each(listener, visit).await;
+    accept_each(listener, handle).await;
 }

@@ -1,7 +1,7 @@
-//! What a node reports at `/metrics`. `docs/operations/operations.md` says how to read it.
+//! The Prometheus metrics at `/metrics`. The operator's pages in `docs/operations/` explain them.
 //!
-//! A put counts nothing. Nearly every figure is state that a replica keeps anyway, read from its [`ReplicaStatus`] when
-//! somebody asks. The few that must be counted as they happen are counted once for a whole flush, packet or sync.
+//! A put updates no metric. Most values are state that a replica keeps anyway, read from its [`ReplicaStatus`] at each
+//! scrape. The rest are counted once for each flush, packet or sync.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,10 +15,10 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
-/// In seconds. One bound is 20 ms, so that the share of syncs that miss that target is exact.
+/// In seconds. One bound is 20 ms, the target for syncs, so that the share of syncs over the target is exact.
 const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0];
 
-/// A name, a type, some help, and how to read the figure.
+/// A metric's name, type and help text, and how to read its value.
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
 const OF_THE_NODE: [Metric<NodeStatus>; 23] = [
@@ -66,7 +66,7 @@ const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 17] = [
         it.death_notices_used as f64
     }),
     ("shard_backpressure", COUNTER, "Times that a write met a full window here", |it| it.backpressure as f64),
-    ("shard_throttled_writes", COUNTER, "Times that flow control held a write here", |it| it.throttled as f64),
+    ("shard_throttled_writes", COUNTER, "Times that flow control blocked a write here", |it| it.throttled as f64),
     ("shard_flow_limit_bytes", GAUGE, "The tail at which heavy writers wait, or 0", |it| it.flow_limit_bytes as f64),
     ("shard_flow_queue_seconds", GAUGE, "For how long entries lately queued", |it| it.queue_micros as f64 / 1e6),
     ("shard_window_entries", GAUGE, "Entries that are speculative", |it| it.window_entries as f64),
@@ -75,7 +75,7 @@ const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 17] = [
     ("shard_window_fill_ratio", GAUGE, "How near the nearest bound is", |it| it.window_percent as f64 / 1e2),
 ];
 
-/// What is counted as it happens.
+/// The metrics that are counted as events happen.
 #[derive(Default)]
 pub(crate) struct Metrics {
     pub(crate) flushes: Latency,
@@ -87,7 +87,7 @@ pub(crate) struct Metrics {
     pub(crate) checkpoint_bytes: AtomicU64,
 }
 
-/// How long something takes: a histogram for Prometheus, and totals for `edkv top`.
+/// A latency: a histogram for Prometheus, and totals for `edkv top`.
 pub(crate) struct Latency {
     histogram: Histogram,
     count: AtomicU64,
@@ -113,11 +113,11 @@ impl Latency {
 }
 
 impl Metrics {
-    /// These and the figures of `status`, in the OpenMetrics format.
+    /// Renders these counters and the values in `status`, in the OpenMetrics format.
     pub(crate) fn render(&self, status: NodeStatus) -> String {
         let mut registry = Registry::with_prefix("edkv");
         registry.register("flush_seconds", "How long flushes of the log take", self.flushes.histogram.clone());
-        registry.register("sync_wait_seconds", "How long syncs wait for a verdict", self.syncs.histogram.clone());
+        registry.register("sync_wait_seconds", "How long syncs wait for their result", self.syncs.histogram.clone());
         registry.register("losses_reported", "Answers of LOST", self.losses_reported.clone());
         registry.register("peer_packets", "Batches of messages written to peers", self.peer_packets.clone());
         registry.register("elections", "Terms won on this node, by handover too", self.elections.clone());

@@ -13,7 +13,7 @@ use crate::clock;
 use crate::memory::Memory;
 use crate::state::{DiskSpace, LocalHost, LogQueue};
 
-/// A disk is taken to have stopped when a write has waited for so many leases.
+/// The disk counts as stalled when a write has waited for this many leases.
 const LEASES_FOR_A_FLUSH: u32 = 10;
 
 pub(crate) struct StatusReporter {
@@ -25,8 +25,8 @@ pub(crate) struct StatusReporter {
 }
 
 impl StatusReporter {
-    /// Whether it is safe to restart another node. A replica that is on its way here counts, and one that has moved
-    /// away does not.
+    /// Whether it is safe to restart another node. Every replica that the placement puts here must be ready, including
+    /// one that is still moving here. A replica that has moved away is ignored.
     pub(crate) fn is_ready(&self) -> bool {
         let is_ready = |group| self.host.replicas.with_shard(group, |shard| shard.is_ready(clock::now()));
         !self.host.replicas.is_stopping.load(Ordering::Relaxed)
@@ -39,7 +39,8 @@ impl StatusReporter {
                 .all(|group| is_ready(group) == Some(true))
     }
 
-    /// No replica would tell of this: a follower is caught up as soon as it has the entries in memory.
+    /// Reports a stalled disk. A replica's own status would not: a follower is caught up once it has the entries in
+    /// memory.
     fn disk_problem(&self) -> Option<&'static str> {
         (self.log.backlog() > Some(self.host.cluster.settings().timing.lease * LEASES_FOR_A_FLUSH))
             .then_some("this node's disk has all but stopped; stop no other node until it is mended")
@@ -78,7 +79,7 @@ impl StatusReporter {
         }
     }
 
-    /// The largest difference between this node's wall clock and the time in one of its groups.
+    /// The largest difference between this node's wall clock and the time of any of its groups.
     fn clock_skew_ms(&self) -> i64 {
         let skew = |shard: &mut Shard| {
             let now = clock::now();

@@ -16,32 +16,32 @@ use crate::net::limiter::HandshakeLimiter;
 use crate::observe::audit::{self, Topic, Who};
 use crate::state::Cluster;
 
-/// A way to give a thread a peer's connection, and to say whose it is.
+/// Passes a connection, with the peer's id, to the thread that will read it.
 pub(crate) type ConnectionSender = mpsc::Sender<(Stream, NodeId)>;
 
-/// The threads that listen to peers.
+/// The threads that read from peers.
 pub(crate) struct PeerThreads {
     pub(crate) workers: Vec<ConnectionSender>,
     pub(crate) control: ConnectionSender,
 }
 
 impl PeerThreads {
-    /// The one that pairs with the thread that is calling.
+    /// The thread that matches the caller's: worker `n` for worker `n`, and the control thread for the control thread.
     fn for_caller(&self, caller: Caller) -> &ConnectionSender {
         if caller.worker == CONTROL_THREAD { &self.control } else { &self.workers[caller.worker % self.workers.len()] }
     }
 }
 
-/// Lets peers in, and gives each to the thread that will listen to it.
+/// Runs the handshake of each new connection, and passes the connection on if the caller is a member.
 pub(crate) async fn accept_peers(cluster: &'static Cluster, listener: Arc<TcpListener>, peer_threads: PeerThreads) {
     let shared = Arc::new((MemberQueries::default(), peer_threads, HandshakeLimiter::default()));
-    let visit = |tcp: TcpStream| {
+    let handle = |tcp: TcpStream| {
         let shared = shared.clone();
         async move {
             let (queries, peer_threads, limiter) = &*shared;
             let Ok(who) = tcp.peer_addr().map(Who::at) else { return };
             match limiter.run(handshake::answer(cluster, queries, tcp)).await {
-                // A thread outlives its senders, so this cannot fail.
+                // The receiving threads never exit, so the send cannot fail.
                 Ok(Some((stream, caller))) => drop(peer_threads.for_caller(caller).send((stream, caller.node)).await),
                 Err(why) if why.kind() == io::ErrorKind::PermissionDenied => {
                     audit::record(Topic::RefusedPeer, who, why)
@@ -50,5 +50,5 @@ pub(crate) async fn accept_peers(cluster: &'static Cluster, listener: Arc<TcpLis
             }
         }
     };
-    accept_each(listener, visit).await;
+    accept_each(listener, handle).await;
 }

@@ -1,8 +1,8 @@
-//! Keeping the placement's addresses true.
+//! Updates the placement when a node starts with new addresses.
 //!
-//! A node's addresses are those that it was started with. While the placement has others, the node announces its own to
-//! the meta group's nodes. Meanwhile peers also dial the address in their cluster file, so the meta group can find a majority
-//! even when every address has changed at once.
+//! While the placement lists other addresses for this node, the node announces its own to the meta group's replicas.
+//! Meanwhile peers also dial the address in their cluster file, so the meta group can reach a majority even if every
+//! address has changed at once.
 
 use std::io;
 use std::time::Duration;
@@ -32,9 +32,9 @@ pub(crate) async fn announce_addresses(host: LocalHost) {
             "the placement has other addresses for this node, which announces its own"
         );
         while is_wrong(&host.cluster.placement()) {
-            let mut calls = JoinSet::new();
+            let mut announcements = JoinSet::new();
             for holder in host.cluster.placement().meta_group.holders() {
-                calls.spawn(timeout(ANNOUNCE_EVERY, announce_to(host, NodeId(holder), own.clone())));
+                announcements.spawn(timeout(ANNOUNCE_EVERY, announce_to(host, NodeId(holder), own.clone())));
             }
             sleep(ANNOUNCE_EVERY).await;
         }
@@ -53,7 +53,7 @@ async fn announce_to(host: LocalHost, holder: NodeId, own: NodeEntry) -> io::Res
     stream.shutdown().await
 }
 
-/// Puts the addresses of `caller` in the placement, if this node leads the meta group. A node speaks only for itself.
+/// Submits the addresses of `caller` to the meta group, if this node leads it. A node may announce only its own.
 pub(super) fn take_announcement(host: LocalHost, caller: NodeId, entry: NodeEntry) {
     if host.cluster.placement().node(caller.0).is_some_and(|known| known.id == entry.id) {
         drop(rebalance::submit_admin_op(&host, &AdminOp::Announce(entry)));

@@ -1,7 +1,9 @@
-//! A node's *death notice*: the peer messages that free its followers from their promises, to be sent once it is dead.
+//! A node's *death notice*: messages that release the leases of its terms, so that after a crash its followers can hold
+//! an election at once.
 //!
-//! The node cannot send them itself, so it starts a [watchdog](super::watchdog) and writes the death notice down a pipe to
-//! it, as a line of JSON, whenever that changes. A death notice that is out of date, or is never sent, costs only time.
+//! A dead node cannot send them, so the node starts a [watchdog](super::watchdog) process. Whenever the notice changes,
+//! the node writes it to the watchdog's standard input as one line of JSON. A stale or undelivered notice only costs
+//! time.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -20,21 +22,21 @@ use tokio::net::unix::pipe;
 use super::handshake::details;
 use crate::state::LocalHost;
 
-/// The pause after each revision, in which a failover's many changes gather into the next.
+/// The pause after each update, so that a failover's many changes go into one.
 const DEBOUNCE: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct DeathNotice {
-    /// What the node would say when it calls a peer.
+    /// The node's side of the peer handshake, which the watchdog repeats.
     pub(super) cluster: String,
     pub(super) from: String,
     pub(super) details: String,
-    /// After this long, the promises have run out by themselves.
+    /// After this long the leases have expired anyway, and the watchdog gives up.
     pub(super) lease: Duration,
     pub(super) peers: Vec<PeerNotice>,
 }
 
-/// All that is for one peer.
+/// The messages for one peer.
 #[derive(Serialize, Deserialize)]
 pub(super) struct PeerNotice {
     pub(super) to: String,
@@ -69,30 +71,31 @@ impl DeathNotice {
     }
 }
 
-/// The watchdog's process, as the node sees it.
+/// The node's handle to its watchdog process.
 pub(crate) struct Watchdog(Child);
 
 impl Watchdog {
-    /// Starts one, and a task that keeps its copy of the death notice up to date.
+    /// Starts the watchdog, and a task that keeps the watchdog's copy of the death notice up to date.
     pub(crate) fn spawn(host: LocalHost, mut command: Command) -> Option<Self> {
-        let complain = |error| tracing::warn!("no watchdog, so a crash here would cost its shards a lease: {error}");
-        // In a group of its own, it is spared any signal that is meant for the node's.
+        let warn =
+            |error| tracing::warn!("no watchdog, so after a crash here, failover would wait for the lease: {error}");
+        // A process group of its own keeps the watchdog from getting signals sent to the node's group.
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
-        let mut child = command.spawn().map_err(complain).ok()?;
+        let mut child = command.spawn().map_err(warn).ok()?;
         tracing::info!(pid = child.id(), "started a watchdog");
         let pipe = child.stdin.take().expect("stdin is piped");
-        tokio::spawn(async move { update_for_ever(host, pipe.into()).await.map_err(complain) });
+        tokio::spawn(async move { update_for_ever(host, pipe.into()).await.map_err(warn) });
         Some(Self(child))
     }
 
-    /// Ends it, for a node that has stopped in good order and leaves nothing to be done.
+    /// Kills the watchdog after a graceful shutdown, which has already released every lease.
     pub(crate) fn stop(mut self) {
         drop(self.0.kill().and_then(|()| self.0.wait()));
     }
 }
 
 async fn update_for_ever(host: LocalHost, pipe: std::os::fd::OwnedFd) -> io::Result<Infallible> {
-    let (mut pipe, mut leader_infos, mut written) =
+    let (mut pipe, mut leader_changes, mut written) =
         (pipe::Sender::from_owned_fd(pipe)?, host.cluster.leader_changes.subscribe(), String::new());
     loop {
         let line = serde_json::to_string(&DeathNotice::of(host))? + "\n";
@@ -101,6 +104,6 @@ async fn update_for_ever(host: LocalHost, pipe: std::os::fd::OwnedFd) -> io::Res
             written = line;
         }
         tokio::time::sleep(DEBOUNCE).await;
-        leader_infos.changed().await.map_err(io::Error::other)?;
+        leader_changes.changed().await.map_err(io::Error::other)?;
     }
 }

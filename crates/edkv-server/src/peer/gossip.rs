@@ -1,8 +1,8 @@
-//! Carrying [updates](edkv_core::rebalance::GossipUpdate) to a node's neighbours. When nothing changes, they are told only
-//! [which shards serve](Availability), twice a second.
+//! Sends each of this node's neighbours the [changes](edkv_core::rebalance::GossipUpdate) to the leaders and the
+//! placement. With no changes, a neighbour only hears [which shards serve](Availability), twice a second.
 //!
-//! All of a node's neighbours may be down, and so may all who tell it. So while the next node in line is out of reach,
-//! the first one after it that answers is told in its place. Whichever nodes are down, the rest then form a ring.
+//! All of a node's neighbours may be down. So while the next node in the placement's order is unreachable, the first
+//! reachable node after that one gets the updates as a *substitute*. The live nodes then always form a ring.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -24,17 +24,17 @@ use super::preamble::send;
 use crate::clock;
 use crate::state::LocalHost;
 
-/// The pause after each frame, in which a failover's many changes gather into the next. The loss of a zone sets every
-/// node talking at once, just when the network can least afford it, and this is what bounds that.
+/// The pause after each update, so that a failover's many changes go into one. This bounds the traffic when a zone
+/// fails and every node gossips at once.
 const DEBOUNCE: Duration = Duration::from_millis(50);
-/// How long a node that is no longer a neighbour is still told. It may have been removed, and should hear of that.
+/// How long a former neighbour still gets updates. It may have been removed from the cluster, and should learn that.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// How long a node in line may take to answer before it is passed over.
+/// How long a node may take to answer before the next node is tried as a substitute.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a stand-in is told before the line is tried again. A node that stands before it may have come back.
+/// How long one substitute is used before the search restarts, because an earlier node may be back.
 const SUBSTITUTE_FOR: Duration = Duration::from_secs(10);
 
-/// Keeps a task running for each neighbour, as nodes come and go.
+/// Keeps one task running for each neighbour, as the placement changes.
 pub(crate) async fn gossip(host: LocalHost) {
     let (mut placements, mut tasks, mut running) = (host.cluster.placements(), JoinSet::new(), BTreeSet::new());
     loop {
@@ -50,7 +50,7 @@ pub(crate) async fn gossip(host: LocalHost) {
     }
 }
 
-/// Returns `neighbour` once it is no longer one.
+/// Gossips to `neighbour`, reconnecting as needed. Returns its id once it is no longer a neighbour.
 async fn gossip_to(host: LocalHost, neighbour: NodeId) -> NodeId {
     let sending = async {
         loop {
@@ -68,23 +68,23 @@ async fn gossip_to(host: LocalHost, neighbour: NodeId) -> NodeId {
 }
 
 async fn connect_and_send(host: LocalHost, neighbour: NodeId) -> io::Result<()> {
-    let welcomed = tokio::select! {
-        welcomed = dial(host.cluster, neighbour, 0, || ()) => welcomed,
+    let connected = tokio::select! {
+        connected = dial(host.cluster, neighbour, 0, || ()) => connected,
         never = gossip_to_substitute(host, neighbour) => match never {},
     };
-    send_updates(host, welcomed).await
+    send_updates(host, connected).await
 }
 
-/// Tells a stand-in, for as long as `absent` is the next node in line.
+/// Gossips to a substitute, if `absent` is the next node in the placement's order. Runs until cancelled.
 async fn gossip_to_substitute(host: LocalHost, absent: NodeId) -> Infallible {
     loop {
         tokio::time::sleep(DIAL_TIMEOUT).await;
-        let mut line: Vec<NodeId> = host.cluster.placement().nodes.iter().map(|other| NodeId(other.number)).collect();
-        line.retain(|&other| other != host.cluster.id());
-        line.sort_by_key(|&other| other < host.cluster.id());
-        for &substitute in line.strip_prefix(&[absent]).unwrap_or_default() {
-            if let Ok(welcomed) = timeout(DIAL_TIMEOUT, dial(host.cluster, substitute, 0, || ())).await {
-                drop(timeout(SUBSTITUTE_FOR, send_updates(host, welcomed)).await);
+        let mut ring: Vec<NodeId> = host.cluster.placement().nodes.iter().map(|other| NodeId(other.number)).collect();
+        ring.retain(|&other| other != host.cluster.id());
+        ring.sort_by_key(|&other| other < host.cluster.id());
+        for &substitute in ring.strip_prefix(&[absent]).unwrap_or_default() {
+            if let Ok(connected) = timeout(DIAL_TIMEOUT, dial(host.cluster, substitute, 0, || ())).await {
+                drop(timeout(SUBSTITUTE_FOR, send_updates(host, connected)).await);
                 break;
             }
         }

@@ -1,4 +1,5 @@
-//! How a connection between nodes begins. It is text, and any TLS starts after the first line: see `opening`.
+//! The handshake between nodes, in which the listener checks that the dialler is a member. The handshake is text, and
+//! any TLS starts after its first line: see [`preamble`](super::preamble).
 //!
 //! ```text
 //! dialler:  edkv-peer <version> <cluster> <from> <to>
@@ -6,9 +7,9 @@
 //! listener: welcome <version of its placement>            or            refused: <why>
 //! ```
 //!
-//! Only a member is welcomed. A caller that the listener has not heard of may have been added while the listener was
-//! away, so the listener [asks](super::placement_query) the members that it knows. Only if too few of those answer does it take
-//! the caller's word, and then it judges the caller again.
+//! An unknown dialler may have been added while the listener was down, so the listener first
+//! [queries](super::placement_query) the members that it knows. Only if too few members answer does the listener take a
+//! placement from the dialler, and check again:
 //!
 //! ```text
 //! listener: since <version of its placement>
@@ -31,34 +32,35 @@ use super::preamble::{
 };
 use crate::state::Cluster;
 
-/// The refusal at which a node stops for good, if the version that follows is later than its own. If it is earlier, a
-/// recovery of the meta group has undone the removal, and the listener has yet to hear.
+/// A node that gets this refusal shuts down, if the version that follows is later than its own. An earlier version
+/// means that a recovery of the meta group has undone the removal, and the listener does not know yet.
 const REMOVED: &str = "the caller has been removed from the cluster, by placement ";
-/// The pause between attempts to dial starts at the first and doubles up to the second.
+/// The first and the longest pause between attempts to dial. The pause doubles each time.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(160));
 
 /// The control thread gives this in a handshake, where a worker gives its number.
 pub(crate) const CONTROL_THREAD: usize = 255;
 
-/// The other end of a connection that was accepted.
+/// The dialler of an accepted connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Caller {
     pub(crate) node: NodeId,
-    /// Which of its workers is calling. Nodes that are alike pair their workers, and then a peer message needs no second thread.
+    /// The dialling worker's number, or [`CONTROL_THREAD`]. The listener's matching thread reads the connection, so a
+    /// message needs no handoff between threads.
     pub(crate) worker: usize,
 }
 
-/// Dials until `to` welcomes this node. `failed` is called after each attempt that it does not. Returns the
-/// connection, and the version of the placement that `to` has.
+/// Dials until `to` completes a handshake, and calls `failed` after each failure. Returns the connection, and the
+/// version of the peer's placement.
 pub(super) async fn dial(cluster: &Cluster, to: NodeId, worker: usize, mut failed: impl FnMut()) -> (Stream, u64) {
-    let (mut pause, mut complaint) = (REDIAL.0, String::new());
+    let (mut pause, mut last_refusal) = (REDIAL.0, String::new());
     loop {
-        match timeout(HANDSHAKE_TIMEOUT, call(cluster, to, worker)).await.unwrap_or_else(|late| Err(late.into())) {
-            Ok(welcomed) => return welcomed,
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && error.to_string() != complaint => {
-                complaint = error.to_string();
+        match timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, to, worker)).await.unwrap_or_else(|late| Err(late.into())) {
+            Ok(connected) => return connected,
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && error.to_string() != last_refusal => {
+                last_refusal = error.to_string();
                 let peer = cluster.placement().node(to.0).map(|peer| format!("{} ({})", peer.id, peer.peer));
-                tracing::error!("cannot use the peer address of {}: {complaint}", peer.unwrap_or_default());
+                tracing::error!("cannot use the peer address of {}: {last_refusal}", peer.unwrap_or_default());
             }
             Err(error) => tracing::debug!("cannot reach node {to}: {error}"),
         }
@@ -69,27 +71,27 @@ pub(super) async fn dial(cluster: &Cluster, to: NodeId, worker: usize, mut faile
     }
 }
 
-/// Calls `to` at its address in the placement, and at the same time at any other that the cluster file gives it.
-async fn call(cluster: &Cluster, to: NodeId, worker: usize) -> io::Result<(Stream, u64)> {
+/// Dials `to` at its address in the placement, and in parallel at its address in the cluster file if that differs.
+async fn dial_once(cluster: &Cluster, to: NodeId, worker: usize) -> io::Result<(Stream, u64)> {
     let placement = cluster.placement();
     let peer = placement.node(to.0).ok_or(io::ErrorKind::NotFound)?;
-    let by_placement = call_at(cluster, &peer.peer, &peer.id, worker);
+    let by_placement = dial_address(cluster, &peer.peer, &peer.id, worker);
     let Some(listed) = cluster.listed_peers.get(&peer.id).filter(|&listed| *listed != peer.peer) else {
         return by_placement.await;
     };
-    // Either call ends the other by succeeding, so here a success is the error.
+    // `try_join!` returns at the first `Err`. Swap `Ok` and `Err`, so that it returns at the first success.
     let end_on_success = |outcome: io::Result<_>| outcome.map_or_else(Ok, Err);
-    let by_file = async { end_on_success(call_at(cluster, listed, &peer.id, worker).await) };
+    let by_file = async { end_on_success(dial_address(cluster, listed, &peer.id, worker).await) };
     match tokio::try_join!(async { end_on_success(by_placement.await) }, by_file) {
         Ok((error, _)) => Err(error),
-        Err(welcomed) => Ok(welcomed),
+        Err(connected) => Ok(connected),
     }
 }
 
-async fn call_at(cluster: &Cluster, address: &str, to: &str, worker: usize) -> io::Result<(Stream, u64)> {
+async fn dial_address(cluster: &Cluster, address: &str, to: &str, worker: usize) -> io::Result<(Stream, u64)> {
     let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, to]);
     let mut stream = connect(address, tls, names, &details(cluster, worker)).await?;
-    // If it does not like this node's certificate, this is where that shows.
+    // If the peer rejects this node's certificate, this read is where the error appears.
     let mut answer = read_line(&mut stream).await.map_err(|error| tls_error("the call", error))?;
     if let Some(Ok(version)) = answer.strip_prefix("since ").map(str::parse) {
         send(&mut stream, serde_json::to_string(&cluster.placement().since(version))? + "\n").await?;
@@ -105,12 +107,12 @@ async fn call_at(cluster: &Cluster, address: &str, to: &str, worker: usize) -> i
     }
 }
 
-/// What a node says of itself when `worker` calls a peer.
+/// The handshake's second line, for a connection from `worker`.
 pub(super) fn details(cluster: &Cluster, worker: usize) -> String {
     format!("{} {worker} {}", cluster.placement().cluster_id, cluster.me.number)
 }
 
-/// Finds out who is calling, and welcomes them or tells them why not. There is no caller left after an inquiry.
+/// The listener's side of the handshake. Returns `None` after answering a placement query, which ends the connection.
 pub(super) async fn answer(
     cluster: &Cluster,
     queries: &MemberQueries,
@@ -123,11 +125,11 @@ pub(super) async fn answer(
     let Some((id, worker, number)) = parse_details(&details) else {
         return refuse(&mut stream, format!("the caller is {from:?}, and did not say of which cluster")).await;
     };
-    let judge = || admit(&cluster.placement(), id, &from, number);
-    if judge() == Admission::Unknown && !queries.ask_members(cluster).await && judge() == Admission::Unknown {
+    let admission = || admit(&cluster.placement(), id, &from, number);
+    if admission() == Admission::Unknown && !queries.ask_members(cluster).await && admission() == Admission::Unknown {
         take_placement(cluster, &mut stream, &from).await?;
     }
-    let why = match judge() {
+    let why = match admission() {
         Admission::Member => {
             send(&mut stream, format!("welcome {}\n", cluster.placement().version)).await?;
             return Ok(Some((stream, Caller { node: NodeId(number), worker })));
@@ -146,7 +148,7 @@ fn parse_details(details: &str) -> Option<(ClusterId, usize, u32)> {
     Some((id.parse().ok()?, worker.parse().ok()?, number.parse().ok()?))
 }
 
-/// Takes a later placement from a caller that is not known to be a member.
+/// Asks an unknown dialler for its changes to the placement, and takes them if they are later.
 async fn take_placement(cluster: &Cluster, stream: &mut Stream, from: &str) -> io::Result<()> {
     send(stream, format!("since {}\n", cluster.placement().version)).await?;
     let update: Option<Update> = serde_json::from_str(&read_long_line(stream).await?)?;

@@ -1,5 +1,5 @@
-//! One thread's connections to its peers. Sending never waits: what a peer cannot take is dropped, as a network would
-//! drop it, and the protocol sends it again.
+//! One thread's outgoing connections to its peers. Sending never blocks: messages that a peer cannot take are dropped,
+//! and Raft sends them again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -20,11 +20,11 @@ use crate::clock;
 use crate::observe::metrics::Metrics;
 use crate::state::Cluster;
 
-/// The most that may wait for one peer, apart from the last frame.
+/// The most bytes queued for one peer. The last frame may go over.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// A link that has taken nothing from its queue for this long gets no more than `KEPT_BYTES`.
+/// A link that has sent nothing for this long queues at most `KEPT_BYTES`.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
-/// A buffer that has grown beyond this is not kept for use again.
+/// A send buffer is shrunk to this after use.
 const KEPT_BYTES: usize = 512 << 10;
 /// How often the links are compared with the placement.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -40,13 +40,13 @@ pub(crate) struct Links {
 #[derive(Default)]
 struct Link {
     queued: RefCell<Vec<u8>>,
-    /// When the queue was last emptied into a packet.
+    /// When the queue was last taken for sending.
     taken_at: Cell<Time>,
     wakeup: Notify,
-    /// Whether it has been asked for since the last review.
+    /// Whether the link has been used since the last review.
     is_wanted: Cell<bool>,
     closed: Notify,
-    /// Until when probes may share the last padding.
+    /// Health probes until this time share the padding that was last sent.
     padded_until: Cell<Time>,
 }
 
@@ -55,12 +55,13 @@ impl Links {
         Self { cluster, metrics, worker, links: BTreeMap::new(), next_review: Time::ZERO }
     }
 
-    /// Queues a peer message until the next [`Self::send_queued`].
+    /// Queues a message until the next [`Self::send_queued`].
     pub(crate) fn queue(&mut self, to: NodeId, shard: u32, peer_message: PeerMessage) {
         let probe = peer_message.is_health_probe().then(|| (clock::now().time, self.cluster.settings().timing.lease));
         let link = self.to(to);
         let mut queued = link.queued.borrow_mut();
-        // Entries are bounded by the windows, but heartbeats are not. A part of a snapshot is never sent again.
+        // Windows bound the entries for a stuck peer, but nothing bounds heartbeats. Snapshot chunks are kept, because
+        // they are never resent.
         let is_stuck = || clock::now().time - link.taken_at.get() > STUCK_AFTER;
         let is_futile =
             queued.len() >= KEPT_BYTES && !matches!(peer_message, PeerMessage::SnapshotChunk { .. }) && is_stuck();
@@ -77,8 +78,8 @@ impl Links {
         self.links.values().filter(|link| !link.queued.borrow().is_empty()).for_each(|link| link.wakeup.notify_one());
     }
 
-    /// Dials every node that shares a group with this one: followers have nothing to say to each other until an
-    /// election, and no time then. Hangs up on any other that has been sent nothing since the last review.
+    /// Dials every node that shares a group with this node. Followers exchange no messages until an election, which
+    /// must not wait for a connection. Closes any other link that has been idle since the last review.
     ///
     /// Returns when to call again.
     pub(crate) fn review(&mut self, now: Time) -> Time {
@@ -105,24 +106,24 @@ impl Links {
 
 impl Link {
     async fn run(self: Rc<Self>, cluster: &Cluster, metrics: &Metrics, peer: NodeId, worker: usize) {
-        let carrying = async {
+        let sending = async {
             loop {
                 let (stream, _) = dial(cluster, peer, worker, || self.drop_queued()).await;
-                let Err(error) = self.pump(metrics, stream).await;
+                let Err(error) = self.write_queued(metrics, stream).await;
                 self.drop_queued();
                 tracing::debug!("lost a connection to node {peer}: {error}");
             }
         };
-        tokio::select! { () = carrying => {}, () = self.closed.notified() => {} }
+        tokio::select! { () = sending => {}, () = self.closed.notified() => {} }
     }
 
-    /// No probe may arrive without its padding.
+    /// Also forgets the padding, because a health probe must not arrive without it.
     fn drop_queued(&self) {
         self.queued.take();
         self.padded_until.take();
     }
 
-    async fn pump(&self, metrics: &Metrics, mut stream: Stream) -> io::Result<std::convert::Infallible> {
+    async fn write_queued(&self, metrics: &Metrics, mut stream: Stream) -> io::Result<std::convert::Infallible> {
         let mut packet = Vec::new();
         loop {
             std::mem::swap(&mut packet, &mut self.queued.borrow_mut());
@@ -136,7 +137,7 @@ impl Link {
             tokio::select! {
                 biased;
                 () = self.wakeup.notified() => {}
-                // The peer never speaks, so this ends only when the connection does.
+                // The peer sends nothing on this connection, so the read ends only when the connection does.
                 ended = stream.read_u8() => return Err(ended.err().unwrap_or(io::ErrorKind::InvalidData.into())),
             }
         }

@@ -1,11 +1,11 @@
 //! Connections between nodes.
 //!
-//! A connection carries frames one way, from the node that dialled it. Each worker dials the nodes that share a shard
-//! with this one (`links`), and so does the control thread. Besides those, a node dials four neighbours, through whom
-//! news of leaders and of the placement reaches the whole cluster (`gossip`). So the number of its connections does not
-//! grow with the cluster.
+//! A connection carries frames one way, from the node that dialled. Each worker, and the control thread, dials the
+//! nodes that share a shard with this node (`links`), and `receiver` reads the other end. A node also dials four
+//! neighbours, through which leader changes and placements reach the whole cluster (`gossip`). So a node's connections
+//! do not grow with the cluster.
 //!
-//! If the node dies, its `watchdog` makes one last call to each follower, with its `notice`.
+//! If the node crashes, its `watchdog` process sends each follower a `death_notice`.
 
 mod acceptor;
 mod addresses;

@@ -1,5 +1,5 @@
-//! Asking a node for its placement, without becoming its peer. The caller writes `*` for what it does not know, and is
-//! answered only if the placement names it.
+//! Asks a node for its placement, without becoming its peer. The dialler writes `*` for any field that it does not
+//! know, and gets an answer only if the placement names it.
 //!
 //! ```text
 //! dialler:  edkv-peer <version> <cluster> <from> *
@@ -20,10 +20,10 @@ use super::preamble::{ANY, HANDSHAKE_TIMEOUT, connect, read_long_line, refusal, 
 use crate::clock;
 use crate::state::Cluster;
 
-/// For how long the members' answers stand, so that callers that are refused cannot have them asked without pause.
+/// How long the members' answers are cached, so that refused callers cannot cause a stream of queries.
 const ANSWERS_LAST: Duration = Duration::from_secs(1);
 
-/// A node that asks, and what it knows of its cluster.
+/// The querying node, and what it knows of its cluster.
 pub(crate) struct PlacementQuery<'a> {
     pub(crate) node: &'a str,
     pub(crate) cluster: Option<&'a str>,
@@ -32,7 +32,7 @@ pub(crate) struct PlacementQuery<'a> {
 }
 
 impl PlacementQuery<'_> {
-    /// Asks a random few of the other members of `placement`, on behalf of the member `node`.
+    /// Queries a few random members of `placement`, on behalf of the member `node`.
     pub(crate) async fn ask_members(placement: &Placement, node: &str, tls: Option<&PeerTls>) -> Vec<Answer> {
         let query = PlacementQuery { node, cluster: Some(&placement.name), id: Some(placement.cluster_id), tls };
         let others: Vec<_> = placement.nodes.iter().filter(|other| other.id != node).map(|other| &other.peer).collect();
@@ -41,7 +41,7 @@ impl PlacementQuery<'_> {
         answers
     }
 
-    /// Asks so many of `addresses`, chosen at random, all at once. Returns the answers, and the refusals in words.
+    /// Queries at most `most` of `addresses`, chosen at random, in parallel. Returns the answers and the refusals.
     pub(crate) async fn ask_some(
         &self,
         addresses: impl IntoIterator<Item = &String>,
@@ -96,24 +96,24 @@ pub(super) fn refuse_foreign(cluster: &Cluster, caller: &str, id: ClusterId) -> 
     format!("{caller:?} is of the cluster with id {id}, and {:?} of {}", cluster.me.id, cluster.placement().cluster_id)
 }
 
-/// What a node remembers about callers that are not its members.
+/// The queries that this node makes when an unknown node dials it.
 #[derive(Default)]
 pub(super) struct MemberQueries {
-    /// When the members last answered, and whether enough of them did.
+    /// When the members were last queried, and whether enough answered.
     asked: tokio::sync::Mutex<Option<(Instant, bool)>>,
 }
 
 impl MemberQueries {
-    /// Has the node learn the latest placement that its members have. Returns whether it [is in touch](is_in_touch).
+    /// Learns the latest placement that the members have. Returns whether [enough members answered](is_in_touch).
     pub(super) async fn ask_members(&self, cluster: &Cluster) -> bool {
         let mut asked = self.asked.lock().await;
-        if let Some((_, verdict)) = asked.filter(|(at, _)| at.elapsed() < ANSWERS_LAST) {
-            return verdict;
+        if let Some((_, is_enough)) = asked.filter(|(at, _)| at.elapsed() < ANSWERS_LAST) {
+            return is_enough;
         }
         let placement = cluster.placement();
         let answers = PlacementQuery::ask_members(&placement, &cluster.me.id, cluster.peer_tls.as_ref()).await;
-        let verdict = is_in_touch(&placement, &cluster.me.id, &answers);
+        let is_enough = is_in_touch(&placement, &cluster.me.id, &answers);
         answers.into_iter().for_each(|answer| cluster.learn(answer.placement));
-        asked.insert((Instant::now(), verdict)).1
+        asked.insert((Instant::now(), is_enough)).1
     }
 }

@@ -1,15 +1,15 @@
-//! The first lines of a call between nodes, up to the point where each end knows who the other is.
+//! The first lines of a connection between nodes, up to the point where each end knows the other's id.
 //!
 //! ```text
 //! dialler:  edkv-peer <version> <cluster> <from> <to>
 //!           starttls                                            ┐
 //! listener: proceed <its id>       or       refused: <why>      │ only between nodes that have certificates
 //!           (the TLS handshake, which covers all that follows)  ┘
-//! dialler:  <details, which are the `handshake`'s business>
+//! dialler:  <details: see handshake.rs and placement_query.rs>
 //! ```
 //!
-//! The first line is always plain, so that a proxy or a person can read it. But anybody can write it too, so with TLS
-//! each end's certificate must be for the node that it has claimed to be.
+//! The first line is always plain text, so that a proxy or a person can read it. Anybody can forge that line, so with
+//! TLS each end's certificate must match the id that it claimed.
 
 use std::io;
 use std::time::Duration;
@@ -22,30 +22,30 @@ use tokio::net::TcpStream;
 
 use crate::state::Cluster;
 
-/// In place of a cluster or a node that the dialler does not know.
+/// Stands for a cluster or a node that the dialler does not know.
 pub(super) const ANY: &str = "*";
 const START_TLS: &str = "starttls";
 const MAX_LINE_BYTES: usize = 1024;
-/// Room for the largest placement, many times over.
+/// Many times the size of the largest placement.
 const MAX_LONG_LINE_BYTES: u64 = 64 << 20;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A connection whose data goes unacknowledged for this long is given up. TCP's own retries would back off so far that
-/// it stayed silent long after the network had healed.
+/// A connection is closed when its data goes unacknowledged for this long. TCP's own backoff would leave it silent long
+/// after a partition heals.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long an idle connection may be dead before that is noticed.
+/// The TCP keepalive interval, which detects a dead connection that is idle.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
-/// A call that has been taken.
+/// An accepted connection, and what its preamble said.
 pub(super) struct Preamble {
     pub(super) stream: Stream,
-    /// The caller's id, which it has proved if this node asks for certificates.
+    /// The dialler's id. With TLS, its certificate has been checked against this.
     pub(super) from: String,
-    /// Whether any node would have done.
+    /// Whether the dialler addressed [`ANY`] node, as a placement query does.
     pub(super) is_to_any: bool,
     pub(super) details: String,
 }
 
-/// Dials `address`, and gets as far as sending `details`.
+/// The dialler's side: connects to `address`, and sends the preamble up to `details`.
 pub(super) async fn connect(
     address: &str,
     tls: Option<&PeerTls>,
@@ -69,7 +69,7 @@ pub(super) async fn connect(
     Ok(stream)
 }
 
-/// Gets as far as reading the details, or else tells the caller why not.
+/// The listener's side: reads the preamble up to the details, or sends a refusal.
 pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<Preamble> {
     tune(&tcp)?;
     let greeting = read_line(&mut tcp).await?;
@@ -92,12 +92,12 @@ pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<
     Ok(Preamble { stream, from: from.to_owned(), is_to_any: to == ANY, details })
 }
 
-/// Whether the caller claims to take `node` for a member, and is not merely asking whoever answers.
+/// Whether the first line is addressed to `node` by id, as a member's connection is and a placement query is not.
 pub(crate) async fn is_addressed_to(node: &str, mut tcp: TcpStream) -> io::Result<bool> {
     Ok(read_line(&mut tcp).await?.rsplit(' ').next() == Some(node))
 }
 
-/// Whom a first line is from and to, or why it is not for this node.
+/// Parses the first line into the ids of the dialler and the listener, or the reason to refuse it.
 fn check<'a>(cluster: &Cluster, greeting: &'a str) -> Result<(&'a str, &'a str), String> {
     let ["edkv-peer", version, name, from, to] = greeting.split(' ').collect::<Vec<_>>()[..] else {
         return Err("this is the port for edkv's own nodes; clients use the `client` address".to_owned());
@@ -114,7 +114,7 @@ fn check<'a>(cluster: &Cluster, greeting: &'a str) -> Result<(&'a str, &'a str),
     Ok((from, to))
 }
 
-/// An error that calling again will not mend, so the operator is told of it.
+/// An error that retrying will not fix. Errors of this kind are logged for the operator.
 pub(super) fn refusal(why: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, why)
 }
@@ -124,18 +124,18 @@ pub(super) async fn refuse<T>(stream: &mut (impl AsyncWrite + Unpin), why: Strin
     Err(refusal(why))
 }
 
-/// TLS reports all of its own failures as invalid data. Any other error is the network's.
+/// Turns a TLS failure, which rustls reports as invalid data, into a refusal. Other errors are the network's.
 pub(super) fn tls_error(who: &str, error: io::Error) -> io::Error {
     if error.kind() == io::ErrorKind::InvalidData { refusal(format!("{who} failed at TLS: {error}")) } else { error }
 }
 
-/// Writes `bytes`, and leaves none of them with TLS.
+/// Writes `bytes`, and flushes the TLS buffer.
 pub(super) async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: impl AsRef<[u8]>) -> io::Result<()> {
     stream.write_all(bytes.as_ref()).await?;
     stream.flush().await
 }
 
-/// Reads a byte at a time, so as to take nothing that follows the line.
+/// Reads one byte at a time, so that nothing after the line is consumed.
 pub(super) async fn read_line(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<String> {
     let mut line = Vec::new();
     while line.len() < MAX_LINE_BYTES {
@@ -147,7 +147,7 @@ pub(super) async fn read_line(stream: &mut (impl AsyncRead + Unpin)) -> io::Resu
     Ok(String::from_utf8_lossy(&line).into_owned())
 }
 
-/// Reads a line that holds a placement. The other end must send nothing more until it is answered.
+/// Reads a line that holds a placement. The read is buffered, so the other end must send nothing more until answered.
 pub(super) async fn read_long_line(stream: &mut Stream) -> io::Result<String> {
     let mut line = String::new();
     BufReader::new(stream.take(MAX_LONG_LINE_BYTES)).read_line(&mut line).await?;

@@ -1,4 +1,4 @@
-//! Reading what a peer sends.
+//! Reads the frames that a peer sends.
 
 use std::collections::HashMap;
 use std::io;
@@ -23,8 +23,8 @@ const READ_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<[AtomicU64; MAX_WORKERS]>>>);
 
-/// Hands each frame from `caller` to whatever it is for, until the connection ends. `worker` is the thread that
-/// listens, unless that is the control one.
+/// Dispatches each frame from `caller` until the connection ends. `worker` is the reading thread, or `None` for the
+/// control thread.
 pub(crate) async fn receive_from(
     host: LocalHost,
     workers: &Workers,
@@ -42,7 +42,7 @@ pub(crate) async fn receive_from(
         if let Some(worker) = worker {
             received[worker].fetch_add(read as u64, Relaxed);
         }
-        // A caller that has been removed since its handshake takes no further part.
+        // Disconnect a peer that has been removed from the cluster since its handshake.
         if placements.has_changed().is_ok_and(|it| it) && placements.borrow_and_update().node(caller.0).is_none() {
             break;
         }
@@ -69,7 +69,7 @@ pub(crate) async fn receive_from(
                 Frame::Addresses(entry) => take_announcement(host, caller, entry),
             }
         }
-        // After a full buffer the next read would not wait, and the thread has other peers and its own rounds.
+        // After a full buffer the next read would not block, so yield to other peers and to the worker's rounds.
         if input.is_full() {
             tokio::task::yield_now().await;
         }

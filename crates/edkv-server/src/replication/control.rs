@@ -1,9 +1,9 @@
-//! The thread that keeps leaders in place, however far behind the workers are.
+//! The control thread carries votes and lease probes, so that a leader keeps its lease however far behind the workers
+//! are.
 //!
-//! When a worker, a peer or the network is overloaded, seconds of entries can pile up, mostly in the kernel, where nothing
-//! can pass them. An election would then erase acknowledged puts, and add to the load. So the few peer messages that keep or
-//! find a leader have a connection to each peer that is otherwise silent, and a thread that is otherwise idle.
-//! That thread waits for no shard's lock: see [`crate::state::shard_lock`].
+//! Under overload, seconds of entries can queue, mostly in socket buffers where nothing can overtake them. An election
+//! would then lose acknowledged puts and add to the load. So control messages have their own connection to each peer
+//! and their own thread, both otherwise idle. This thread never blocks on a shard lock: see `state/shard_lock.rs`.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -15,7 +15,8 @@ use crate::observe::metrics::Metrics;
 use crate::peer::{CONTROL_THREAD, Links};
 use crate::state::{Cluster, ControlReceiver, Replicas};
 
-/// How many times in a lease it looks for leaders whose worker is late.
+/// How many times in each lease the thread looks for leaders whose heartbeat is overdue, and sends lease probes for
+/// them.
 const CHECKS_PER_LEASE: u32 = 4;
 
 pub(super) async fn run(

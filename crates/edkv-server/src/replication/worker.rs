@@ -1,11 +1,10 @@
-//! A worker is a thread that replicates some of the node's shards.
+//! A replication worker: a thread that drives some of the node's Raft groups.
 //!
-//! In each *round* it collects from those that have something to do. All that they have for one peer leaves in one
-//! packet, and all that they have for the disk in one batch. It has its own links to each peer, and reads the
-//! links of the peers' workers.
+//! In each *round*, the worker takes the pending output of every shard that is due. All messages for one peer leave in
+//! one write, and all records go to the log thread in one batch.
 //!
-//! `workers` says which worker has which shard, and a [`Scaler`] how many are in use. A worker hears of work through its
-//! `inbox`.
+//! `state/workers.rs` assigns shards to workers, and a [`Scaler`] decides how many workers are in use. Other threads
+//! schedule a shard through the worker's inbox (`state/inbox.rs`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,30 +32,31 @@ pub(super) struct Worker {
     output: Output,
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
-    /// When it last reported to the [`Scaler`], with its processor time then, and the process's.
+    /// When the worker last reported to the [`Scaler`], with the thread's and the process's CPU time at that moment.
     reported: (Time, [Duration; 2]),
-    /// The share of its time that it has been working, or of the node's cores that the process has, if that is more.
+    /// The utilization of this thread, or of all the node's cores if that is higher.
     utilization: Utilization,
 }
 
-/// A shard in a worker's charge, as the worker remembers it between rounds.
+/// What a worker remembers of one of its shards between rounds.
 #[derive(Clone, Copy)]
 struct AssignedShard {
     due: Time,
     is_transferring: bool,
-    /// It stays for a heartbeat at least. Two workers that each saw reason to pass it on would otherwise do nothing else.
+    /// A shard stays for at least one heartbeat interval, so that two workers cannot pass it back and forth without
+    /// pause.
     arrived_at: Time,
 }
 
-/// What a worker keeps count of during a round.
+/// The state of one round.
 struct Round {
     now: Now,
     heartbeat: Duration,
     workers_in_use: usize,
     load: Load,
-    /// How many snapshots it is sending.
+    /// How many snapshots this worker is sending.
     transfers: usize,
-    /// The shards to pass on when the round is over, each with its next worker.
+    /// The shards to pass on after the round, each with its next worker.
     leaving: Vec<(u32, usize)>,
 }
 
@@ -88,7 +88,7 @@ impl Worker {
 
     fn report_work(&mut self, now: Time) {
         if now - self.reported.0 >= Scaler::REPORT_EVERY {
-            let worked = [clock::worked(), clock::process_worked()];
+            let worked = [clock::thread_cpu_time(), clock::process_cpu_time()];
             let (then, before) = std::mem::replace(&mut self.reported, (now, worked));
             let [share, cores] = [0, 1].map(|which| (worked[which] - before[which]).div_duration_f32(now - then));
             self.shared.workers.scaler.lock().report(self.number, share, now);
@@ -96,7 +96,7 @@ impl Worker {
         }
     }
 
-    /// Slow syncs after a stall are no fault of the network's, and the operator needs to know which it was.
+    /// Logs a late wakeup, so that an operator can tell a stalled machine from a slow network.
     fn report_stall(&self, due: Time) {
         let late = clock::now().time - due;
         if late > self.shared.cluster.settings().timing.lease / 2 {
@@ -113,7 +113,7 @@ impl Worker {
             });
         }
         for (shard, due) in inbox.take_scheduled() {
-            // One that has gone to another worker since was scheduled again there, and collected from in full.
+            // Skip a shard that has since moved to another worker. The move scheduled it there.
             if self.shared.workers.of(shard) == self.number {
                 let arrival = AssignedShard { due, is_transferring: false, arrived_at: now.time };
                 let assigned = self.shards.entry(shard).or_insert(arrival);
@@ -122,13 +122,13 @@ impl Worker {
         }
     }
 
-    /// Collects from every shard that is due, and returns when the next one will be.
+    /// Takes the output of every shard that is due. Returns when the next shard will be due.
     async fn round(&mut self) -> Time {
         let (mut round, mut slice) = (self.begin_round(), TimeSlice::begin());
         let now = round.now.time;
         for (shard, mut assigned) in self.due_by(now) {
             slice.pause_if_over().await;
-            let next_worker = self.collect(shard, &mut assigned, &mut round);
+            let next_worker = self.poll_shard(shard, &mut assigned, &mut round);
             if next_worker == Some(self.number) {
                 self.shards.insert(shard, assigned);
             } else {
@@ -141,7 +141,7 @@ impl Worker {
         let workers = self.shared.workers;
         workers.inbox(self.number).pace(round.load);
         self.shared.log.submit(&mut self.batch, &mut self.tokens);
-        // Only now, so that a shard's records reach the log in order.
+        // Pass shards on only after the submit, so that each shard's records reach the log in order.
         round.leaving.into_iter().for_each(|(shard, worker)| workers.pass(shard, worker));
         self.shards.values().map(|assigned| assigned.due).fold(self.links.review(now), Time::min)
     }
@@ -165,10 +165,11 @@ impl Worker {
             .collect()
     }
 
-    /// Collects from one shard, and returns the worker that should do so next, unless the replica has left the node.
-    fn collect(&mut self, number: u32, assigned: &mut AssignedShard, round: &mut Round) -> Option<usize> {
+    /// Takes one shard's output. Returns the worker that should have the shard next, or `None` if the replica was
+    /// removed.
+    fn poll_shard(&mut self, number: u32, assigned: &mut AssignedShard, round: &mut Round) -> Option<usize> {
         let (now, workers) = (round.now, self.shared.workers);
-        // Snapshots are spread over all the workers, and the parts of each must take one connection.
+        // Snapshots are spread over all workers, and all chunks of one snapshot must use the same connection.
         let transfer_worker = workers.assigned_to(number, workers.count());
         let may_transfer = round.transfers < MAX_TRANSFERS && transfer_worker == self.number;
         let was_transferring = assigned.is_transferring;
@@ -180,22 +181,23 @@ impl Worker {
             assigned.due = shard.poll_ready(now, may_transfer, &mut self.limits, &mut self.output);
             state_size = Some(shard.state_size());
             if shard.is_serving(now) {
-                // A leader that holds its lease but commits nothing has served only until its oldest speculative write.
+                // A leader that has its lease but commits nothing counts as serving only up to its oldest speculative
+                // write.
                 self.shared.cluster.availability.note(number, now.time, waited);
             }
             assigned.is_transferring = shard.is_transferring();
             (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
         };
-        let Ok(collected) = self.shared.replicas.with_shard_for_worker(number, under_lock) else {
+        let Ok(polled) = self.shared.replicas.with_shard_for_worker(number, under_lock) else {
             assigned.due = clock::now().time + BRIEF_WAIT;
             return Some(self.number);
         };
         round.transfers -= usize::from(was_transferring);
         self.shared.disk.note_size(number, state_size);
-        // A replica that has gone leads no longer, and that is news too.
-        let leadership = collected.map(|(leadership, _)| leadership).unwrap_or_default();
+        // A removed replica no longer leads, and that must be reported too.
+        let leadership = polled.map(|(leadership, _)| leadership).unwrap_or_default();
         self.report_leadership(number, workers.replace_leadership(number, leadership), leadership);
-        let (_, wants_transfer) = collected?;
+        let (_, wants_transfer) = polled?;
         round.transfers += usize::from(assigned.is_transferring);
         self.deliver(number);
 
@@ -213,7 +215,7 @@ impl Worker {
         })
     }
 
-    /// Adds what has just been collected from `shard` to the round's packets and its batch.
+    /// Adds the output just taken from `shard` to the peers' queues and to the log batch.
     fn deliver(&mut self, shard: u32) {
         let token = self.output.deliver(shard, &mut self.batch, |to, peer_message| match peer_message.is_control() {
             true => self.shared.control.send(to, shard, peer_message),
@@ -223,7 +225,7 @@ impl Worker {
         self.shared.memory.discard(self.output.take_garbage());
     }
 
-    /// Tells the rest of the node what has changed.
+    /// Logs a change of leadership, and updates the metrics, the worker assignment and the table of leaders.
     fn report_leadership(&self, shard: u32, before: Leadership, after: Leadership) {
         if after.leads_here() && after.leading != before.leading {
             self.shared.metrics.elections.inc();

@@ -76,29 +76,29 @@ impl Cluster {
         self.placement.borrow().clone()
     }
 
-    /// The cluster's settings as they are now. This takes a lock that all threads share, so it is not for every put.
+    /// The cluster's current settings. This takes a lock that all threads share, so keep it off the path of a put.
     pub(crate) fn settings(&self) -> Settings {
         self.placement.borrow().settings
     }
 
-    /// For waiting on the next placement.
+    /// Subscribes to changes of the placement.
     pub(crate) fn placements(&self) -> watch::Receiver<Arc<Placement>> {
         self.placement.subscribe()
     }
 
-    /// The meta group's number as a group.
+    /// The meta group's number, which follows the last shard's.
     pub(crate) fn meta_group_number(&self) -> u32 {
         self.shards
     }
 
-    /// Whether every shard of the cluster is known to serve, but for a failover.
+    /// Whether every shard of the cluster is known to serve. A shard in an ordinary failover counts as serving.
     pub(crate) fn do_all_shards_serve(&self) -> bool {
         let (now, nodes, heartbeat) =
             (clock::now().time, self.placement().nodes.len(), self.settings().timing.heartbeat);
         (0..self.shards).all(|shard| !self.availability.has_failed(shard, now, nodes, heartbeat))
     }
 
-    /// Takes up a durable placement, unless this node has a later one.
+    /// Replaces the placement with a committed one, unless the current placement is at least as new.
     pub(crate) fn learn(&self, placement: Placement) {
         if placement.has_removed(&self.me.id) {
             self.removed.notify_one();

@@ -4,13 +4,13 @@ use ed_raft::NodeId;
 use edkv_core::replica::PeerMessage;
 use tokio::sync::mpsc;
 
-/// How many peer messages may wait for the thread. More are dropped, and the protocol sends them again.
+/// The queue's capacity. Further messages are dropped, and Raft sends them again.
 const MAX_WAITING: usize = 16_384;
 
-/// A peer message, with the node and the shard that it is for.
+/// A message, with its destination node and its shard.
 type Addressed = (NodeId, u32, PeerMessage);
 
-/// How other threads reach that one.
+/// The sending end, for any thread.
 pub(crate) struct ControlQueue(mpsc::Sender<Addressed>);
 
 pub(crate) type ControlReceiver = mpsc::Receiver<Addressed>;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 pub(crate) struct DiskSpace {
-    /// One for each group, while the node has a replica of it.
+    /// Indexed by group. `None` if the node has no replica of the group.
     pub(crate) sizes: Vec<Mutex<Option<StateSize>>>,
     /// See [`edkv_log::Space::credit_bytes`].
     pub(crate) credit: AtomicU64,
@@ -37,7 +37,7 @@ impl DiskSpace {
         *self.sizes[group as usize].lock() = size;
     }
 
-    /// For a node whose replicas have `unflushed` bytes of entries in all, wherever those are waiting.
+    /// The limits for a replica, when all replicas together have `unflushed` bytes of entries that are not on disk.
     #[inline]
     pub(crate) fn limits(&self, unflushed: u64, backlog: impl FnOnce() -> Option<Duration>) -> DiskLimits {
         let (is_short, window) = (self.is_short.load(Relaxed), self.window.load(Relaxed));

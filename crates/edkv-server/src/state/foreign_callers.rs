@@ -24,14 +24,14 @@ impl ForeignCallers {
         }
     }
 
-    /// Whether most of the nodes that should hold `shard` are calling as members of another cluster.
+    /// Whether most of the nodes that should hold `shard` have dialled as members of another cluster.
     pub(crate) fn hold_most_of(&self, placement: &Placement, shard: u32) -> bool {
         let callers = self.0.lock();
         let is_foreign = |id| callers.get(id).is_some_and(|(_, at)| at.elapsed() < REMEMBER_FOR);
         2 * placement.holders(shard).filter(|node| is_foreign(&node.id)).count() > placement.holders(shard).count()
     }
 
-    /// For the node's status.
+    /// One line for each recent caller, for the node's status.
     pub(crate) fn problems(&self) -> Vec<String> {
         let callers = self.0.lock();
         let recent = callers.iter().filter(|(_, (_, at))| at.elapsed() < REMEMBER_FOR);

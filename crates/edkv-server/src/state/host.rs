@@ -17,12 +17,13 @@ pub(crate) struct LocalHost {
 }
 
 impl LocalHost {
-    /// The latest epoch of `shard` that this node knows of, and its leader unless it is known to be gone.
+    /// The latest epoch of `shard` that this node knows, and the leader unless that is known to be gone. The local
+    /// replica's view is used unless gossip has a later epoch.
     pub(crate) fn leader_info(&self, shard: u32) -> (Term, Option<NodeId>) {
         let local = self.replicas.with_shard(shard, |shard| {
             let (replica, epoch) = (shard.replica(), shard.replica().committed_meta().epoch());
             let leader = replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term());
-            // A replica that the shard has moved away from hears no leader, however well all is.
+            // A replica that is no longer a member hears from no leader even when the shard is healthy, so ignore it.
             (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader, replica.term()))
         });
         match (local.flatten(), self.cluster.leaders.of(shard)) {
@@ -34,7 +35,7 @@ impl LocalHost {
         }
     }
 
-    /// Where a stock client should go for `shard`: to its leader, or else by this replica's
+    /// Where to send a Redis client for `shard`: to the leader, or else to the local replica's
     /// [guess](ed_raft::Replica::guess).
     pub(crate) fn redirection(&self, shard: u32, now: Now) -> Refusal {
         let leader = self.leader_info(shard).1;

@@ -1,6 +1,7 @@
-//! How other threads tell a worker that it has work, and when the worker gets to it.
+//! A worker's inbox: other threads schedule shards and return flush tokens here, and the worker sleeps here.
 //!
-//! [`Rounds`] decides when. A put never wakes the worker. At most it brings the worker's alarm forward.
+//! [`Rounds`] decides when a scheduled shard is due. A put never wakes the worker directly. At most it sets the
+//! worker's timer earlier, so that puts are replicated in batches.
 
 use std::io;
 use std::time::Duration;
@@ -16,20 +17,20 @@ use crate::clock;
 
 pub(crate) struct Inbox {
     pending: Mutex<Pending>,
-    /// For what cannot wait.
+    /// Wakes the worker at once.
     wakeup: Notify,
-    /// For what can.
+    /// Wakes the worker when the next shard is due.
     timer: Timer,
 }
 
-/// Bounded, because a shard is scheduled only when its urgency rises, and has one token in each batch.
+/// Bounded: a shard is scheduled only when its urgency rises, and has one token in each batch.
 struct Pending {
-    /// Shards, each with the time at which to collect from it.
+    /// Shards, each with the time at which it is due.
     scheduled: Vec<(u32, Time)>,
     flushed: Vec<(u32, FlushToken)>,
-    /// The earliest of those times.
+    /// The earliest time at which the worker has something to do.
     due: Time,
-    /// When the timer will ring.
+    /// When the timer will fire.
     timer_at: Time,
     is_asleep: bool,
     rounds: Rounds,
@@ -42,7 +43,7 @@ impl Inbox {
         Ok(Self { pending: Mutex::new(pending), wakeup: Notify::new(), timer: Timer::new()? })
     }
 
-    /// Asks for `shard` to be collected from.
+    /// Schedules `shard` for a round that suits `urgency`.
     pub(crate) fn schedule(&self, shard: u32, urgency: Urgency) {
         if urgency > Urgency::Idle {
             let mut pending = self.pending.lock();
@@ -52,12 +53,12 @@ impl Inbox {
         }
     }
 
-    /// Spaces the rounds that somebody waits for by the worker's `load`.
+    /// Adapts the interval between rounds that a sync waits for to the worker's `load`.
     pub(crate) fn pace(&self, load: Load) {
         self.pending.lock().rounds.pace(load);
     }
 
-    /// Passes on tokens that are now on disk.
+    /// Returns the tokens of records that are now on disk, and wakes the worker.
     pub(crate) fn flushed(&self, tokens: &mut Vec<(u32, FlushToken)>) {
         let mut pending = self.pending.lock();
         pending.flushed.append(tokens);
@@ -78,7 +79,7 @@ impl Inbox {
         self.timer.alarm()
     }
 
-    /// Sleeps until `due`, or until something else is. The thread's other tasks get to run in any case.
+    /// Sleeps until `due`, or until other work is due. Always yields to the thread's other tasks.
     pub(crate) async fn sleep_until(&self, alarm: &Alarm, due: Time) {
         alarm.forget();
         let must_sleep = {

@@ -1,10 +1,10 @@
-//! Noticing that a shard has changed leaders, and telling the rest of the node.
+//! A replica's view of its leader, which the worker compares between rounds to notice changes.
 
 use ed_raft::Term;
 use edkv_core::rebalance::LeaderInfo;
 use edkv_core::replica::Shard;
 
-/// Who leads a shard, as its worker last told the rest of the node.
+/// Who leads a shard, at the time of one round.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Leadership {
     pub(crate) leading: Option<Term>,

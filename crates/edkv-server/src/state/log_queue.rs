@@ -11,21 +11,22 @@ pub(crate) struct LogQueue {
     changed: Condvar,
 }
 
-/// Bounded by the [budget](edkv_core::replica::Budget): while the disk is behind, leaders hold writes and followers drop entries.
+/// Bounded by the [budget](edkv_core::replica::Budget): while the disk lags, leaders block writes and followers drop
+/// entries.
 #[derive(Default)]
 struct Pending {
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
-    /// When the first of `batch` was submitted.
+    /// When the oldest record in `batch` was submitted.
     waiting_since: Option<Instant>,
-    /// The same of the batch that the log thread has taken, until it is on disk.
+    /// When the oldest record of the flush in progress was submitted.
     flushing_since: Option<Instant>,
-    /// How long the last flush took, and its size.
+    /// The duration and the bytes of the last flush.
     last_flush: (Duration, u64),
 }
 
 impl LogQueue {
-    /// Takes the contents of `batch`. Each token goes back to its shard's worker once they are on disk.
+    /// Moves `batch` and `tokens` into the queue. After the flush, each token goes back to its shard's worker.
     pub(crate) fn submit(&self, batch: &mut Batch, tokens: &mut Vec<(u32, FlushToken)>) {
         if !batch.is_empty() {
             let mut pending = self.pending.lock();
@@ -37,7 +38,7 @@ impl LogQueue {
         }
     }
 
-    /// How long the last flush took, and its size.
+    /// The duration and the bytes of the last flush.
     pub(crate) fn last_flush(&self) -> (Duration, u64) {
         self.pending.lock().last_flush
     }
@@ -52,7 +53,7 @@ impl LogQueue {
         pending.flushing_since.or(pending.waiting_since).map(|since| since.elapsed())
     }
 
-    /// Waits up to `max_wait` for something to flush, and swaps it for the empty `batch` and `tokens`.
+    /// Waits up to `max_wait` for records, and swaps them into `batch` and `tokens`, which must be empty.
     pub(crate) fn take(&self, batch: &mut Batch, tokens: &mut Vec<(u32, FlushToken)>, max_wait: Duration) {
         let mut pending = self.pending.lock();
         pending.flushing_since = None;

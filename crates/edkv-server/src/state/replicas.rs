@@ -1,4 +1,7 @@
-//! What all of a node's threads share: its shards, each behind its own lock, and what it knows of the cluster.
+//! The node's replicas, each behind its own lock.
+//!
+//! No thread owns a replica: any thread with work for one takes its lock. Every access here gives the replica its
+//! current memory and disk limits, charges its memory afterwards, and schedules its worker if there is new output.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -34,21 +37,21 @@ pub(crate) struct Replicas {
     pub(crate) is_catching_up: AtomicBool,
 }
 
-/// Where a node keeps its replica of one group, if it has one. Aligned so that two locks never share a cache line.
+/// The node's replica of one group, if it has one. Aligned so that two locks never share a cache line.
 #[derive(Default)]
 #[repr(align(64))]
 struct ReplicaCell {
-    /// Nobody holds this for longer than a command's [work](edkv_store::Work) takes, and nobody holds two.
+    /// Held for at most one command's [work](edkv_store::Work). No thread holds two of these locks.
     shard: ShardLock<Option<Box<Shard>>, Job>,
-    /// The shard's part of the node's `memory`. It changes only under the lock.
+    /// How much of the node's memory totals is this replica's. It changes only under the lock.
     counted: UsageCell,
 }
 
-/// Work on a replica that has had to wait for its lock. It returns the control peer messages to send.
+/// Work that found the lock busy, and was left for the next holder. It returns the control messages to send.
 type Job = Box<dyn FnOnce(&mut Shard) -> Vec<(NodeId, PeerMessage)> + Send>;
 type LockedCell<'a> = Locked<'a, Option<Box<Shard>>, Job>;
 
-/// The replica's lock is held by a command, or by a thread that has lost its core.
+/// The replica's lock is held, by a long command or by a thread that has been descheduled.
 pub(crate) struct Busy;
 
 impl Replicas {
@@ -67,14 +70,14 @@ impl Replicas {
         Self { cells, shards, busy_poll, workers, control, log, disk, memory, is_stopping, is_catching_up }
     }
 
-    /// Runs `visit` on this node's replica of `shard`, if it has one, and tells its worker if that left work to do. It waits
-    /// for the lock, so it is not for the workers or the control thread.
+    /// Runs `visit` on this node's replica of `shard`, or returns `None` if there is no replica. This blocks on the
+    /// lock, so workers and the control thread must not call it.
     pub(crate) fn with_shard<T>(&self, shard: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T> {
         self.visit_and_schedule(shard, self.cells.get(shard as usize)?.shard.lock(self.busy_poll), visit)
     }
 
-    /// Runs `job` on the replica and sends the control peer messages that it returns. If the lock is busy, its next holder
-    /// does that. A job that `may_be_lost` is dropped if too many are waiting.
+    /// Runs `job` on the replica, and sends the control messages that it returns. If the lock is busy, the next holder
+    /// runs the job. A job that `may_be_lost` is dropped if too many are waiting.
     pub(crate) fn submit(
         &self,
         shard: u32,
@@ -89,7 +92,7 @@ impl Replicas {
         }
     }
 
-    /// For the shard's worker, which needs no telling. If the replica is [`Busy`], the worker must try again soon.
+    /// Runs `visit` for the shard's own worker, and so schedules nothing. After [`Busy`], the worker must retry soon.
     pub(crate) fn with_shard_for_worker<T>(
         &self,
         shard: u32,
@@ -99,7 +102,7 @@ impl Replicas {
         Ok(self.visit(shard, locked, 0, visit))
     }
 
-    /// Looks at a replica, unless that would mean waiting for its lock.
+    /// Runs `look` on the replica, only if its lock is free.
     pub(crate) fn try_with_shard<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
         self.cells[shard as usize].shard.try_lock()?.as_deref().map(look)
     }
@@ -116,7 +119,8 @@ impl Replicas {
         Some(result)
     }
 
-    /// The worker was told to come when the backlog began, so no job in that needs to tell it again.
+    /// Runs the lock's backlog and then `visit`. The worker was scheduled when the backlog began, so its jobs need not
+    /// schedule the worker again.
     fn visit<T>(
         &self,
         number: u32,
@@ -125,8 +129,7 @@ impl Replicas {
         visit: impl FnOnce(&mut Shard) -> T,
     ) -> Option<T> {
         let shard = guard.as_deref_mut()?;
-        // The meta group is small, and must work on a full node: it is through the meta group that `max_memory` is raised,
-        // and that a node is drained.
+        // The meta group has no limits. It is small, and is needed to raise `max_memory` or drain a node that is full.
         if shard.number() != self.shards {
             shard.set_budget(self.memory.budget());
             shard.set_disk_limits(self.disk.limits(self.memory.unflushed_bytes(), || self.log.backlog()));
@@ -137,23 +140,23 @@ impl Replicas {
         Some(result)
     }
 
-    /// Runs `visit` on each of this node's replicas, one at a time.
+    /// Runs `visit` on this node's replica of each shard, one at a time.
     pub(crate) fn each_shard<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
         (0..self.shards).filter_map(move |shard| self.with_shard(shard, &mut visit))
     }
 
-    /// The same, with the meta group too.
+    /// Like [`Self::each_shard`], and includes the meta group.
     pub(crate) fn each_group<T>(&self, mut visit: impl FnMut(&mut Shard) -> T) -> impl Iterator<Item = T> {
         (0..=self.shards).filter_map(move |group| self.with_shard(group, &mut visit))
     }
 
-    /// What this node's replica of `group` reports to its leader.
+    /// The state of this node that its replica of `group` reports to the leader.
     pub(crate) fn shortage(&self, group: u32) -> Shortage {
         let free_for_keys = (group != self.shards).then(|| self.memory.budget().free_for_keys);
         Shortage { free_for_keys, is_catching_up: self.is_catching_up.load(Ordering::Relaxed), ..Shortage::default() }
     }
 
-    /// The Unix time according to the first of this node's groups that has a leader, or else its own clock.
+    /// The Unix time in milliseconds, by the first group here that has a leader, or else by this node's clock.
     pub(crate) fn shard_time(&self, now: Now) -> u64 {
         self.each_group(|shard| shard.shard_time(now)).flatten().next().unwrap_or(now.unix_ms)
     }
@@ -167,7 +170,7 @@ impl Replicas {
         let number = shard.number();
         let replaced = self.cells[number as usize].shard.lock(self.busy_poll).0.replace(Box::new(shard));
         self.memory.count_replicas(replaced.is_none().into());
-        // A start must count each replica before it loads the next.
+        // Charge the replica's memory now: startup must count each replica before it loads the next.
         self.visit(number, self.cells[number as usize].shard.lock(self.busy_poll), 0, |_| ());
         self.workers.schedule(number, Urgency::Immediate);
     }

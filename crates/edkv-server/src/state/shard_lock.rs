@@ -1,8 +1,8 @@
-//! The lock around one replica, for which threads that replicate never wait long.
+//! The lock around one replica. Workers and the control thread never wait long for it.
 //!
-//! A client's thread may hold the lock for a whole command, or lose its core meanwhile. A thread that replicates many
-//! shards, or renews their leases, then leaves its job in the lock's backlog and goes on. The next thread to take the
-//! lock runs the backlog first, and the shard's worker keeps trying until it has had the lock too.
+//! A client thread may hold the lock for a whole command, or be descheduled while holding it. A worker or the control
+//! thread serves many shards, so it leaves its job in the lock's *backlog* and moves on. The next holder runs the
+//! backlog first, and the shard's worker retries until it has had the lock too.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,24 +13,24 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::clock;
 
-/// The longest that a thread which replicates waits for the lock, and how soon the worker tries again.
+/// The longest that a worker or the control thread waits for the lock. Also the delay before the worker retries.
 pub(crate) const BRIEF_WAIT: Duration = Duration::from_micros(250);
-/// Once the worker has been kept out for this long, clients let it go first. They could otherwise keep it out for ever.
+/// Once the worker has wanted the lock for this long, client threads let it go first. They could otherwise starve it.
 const STARVED_AFTER: Duration = Duration::from_millis(10);
-/// How long they wait for it to come.
+/// How long a client thread then waits for the worker to take the lock.
 const WORKER_PRIORITY_FOR: Duration = Duration::from_millis(2);
-/// More jobs than this are refused. Flow control keeps a shard's messages far below it.
+/// Jobs that may be lost are dropped beyond this. Flow control keeps a shard's messages far below the limit.
 const MAX_BACKLOG: usize = 4096;
 
 pub(crate) struct ShardLock<T, Job> {
     value: Mutex<T>,
-    /// Since when the worker has needed the lock, or 0. It is not 0 while the backlog has a job, unless the thread that
-    /// holds the lock is about to take that job.
+    /// The time since which the worker has wanted the lock, or 0. Never 0 while the backlog has a job, unless the
+    /// holder is about to take that job.
     wanted_since: AtomicU64,
     backlog: Mutex<Vec<Job>>,
 }
 
-/// The lock, and the jobs that its holder must run before anything else.
+/// The guard, and the backlog that the holder must run before anything else.
 pub(crate) type Locked<'a, T, Job> = (MutexGuard<'a, T>, Vec<Job>);
 
 impl<T: Default, Job> Default for ShardLock<T, Job> {
@@ -40,8 +40,9 @@ impl<T: Default, Job> Default for ShardLock<T, Job> {
 }
 
 impl<T, Job> ShardLock<T, Job> {
-    /// Waits for as long as it takes. It spins for up to `busy_poll` before it sleeps: a sleeper may take a millisecond to
-    /// wake, and the lock is now and then handed straight to it, so that every other thread soon waits as well.
+    /// Blocks until the lock is free. Spins for up to `busy_poll` before sleeping: a sleeping thread can take a
+    /// millisecond to wake, and `parking_lot` sometimes hands the lock directly to a sleeper, which stalls all other
+    /// threads too.
     pub(crate) fn lock(&self, busy_poll: Duration) -> Locked<'_, T, Job> {
         let mut guard = self.spin(busy_poll).unwrap_or_else(|| self.value.lock());
         let since = self.wanted_since.load(SeqCst);
@@ -50,19 +51,19 @@ impl<T, Job> ShardLock<T, Job> {
         }
         if clock::now().time - Time(since) > STARVED_AFTER {
             MutexGuard::unlocked(&mut guard, || self.wait_for_worker(since));
-            // A worker that has not come is overloaded, and must not slow every command.
+            // A worker that has still not taken the lock is overloaded. Reset, so that not every command waits for it.
             _ = self.wanted_since.compare_exchange(since, 0, SeqCst, SeqCst);
         }
         (guard, std::mem::take(&mut self.backlog.lock()))
     }
 
-    /// Gives up after [`BRIEF_WAIT`], or at once if that has already been too short.
+    /// Gives up after [`BRIEF_WAIT`]. Does not wait at all if the worker already wants the lock.
     pub(crate) fn lock_briefly(&self, busy_poll: Duration) -> Option<Locked<'_, T, Job>> {
         let guard = self.wait_briefly(busy_poll)?;
         Some((guard, if self.is_wanted() { std::mem::take(&mut self.backlog.lock()) } else { Vec::new() }))
     }
 
-    /// The same, for the shard's worker. After a failure the worker must try again soon.
+    /// Like [`Self::lock_briefly`], for the shard's worker. After `None`, the worker must retry soon.
     pub(crate) fn lock_for_worker(&self, busy_poll: Duration) -> Option<Locked<'_, T, Job>> {
         let Some(guard) = self.wait_briefly(busy_poll) else {
             self.want();
@@ -72,8 +73,8 @@ impl<T, Job> ShardLock<T, Job> {
         Some((guard, if was_wanted { std::mem::take(&mut self.backlog.lock()) } else { Vec::new() }))
     }
 
-    /// Leaves `job` for the next holder, unless it `may_be_lost` and the backlog is full. Returns whether the worker must
-    /// be told to come.
+    /// Leaves `job` for the next holder, unless it `may_be_lost` and the backlog is full. Returns whether the caller
+    /// must schedule the worker.
     pub(crate) fn defer(&self, job: Job, may_be_lost: bool) -> bool {
         let mut backlog = self.backlog.lock();
         if backlog.len() < MAX_BACKLOG || !may_be_lost {
@@ -82,7 +83,7 @@ impl<T, Job> ShardLock<T, Job> {
         self.want()
     }
 
-    /// Takes the lock only if it is free, and leaves the backlog alone.
+    /// Takes the lock only if it is free, and does not take the backlog.
     pub(crate) fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
         self.value.try_lock()
     }
@@ -91,7 +92,7 @@ impl<T, Job> ShardLock<T, Job> {
         self.wanted_since.load(SeqCst) != 0
     }
 
-    /// Returns whether that is news.
+    /// Records that the worker wants the lock. Returns false if that was already recorded.
     fn want(&self) -> bool {
         self.wanted_since.compare_exchange(0, clock::now().time.0, SeqCst, SeqCst).is_ok()
     }
@@ -131,7 +132,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn jobs_that_meet_a_held_lock_go_to_the_next_holder_in_order() {
+    fn jobs_that_meet_a_busy_lock_go_to_the_next_holder_in_order() {
         let lock = ShardLock::<(), u32>::default();
         let guard = lock.lock(Duration::ZERO);
         assert!(lock.lock_briefly(Duration::ZERO).is_none());
@@ -140,7 +141,7 @@ mod tests {
         drop(guard);
         assert_eq!(lock.lock_briefly(Duration::ZERO).unwrap().1, [1, 2]);
         assert_eq!(lock.lock_for_worker(Duration::ZERO).unwrap().1, [0; 0]);
-        assert!(lock.defer(3, true), "the worker has been, and must be told again");
+        assert!(lock.defer(3, true), "the worker has had the lock, and must be scheduled again");
     }
 
     #[test]

@@ -1,8 +1,8 @@
-//! Which worker has which shard.
+//! The assignment of shards to replication workers.
 //!
-//! One worker at a time collects from a shard, which keeps its records and peer messages in order. The shards that lead here are
-//! *dealt* round as many workers as their [`Scaler`] calls for. One that follows goes to the worker that reads its leader's
-//! peer messages, so that they need no second thread.
+//! A shard has one worker at a time, which keeps its records and messages in order. Shards that this node leads are
+//! assigned round-robin to as many workers as the [`Scaler`] has in use. A shard that this node follows goes to the
+//! worker that reads its leader's connection, so that messages need no handoff between threads.
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,16 +14,16 @@ use parking_lot::Mutex;
 use super::inbox::Inbox;
 use super::leadership::Leadership;
 
-/// The most workers that a node runs. Each has its own connection and packets to each peer, so more than it takes to fill
-/// a disk would be waste.
+/// The most workers on a node. Each has its own connection to each peer, so more workers than can fill a disk would
+/// only mean more packets.
 pub const MAX_WORKERS: usize = 6;
 
-/// What a node's workers share, and how its other threads reach them.
+/// The workers' inboxes, and the assignment of shards to them.
 pub(crate) struct Workers {
     inboxes: Vec<Inbox>,
-    /// One for every group of the cluster.
+    /// Indexed by group.
     assignments: Vec<Assignment>,
-    /// How many times a shard has begun to lead here.
+    /// How many times any shard has become leader here. Drives the round-robin.
     assigned: AtomicUsize,
     pub(crate) scaler: Mutex<Scaler>,
 }
@@ -33,9 +33,9 @@ pub(crate) struct Workers {
 #[repr(align(64))]
 struct Assignment {
     worker: AtomicUsize,
-    /// The worker that last read a peer message for the shard.
+    /// The worker that last received a message for the shard.
     received_on: AtomicUsize,
-    /// The value of `assigned` when it last began to lead.
+    /// The value of `assigned` when the shard last became leader here.
     leader_ordinal: AtomicUsize,
     leadership: Mutex<Leadership>,
 }
@@ -59,23 +59,23 @@ impl Workers {
         &self.inboxes[worker]
     }
 
-    /// The worker that has `shard`.
+    /// The number of the worker that has `shard`.
     pub(crate) fn of(&self, shard: u32) -> usize {
         self.assignments[shard as usize].worker.load(Ordering::SeqCst)
     }
 
-    /// Asks that worker to collect from it.
+    /// Schedules `shard` on its worker.
     pub(crate) fn schedule(&self, shard: u32, urgency: Urgency) {
         self.inbox(self.of(shard)).schedule(shard, urgency);
     }
 
-    /// Only the worker that has `shard` may call this, once it has delivered all that it collected.
+    /// Moves `shard` to worker `to`. Only the current worker may call this, after delivering all of the shard's output.
     pub(crate) fn pass(&self, shard: u32, to: usize) {
         self.assignments[shard as usize].worker.store(to, Ordering::SeqCst);
         self.schedule(shard, Urgency::Immediate);
     }
 
-    /// The number comes from a peer, so there may be no such shard.
+    /// `shard` comes from a peer, and may be out of range.
     pub(crate) fn note_received_on(&self, shard: u32, worker: usize) {
         self.assignments.get(shard as usize).inspect(|it| it.received_on.store(worker, Ordering::Relaxed));
     }
@@ -84,13 +84,13 @@ impl Workers {
         self.assignments.get(shard as usize).map_or(0, |it| it.received_on.load(Ordering::Relaxed))
     }
 
-    /// Gives `shard`, which has just begun to lead here, the next place in the deal.
+    /// Gives `shard`, which has just become leader here, the next position in the round-robin.
     pub(crate) fn assign_leader(&self, shard: u32) {
         let place = self.assigned.fetch_add(1, Ordering::Relaxed);
         self.assignments[shard as usize].leader_ordinal.store(place, Ordering::Relaxed);
     }
 
-    /// The worker that `shard` falls to, when those that lead here are dealt round so many `workers`.
+    /// The round-robin worker for `shard`, when this many `workers` are in use.
     pub(crate) fn assigned_to(&self, shard: u32, workers: usize) -> usize {
         self.assignments[shard as usize].leader_ordinal.load(Ordering::Relaxed) % workers
     }

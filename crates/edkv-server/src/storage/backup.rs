@@ -1,8 +1,7 @@
-//! A backup file: the keys of one shard at one moment. It holds no log and no membership, so a new cluster of any shape
-//! can be made from it.
+//! The format of a backup file: the keys of one shard at one moment. The file holds no log and no membership, so it can
+//! seed a new cluster of any shape.
 //!
-//! After `MAGIC` come frames, as `framing` writes them. The last counts the others, so a file that was cut short cannot
-//! pass for a smaller shard.
+//! `MAGIC` is followed by [`framing`] frames. The last frame counts the chunks, so a truncated file is detected.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
@@ -14,27 +13,27 @@ use edkv_core::replica::Export;
 use edkv_wire::{MAX_REQUEST_BYTES, Receipt};
 use serde::{Deserialize, Serialize};
 
-/// What the names of backup files end in.
+/// The file extension of backups.
 pub const EXTENSION: &str = "backup";
-/// Its last byte is the format's version.
+/// The last byte is the format's version.
 const MAGIC: &[u8; 8] = b"edkvbak2";
 
-/// What a backup is of.
+/// The header of a backup: which cluster, shard and moment it is from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     /// The cluster's name.
     pub cluster: String,
-    /// Its id.
+    /// The cluster's id.
     pub cluster_id: ClusterId,
-    /// How many shards it had, which decides the keys that belong to this one.
+    /// The cluster's number of shards, which determines the keys that belong to this shard.
     pub shards: u32,
-    /// The shard, and the last of its entries that the keys reflect.
+    /// The shard, and the last log entry that the keys reflect.
     pub as_of: Receipt,
-    /// When the file was begun.
+    /// When writing began.
     pub unix_ms: u64,
 }
 
-/// The variants' order is the format on disk.
+/// The order of the variants is part of the format on disk.
 #[derive(Serialize, Deserialize)]
 enum Frame {
     Label(Label),
@@ -42,7 +41,7 @@ enum Frame {
     End { chunks: u64 },
 }
 
-/// Writes a file, which appears under its name only once it is whole and flushed.
+/// Writes a backup file, which appears under its name only when complete and flushed.
 pub struct Writer {
     file: File,
     path: PathBuf,
@@ -50,7 +49,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Begins the file at `path`.
+    /// Starts a backup for `path`.
     pub fn create(path: &Path, label: Label) -> io::Result<Self> {
         let mut writer = Self { file: File::create(draft_of(path))?, path: path.to_owned(), chunks: 0 };
         writer.file.write_all(MAGIC)?;
@@ -64,7 +63,7 @@ impl Writer {
         self.put(&Frame::Keys(chunk))
     }
 
-    /// Ends the file, and gives it its name.
+    /// Writes the last frame, flushes the file, and gives it its name.
     pub fn finish(mut self) -> io::Result<()> {
         self.put(&Frame::End { chunks: self.chunks })?;
         self.file.sync_all()?;
@@ -78,18 +77,19 @@ impl Writer {
     }
 }
 
-/// Where a file or a directory is kept until it is whole.
+/// The temporary name of a file or directory that is still being written.
 pub fn draft_of(path: &Path) -> PathBuf {
     path.with_added_extension("partial")
 }
 
-/// Renames `draft`, durably.
+/// Renames `draft` to `path`, and flushes the directory.
 pub fn publish(draft: &Path, path: &Path) -> io::Result<()> {
     fs::rename(draft, path)?;
     File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
 }
 
-/// Writes all of `export` to a file in `directory`, which it returns. Its name is that of no other state of any shard.
+/// Writes `export` to a file in `directory`, and returns the path. The file is named after its receipt, so it never
+/// replaces a backup of another state.
 pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, directory: &Path) -> io::Result<PathBuf> {
     let Export { as_of, .. } = export;
     let path = directory.join(format!("{as_of}.{EXTENSION}"));
@@ -107,7 +107,7 @@ pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, direct
     let mut chunk = Vec::new();
     let mut chunks = std::iter::from_fn(|| export.keys.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk)));
     let written = chunks.try_for_each(|chunk| writer.write(chunk)).and_then(|()| writer.finish());
-    // Half a file must not keep a disk full.
+    // Remove a partial file, which could keep the disk full.
     written.inspect_err(|_| drop(fs::remove_file(draft_of(&path))))?;
     Ok(path)
 }
@@ -120,7 +120,7 @@ pub fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-/// Reads a file, and checks it on the way.
+/// Reads a backup file, and verifies its checksums.
 pub struct Reader<R = BufReader<File>> {
     input: R,
     label: Label,
@@ -145,12 +145,12 @@ impl<R: Read> Reader<R> {
         Ok(Self { input, label, chunks: 0 })
     }
 
-    /// What the backup is of.
+    /// The backup's header.
     pub fn label(&self) -> &Label {
         &self.label
     }
 
-    /// The next chunk of keys. `None` means that the file has ended, and was whole.
+    /// The next chunk of keys. `None` means that the file has ended, and was complete.
     pub fn next_chunk(&mut self) -> io::Result<Option<Vec<u8>>> {
         match read_frame(&mut self.input)? {
             Frame::Keys(chunk) => {

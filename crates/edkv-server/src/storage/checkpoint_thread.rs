@@ -16,7 +16,8 @@ pub(super) struct Jobs {
     checkpoints_due: Mutex<Vec<u32>>,
 }
 
-/// Few can wait. There is one `Checkpoint` at a time, and maintenance comes only as segments fill and checkpoints finish.
+/// The queue stays short: one `Checkpoint` at a time, and maintenance only when a segment fills or a checkpoint
+/// finishes.
 enum Job {
     Checkpoint,
     Maintenance(Maintenance),
@@ -45,7 +46,7 @@ impl Jobs {
     }
 }
 
-/// The checkpoint thread. It returns only if the disk fails.
+/// Runs jobs for ever. Returns only if the disk fails.
 pub(super) fn run(jobs: &Jobs, replicas: &Replicas, checkpoints: &Checkpoints) -> edkv_log::Result<()> {
     let receiver = jobs.receiver.lock();
     let mut last = Vec::new();
@@ -53,7 +54,8 @@ pub(super) fn run(jobs: &Jobs, replicas: &Replicas, checkpoints: &Checkpoints) -
         match job {
             Job::Maintenance(maintenance) => maintenance.run()?,
             Job::Checkpoint => {
-                // The list may have been drawn up before the beginnings of the last few reached the log.
+                // Skip the shards just done: the list may have been made before their checkpoints were recorded in the
+                // log.
                 let mut shards = std::mem::take(&mut *jobs.checkpoints_due.lock());
                 shards.retain(|shard| !last.contains(shard));
                 for &shard in &shards {

@@ -7,8 +7,8 @@ use super::checkpoint_thread::Jobs;
 use super::space::SpaceMonitor;
 use super::{FULL_DISK_PAUSE, Storage, is_disk_full};
 
-/// The log thread. It waits for room if the disk is full. It returns only if the disk fails, and no token
-/// of that write or a later one ever comes back.
+/// Flushes for ever, and waits for space if the disk is full. Returns only if the disk fails. No token of the failed
+/// write or a later one is returned, so nothing that depends on them is confirmed.
 pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log) -> edkv_log::Result<()> {
     let (mut batch, mut tokens) = (Batch::new(), Vec::new());
     let mut by_worker = vec![Vec::new(); storage.workers.count()];
@@ -43,10 +43,10 @@ pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log) -> edkv_log::Resu
     }
 }
 
-/// Gives the checkpoint thread whatever work has come up.
+/// Reviews the disk's space, and gives the checkpoint thread any work that is due.
 fn maintain(jobs: &Jobs, log: &mut Log, monitor: &mut SpaceMonitor, is_blocked: bool) -> edkv_log::Result<()> {
     let due = monitor.review(log, is_blocked)?;
-    // Maintenance goes first, since it frees the space that checkpoints will take.
+    // Maintenance goes first, because it frees the space that checkpoints need.
     if let Some(maintenance) = log.maintenance() {
         jobs.add_maintenance(maintenance);
     }

@@ -17,7 +17,7 @@ use crate::observe::metrics::Metrics;
 use crate::state::{Cluster, DiskSpace, LogQueue, Replicas, Workers};
 use crate::threads::{self, Slice};
 
-/// How long either thread waits after a write has found no room, even in the reserve.
+/// The pause before retrying a write that did not fit on the disk, even with the reserved space.
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 
 /// The shared state that the storage threads use.
@@ -46,7 +46,7 @@ impl Storage {
     }
 }
 
-/// Tells a write that may be tried again from one that succeeded. Any other failure is the end of the node.
+/// Returns true for a full disk, which can be retried, and false for success. Any other error stops the node.
 fn is_disk_full(outcome: edkv_log::Result<()>) -> edkv_log::Result<bool> {
     outcome.map(|()| false).or_else(|error| if error.is_disk_full() { Ok(true) } else { Err(error) })
 }

@@ -1,7 +1,7 @@
-//! What a node's threads tell each other about its disk's space.
+//! The log thread's periodic review of disk space.
 //!
-//! The replication workers say how large each shard is. The log thread has [`Log::review_space`] turn that into
-//! limits, which a shard is given whenever its lock is taken.
+//! [`Log::review_space`] turns the replicas' sizes into limits on writing, and a list of checkpoints that would free
+//! space. The limits are published in [`DiskSpace`](crate::state::DiskSpace).
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -12,26 +12,24 @@ use edkv_wire::status::DiskStatus;
 
 use super::Storage;
 
-/// How often the space is reviewed while the log is written to or reclaimed, and how often otherwise.
+/// The interval between reviews while the log is being written or reclaimed, and the interval otherwise.
 const BUSY_REVIEW_EVERY: Duration = Duration::from_millis(20);
 const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// A node is idle when it has taken this long to log so much.
+/// The node counts as idle when it has logged less than `IDLE_BYTES` in this time.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 const IDLE_BYTES: u64 = 1 << 20;
-/// A disk at its limit can seem to change state with every write, and a file that is being deleted can count twice. So
-/// a disk stays full until every review has found room for this long.
+/// The disk counts as full until every review has found space for this long. Otherwise a disk at its limit would flap
+/// with every write, and with every file that is counted twice while being deleted.
 const FULL_FOR: Duration = Duration::from_secs(1);
 
-/// The log thread's part.
 pub(super) struct SpaceMonitor {
     storage: Storage,
     reviewed_at: Instant,
-    /// The last review's findings.
+    /// The result of the last review.
     space: Space,
-    /// When the log last completed [`IDLE_BYTES`], and how much it has written since.
+    /// When the log last finished writing another [`IDLE_BYTES`].
     busy_at: Instant,
     bytes_since_busy: u64,
-    /// How much it has written since the last review.
     bytes_since_review: u64,
     /// When a review last found the disk full.
     full_at: Option<Instant>,
@@ -55,7 +53,7 @@ impl SpaceMonitor {
         }
     }
 
-    /// How long the log thread may wait for something to write.
+    /// How long the log thread may wait for records before the next review.
     pub(super) fn max_wait(&self) -> Duration {
         let is_reclaiming = !self.space.checkpoints_due.is_empty() || self.space.credit_bytes == 0;
         if is_reclaiming { BUSY_REVIEW_EVERY } else { IDLE_REVIEW_EVERY }
@@ -69,18 +67,18 @@ impl SpaceMonitor {
         }
     }
 
-    /// Reviews the space if that is due, and returns the shards to checkpoint. `is_blocked` means that the last write
-    /// found no room at all.
+    /// Reviews the space if a review is due, and returns the shards to checkpoint. `is_blocked` means that the last
+    /// write failed for lack of space.
     pub(super) fn review(&mut self, log: &mut Log, is_blocked: bool) -> edkv_log::Result<Option<Vec<u32>>> {
         let disk = self.storage.disk;
-        // Near the limit, and when another program takes the space, figures that are milliseconds old are too old.
+        // Review early near the limit, or when another program is taking the space.
         let is_pressed = self.bytes_since_review >= self.space.credit_bytes / 4 || log.has_used_reserve();
         if !is_pressed && !is_blocked && self.reviewed_at.elapsed() < BUSY_REVIEW_EVERY {
             return Ok(None);
         }
         let size_of = |group: u32| *disk.sizes.get(group as usize)?.lock();
         let Some(space) = log.review_space(size_of, self.busy_at.elapsed() > IDLE_AFTER)? else { return Ok(None) };
-        // A checkpoint needs two entries in the log.
+        // A checkpoint must write two records to the log, so none can start while the log is blocked.
         let blocked =
             Space { growth_bytes: 0, is_full: true, credit_bytes: 0, checkpoints_due: Vec::new(), ..space.clone() };
         (self.space, self.reviewed_at) = (if is_blocked { blocked } else { space }, Instant::now());

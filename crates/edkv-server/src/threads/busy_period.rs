@@ -1,4 +1,4 @@
-//! For how long an event loop has had no rest. No work can have queued for it any longer than that.
+//! Measures how long an event loop has run without going idle. That bounds how long any work has queued for the loop.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::clock;
 struct BusyPeriod {
     began: Time,
     parked_at: Time,
-    /// The length of the spell before this one.
+    /// The length of the previous busy period.
     previous: Duration,
 }
 
@@ -24,7 +24,7 @@ pub(crate) fn on_park() {
     PERIOD.set(BusyPeriod { parked_at: clock::now().time, ..PERIOD.get() });
 }
 
-/// A loop also parks to find that there is work already, and that is no rest.
+/// A loop also parks just to poll for events. Only a park of [`SYNC_INTERVAL`] or more ends a busy period.
 pub(crate) fn on_unpark() {
     let (period, now) = (PERIOD.get(), clock::now().time);
     if now - period.parked_at >= SYNC_INTERVAL {
@@ -32,7 +32,7 @@ pub(crate) fn on_unpark() {
     }
 }
 
-/// The length of this thread's present spell of work, or of its last if that was longer.
+/// The length of this thread's current busy period, or of the previous one if that was longer.
 pub(crate) fn longest(now: Time) -> Duration {
     let period = PERIOD.get();
     period.previous.max(now - period.began)

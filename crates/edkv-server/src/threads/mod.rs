@@ -1,4 +1,4 @@
-//! Starting the node's threads.
+//! Starts threads and their event loops, and sets their scheduler time slices.
 
 pub(crate) mod busy_period;
 
@@ -10,18 +10,18 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local, yield_now};
 
-/// How long a thread may keep a core from another that wants it. Linux's default of about 3 ms is three times a put's
-/// whole budget, and in a virtual machine it often wakes a thread on a busy core though others are idle.
+/// A thread's scheduler time slice. Linux's default of about 3 ms is three times a put's whole latency budget, and in a
+/// virtual machine Linux often wakes a thread on a busy core although others are idle.
 #[derive(Clone, Copy)]
 pub(crate) struct Slice(Duration);
 
 impl Slice {
-    /// A thread with a shorter slice takes the core from one with a longer, so what is urgent gets the shortest there is.
+    /// A thread with a shorter slice preempts one with a longer, so urgent threads get the shortest that Linux allows.
     pub(crate) const URGENT: Self = Self(Duration::from_micros(100));
     pub(crate) const BACKGROUND: Self = Self(Duration::from_micros(300));
 
-    /// Asks for this slice for the calling thread. It changes nobody's share of the processor, and needs no privilege.
-    /// Kernels before 6.12 ignore it, and a sandbox may refuse it; either costs only latency.
+    /// Requests this slice for the calling thread. That needs no privilege, and changes no thread's share of the CPU.
+    /// Kernels before 6.12 ignore the request, and a sandbox may refuse it. Either only costs latency.
     #[expect(unsafe_code, reason = "no safe wrapper of sched_setattr exists")]
     fn request(self) {
         let attributes = libc::sched_attr {
@@ -55,7 +55,7 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
         .build()
 }
 
-/// A thread with an event loop.
+/// A handle to a thread that runs a single-threaded tokio runtime.
 #[derive(Clone)]
 pub(crate) struct EventLoop(mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>);
 
@@ -78,7 +78,7 @@ impl EventLoop {
         (0..count).map(|number| Self::start(format!("{kind}-{number}"), slice)).collect()
     }
 
-    /// Runs `start` on the thread. It returns what makes a task of each connection that comes out of `connections`.
+    /// Runs `start` on the thread to get a handler. Then spawns the handler's task there for each of `connections`.
     pub(crate) fn serve<C: Send + 'static, Handler, Task>(
         &self,
         mut connections: mpsc::Receiver<C>,
@@ -93,13 +93,13 @@ impl EventLoop {
                 spawn_local(async { task.await.inspect_err(|error| tracing::debug!("a connection ended: {error}")) });
             }
         };
-        // The thread never ends, so this cannot fail.
+        // The thread never exits, so this cannot fail.
         let _ = self.0.send(Box::new(move || drop(spawn_local(accept(start())))));
     }
 }
 
 thread_local! {
-    /// The time that this thread has spent on clients.
+    /// The total time that this thread has spent polling client connections.
     static CLIENT_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -107,10 +107,11 @@ pub(crate) fn count_client_time(time: Duration) {
     CLIENT_TIME.set(CLIENT_TIME.get() + time);
 }
 
-/// Lets a replication task share its thread with clients. The task runs for an [urgent](Slice::URGENT) slice, or for as
-/// long as clients did during its last pause. So a put waits little, and a crowd of clients cannot starve replication.
+/// Lets a replication task share a thread with clients, as on one core. The task runs for an [urgent](Slice::URGENT)
+/// slice, or for as long as clients ran during its last yield. So a put waits little, and clients cannot starve
+/// replication.
 pub(crate) struct TimeSlice {
-    /// `None` on a thread that has served no client.
+    /// `None` on a thread that has served no client, where the task never needs to yield.
     ends: Option<Instant>,
 }
 
@@ -119,7 +120,7 @@ impl TimeSlice {
         Self { ends: (!CLIENT_TIME.get().is_zero()).then(|| Instant::now() + Slice::URGENT.0) }
     }
 
-    /// Lets the thread's other tasks run, if the slice is over.
+    /// Yields to the thread's other tasks, if the slice is over.
     pub(crate) async fn pause_if_over(&mut self) {
         if self.ends.is_some_and(|ends| Instant::now() >= ends) {
             let before = CLIENT_TIME.get();

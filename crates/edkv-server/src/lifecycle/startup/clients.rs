@@ -1,4 +1,4 @@
-//! The few commands that a node answers before it is sealed. Passwords and TLS are as they will be afterwards.
+//! The few commands that a node answers before it belongs to a cluster. Passwords and TLS apply as usual.
 
 use std::io;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 
-use super::Waiting;
+use super::Unsealed;
 use crate::client::authenticate;
 use crate::commands::{Login, init_reply, init_request};
 use crate::net::accept::{accept_each, max_clients};
@@ -21,30 +21,30 @@ use crate::observe::audit::{self, Topic, Who};
 
 const READ_BYTES: usize = 16 << 10;
 
-/// Every connection ends when this is dropped, so that its client finds the sealed node when it calls again.
-pub(super) async fn serve(waiting: Arc<Waiting>, listener: Arc<TcpListener>) {
+/// Dropping this future closes every connection, so that clients reconnect to the running node.
+pub(super) async fn serve(unsealed: Arc<Unsealed>, listener: Arc<TcpListener>) {
     let (limiter, permits) = (Arc::new(HandshakeLimiter::default()), Arc::new(Semaphore::new(max_clients())));
     let serving = watch::Sender::new(());
-    let visit = |tcp: TcpStream| {
-        let (waiting, limiter, permits, mut serving) =
-            (waiting.clone(), limiter.clone(), permits.clone(), serving.subscribe());
+    let handle = |tcp: TcpStream| {
+        let (unsealed, limiter, permits, mut serving) =
+            (unsealed.clone(), limiter.clone(), permits.clone(), serving.subscribe());
         async move {
             let task = async {
                 let mut input = ReadBuffer::new(READ_BYTES);
                 tcp.set_nodelay(true)?;
-                let login = Login::new(&waiting.options.security, Who::at(tcp.peer_addr()?));
-                let stream = limiter.run(authenticate(&waiting.options.security, tcp, &mut input)).await?;
+                let login = Login::new(&unsealed.options.security, Who::at(tcp.peer_addr()?));
+                let stream = limiter.run(authenticate(&unsealed.options.security, tcp, &mut input)).await?;
                 let _permit = permits.try_acquire().map_err(io::Error::other)?;
-                serve_connection(&waiting, login, stream, input).await
+                serve_connection(&unsealed, login, stream, input).await
             };
             tokio::select! { _ = task => {}, _ = serving.changed() => {} }
         }
     };
-    accept_each(listener, visit).await;
+    accept_each(listener, handle).await;
 }
 
 async fn serve_connection(
-    waiting: &Arc<Waiting>,
+    unsealed: &Arc<Unsealed>,
     mut login: Login,
     mut stream: Stream,
     mut input: ReadBuffer,
@@ -58,7 +58,7 @@ async fn serve_connection(
             continue;
         };
         let (args, mut out) = (request.args.iter().collect::<Vec<_>>(), Writer::default());
-        let outcome = run(waiting, &args, &mut login, &mut out).await;
+        let outcome = run(unsealed, &args, &mut login, &mut out).await;
         let is_sealed = outcome.unwrap_or_else(|error| {
             out.error(error);
             false
@@ -66,17 +66,22 @@ async fn serve_connection(
         input.consume(request.wire.len());
         let sent = async { stream.write_all(out.as_bytes()).await.and(stream.flush().await) }.await;
         if is_sealed {
-            waiting.sealed.notify_one();
+            unsealed.sealed.notify_one();
         }
         sent?;
     }
     Ok(())
 }
 
-/// Returns whether it found the node sealed.
-async fn run(waiting: &Arc<Waiting>, args: &[&[u8]], login: &mut Login, out: &mut Writer) -> Result<bool, ErrorReply> {
+/// Runs one request. Returns whether the node is now sealed.
+async fn run(
+    unsealed: &Arc<Unsealed>,
+    args: &[&[u8]],
+    login: &mut Login,
+    out: &mut Writer,
+) -> Result<bool, ErrorReply> {
     let Some(name) = args.first().map(|name| name.to_ascii_lowercase()) else { return Ok(false) };
-    let (security, failed) = (&waiting.options.security, |error| ErrorReply::Err(format!("{error}").into()));
+    let (security, failed) = (&unsealed.options.security, |error| ErrorReply::Err(format!("{error}").into()));
     match name.as_slice() {
         b"auth" => {
             if !security.unauthenticated_rights().admin {
@@ -90,9 +95,9 @@ async fn run(waiting: &Arc<Waiting>, args: &[&[u8]], login: &mut Login, out: &mu
             return Err(ErrorReply::Other("NOPERM this command needs the password for administration".into()));
         }
         b"ed.init" => {
-            let request = init_request(&waiting.options.node, args)?;
+            let request = init_request(&unsealed.options.node, args)?;
             let is_step = !matches!(request, Request::Describe | Request::Keys { .. });
-            let stage = waiting.step(|newcomer, volume| newcomer.handle(volume, request)).await.map_err(failed);
+            let stage = unsealed.step(|newcomer, volume| newcomer.handle(volume, request)).await.map_err(failed);
             let stage = stage.inspect_err(|_| audit::record(Topic::Failed("ed.init"), login.who, "ERR"))?;
             if is_step {
                 audit::record(Topic::Done("ed.init"), login.who, format_args!("this node is {stage}"));
@@ -101,11 +106,11 @@ async fn run(waiting: &Arc<Waiting>, args: &[&[u8]], login: &mut Login, out: &mu
             return Ok(matches!(stage, Stage::Sealed(_)));
         }
         _ => {
-            let stage = waiting.step(|newcomer, volume| newcomer.stage(volume)).await.map_err(failed)?;
+            let stage = unsealed.step(|newcomer, volume| newcomer.stage(volume)).await.map_err(failed)?;
             if name != b"ed.status" {
-                return Err(ErrorReply::ClusterDown(waiting.explain(stage).into()));
+                return Err(ErrorReply::ClusterDown(unsealed.explain(stage).into()));
             }
-            out.bulk(serde_json::to_string(&waiting.status(stage)).expect("a status is plain data"));
+            out.bulk(serde_json::to_string(&unsealed.status(stage)).expect("a status is plain data"));
         }
     }
     Ok(false)

@@ -1,7 +1,8 @@
-//! What a node does until it is sealed: it gives [`bootstrap`](edkv_core::bootstrap) its data directory and its sockets.
+//! What a node does until it is *sealed*, that is, until its data directory permanently belongs to a cluster.
+//! [`edkv_core::bootstrap`] decides, and this module supplies the files and sockets.
 //!
-//! It takes the requests of `edkv init` at its client address, and meanwhile asks other nodes whether it is a member of
-//! a cluster that exists. A node whose data directory is sealed already needs nobody, and skips all this.
+//! The node answers `edkv init` on its client port, and meanwhile asks other nodes whether it is a member of an
+//! existing cluster. A node whose directory is already sealed skips all this.
 
 mod clients;
 
@@ -31,7 +32,7 @@ use crate::net::limiter::HandshakeLimiter;
 use crate::observe::http;
 use crate::peer::{self, PlacementQuery};
 
-/// The pause between rounds of asking other nodes starts at the first and doubles up to the second.
+/// The first and the longest pause between rounds of queries to other nodes. The pause doubles each round.
 const ASK_PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
 
 /// A node's data directory and its runtime directory.
@@ -40,18 +41,19 @@ pub(crate) struct Directories {
     runtime: PathBuf,
 }
 
-/// What the tasks of a waiting node share.
-struct Waiting {
+/// The state shared by the tasks of a node that is not yet sealed.
+struct Unsealed {
     options: Options,
     directories: Directories,
     newcomer: Mutex<Newcomer>,
-    /// What came of the last round of asking: how near it is to joining, and the first refusal.
+    /// The outcome of the last round of queries: how many answers are still needed, and one refusal.
     heard: Mutex<(Option<Shortfall>, Option<String>)>,
-    /// Its addresses by some member's word, if no file lists it. `edkv status` and `edkv recover` look for it there.
-    told: watch::Sender<Option<NodeEntry>>,
-    /// Rung when a member calls, so that there is a cluster to ask.
-    called: Notify,
-    /// Rung when a request has sealed the node, and the reply has been sent.
+    /// This node's addresses according to a member, if no cluster file lists the node. `edkv status` and `edkv recover`
+    /// look for the node there.
+    addresses: watch::Sender<Option<NodeEntry>>,
+    /// Notified when a member dials this node, which shows that there is a cluster to query.
+    dialled: Notify,
+    /// Notified when `ED.INIT` has sealed the node and the reply has been sent.
     sealed: Notify,
 }
 
@@ -73,7 +75,7 @@ impl Volume for Directories {
     }
 }
 
-/// Waits until the node is sealed, and returns its placement. Any of `listeners` that it binds meanwhile stay bound.
+/// Waits until the node is sealed, and returns its placement. Listeners that are bound meanwhile stay bound.
 pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -> Result<Placement, Error> {
     let newcomer = Newcomer::new(&options.node, cluster_name(options), clock::entropy());
     let (directories, unusable) = (Directories::of(options), |error: io::Error| options.data_error(error.into()));
@@ -83,85 +85,85 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
         check_writable(&options.data).map_err(unusable)?;
         listeners.bind(options, options.origin.file().and_then(|file| file.node(&options.node))).await?;
         let (options, directories, newcomer) = (options.clone(), Directories::of(options), newcomer.into());
-        let (heard, told, called, sealed) = Default::default();
-        Arc::new(Waiting { options, directories, newcomer, heard, told, called, sealed }).run(listeners).await?;
+        let (heard, addresses, dialled, sealed) = Default::default();
+        Arc::new(Unsealed { options, directories, newcomer, heard, addresses, dialled, sealed }).run(listeners).await?;
     }
     let placement = directories.disk(false).and_then(|disk| bootstrap::load_placement(&*disk)).map_err(unusable)?;
     placement.ok_or_else(|| unusable(io::Error::other("it was emptied while the node was starting")))
 }
 
-/// The name of the only cluster that the node may belong to, if it has been told.
+/// The cluster's name, if the cluster file or the peer certificate gives one.
 fn cluster_name(options: &Options) -> Option<&str> {
     options.origin.file().map(|file| file.name.as_str()).or(options.security.peer_tls.as_ref().map(PeerTls::cluster))
 }
 
-/// Fails now, and not at the init, if the data directory could never be made or written.
+/// Fails at startup, and not later at `edkv init`, if the data directory cannot be created or written.
 fn check_writable(data: &Path) -> io::Result<()> {
     let data = std::path::absolute(data)?;
     let nearest = data.ancestors().find(|path| path.exists()).unwrap_or(&data);
     rustix::fs::access(nearest.join("."), Access::WRITE_OK).map_err(io::Error::from)
 }
 
-impl Waiting {
+impl Unsealed {
     async fn run(self: Arc<Self>, listeners: &Listeners) -> Result<(), Error> {
-        let answering = async {
-            let mut told = self.told.subscribe();
+        let serving = async {
+            let mut addresses = self.addresses.subscribe();
             let entry = tokio::select! {
-                () = self.answer_at(listeners) => None,
-                entry = told.wait_for(Option::is_some) => entry.ok().and_then(|entry| entry.clone()),
+                () = self.serve_ports(listeners) => None,
+                entry = addresses.wait_for(Option::is_some) => entry.ok().and_then(|entry| entry.clone()),
             };
-            // Too few have vouched for these addresses, so they are kept only until the node is sealed.
+            // No majority has confirmed these addresses, so they are bound only until the node is sealed.
             let mut more = listeners.clone();
             more.bind(&self.options, entry.as_ref()).await.unwrap_or_else(|error| tracing::warn!("{error}"));
-            self.answer_at(&more).await;
+            self.serve_ports(&more).await;
         };
         tokio::select! {
-            () = answering => Ok(()),
+            () = serving => Ok(()),
             () = self.sealed.notified() => Ok(()),
-            joined = self.look_for_members() => joined.map_err(|error| self.options.data_error(error)),
+            joined = self.query_until_sealed() => joined.map_err(|error| self.options.data_error(error)),
         }
     }
 
-    /// Never returns.
-    async fn answer_at(self: &Arc<Self>, listeners: &Listeners) {
+    /// Serves the bound ports. Never returns.
+    async fn serve_ports(self: &Arc<Self>, listeners: &Listeners) {
         let routes = http::routes(|| false, || "# EOF\n".to_owned());
         tokio::join!(
             with(&listeners.client, |listener| clients::serve(self.clone(), listener)),
-            with(&listeners.peer, |listener| self.clone().note_calls(listener)),
+            with(&listeners.peer, |listener| self.clone().note_dials(listener)),
             with(&listeners.http, |listener| http::serve(routes, listener)),
         );
         std::future::pending().await
     }
 
-    /// Runs a step of the newcomer's on a thread that may block.
+    /// Runs one step of the [`Newcomer`] on a thread that may block on the disk.
     async fn step<T: Send + 'static>(
         self: &Arc<Self>,
         step: impl FnOnce(&mut Newcomer, &Directories) -> Result<T, bootstrap::Error> + Send + 'static,
     ) -> Result<T, bootstrap::Error> {
-        let waiting = self.clone();
-        let stepping = tokio::task::spawn_blocking(move || step(&mut waiting.newcomer.lock(), &waiting.directories));
+        let unsealed = self.clone();
+        let stepping = tokio::task::spawn_blocking(move || step(&mut unsealed.newcomer.lock(), &unsealed.directories));
         stepping.await.map_err(io::Error::other)?
     }
 
-    /// Hangs up on every peer, but learns from a member's call that this is a good time to ask.
-    async fn note_calls(self: Arc<Self>, listener: Arc<TcpListener>) {
+    /// Closes every peer connection. A connection addressed to this node starts the next round of queries early.
+    async fn note_dials(self: Arc<Self>, listener: Arc<TcpListener>) {
         let limiter = Arc::new(HandshakeLimiter::default());
-        let visit = |tcp| {
-            let (waiting, limiter) = (self.clone(), limiter.clone());
+        let handle = |tcp| {
+            let (unsealed, limiter) = (self.clone(), limiter.clone());
             async move {
-                if limiter.run(peer::is_addressed_to(&waiting.options.node, tcp)).await.unwrap_or(false) {
-                    waiting.called.notify_one();
+                if limiter.run(peer::is_addressed_to(&unsealed.options.node, tcp)).await.unwrap_or(false) {
+                    unsealed.dialled.notify_one();
                 }
             }
         };
-        accept_each(listener, visit).await;
+        accept_each(listener, handle).await;
     }
 
-    /// Returns once the node is sealed.
-    async fn look_for_members(self: &Arc<Self>) -> Result<(), bootstrap::Error> {
+    /// Queries other nodes in rounds, until their answers seal this node.
+    async fn query_until_sealed(self: &Arc<Self>) -> Result<(), bootstrap::Error> {
         let (mut pause, mut logged) = (ASK_PAUSE.0, String::new());
         loop {
-            let (answers, refusals) = self.ask_around(self.step(|it, volume| it.stage(volume)).await?).await;
+            let (answers, refusals) = self.query_round(self.step(|it, volume| it.stage(volume)).await?).await;
             let latest = answers.iter().map(|answer| &answer.placement).max_by_key(|placement| placement.version);
             let entry = latest.and_then(|placement| Some(placement.node_named(&self.options.node)?.entry()));
             let (shortfall, stage) =
@@ -170,7 +172,7 @@ impl Waiting {
                 return Ok(());
             }
             if self.options.listed_nodes().iter().all(|listed| listed.id != self.options.node) {
-                self.told.send_replace(entry);
+                self.addresses.send_replace(entry);
             }
             *self.heard.lock() = (shortfall, refusals.into_iter().min());
             let reason = self.explain(stage);
@@ -179,13 +181,14 @@ impl Waiting {
                 logged = reason;
             }
             sleep(ASK_PAUSE.0).await;
-            drop(timeout(pause - ASK_PAUSE.0, self.called.notified()).await);
+            drop(timeout(pause - ASK_PAUSE.0, self.dialled.notified()).await);
             pause = (pause * 2).min(ASK_PAUSE.1);
         }
     }
 
-    /// Asks some of the addresses that it was given, then more of the members that those name, and then its own peers.
-    async fn ask_around(&self, stage: Stage) -> (Vec<Answer>, Vec<String>) {
+    /// Queries some seed addresses, then more of the members that the answers name, then the nodes that share a group
+    /// with this node. Returns the answers, and the seeds' refusals.
+    async fn query_round(&self, stage: Stage) -> (Vec<Answer>, Vec<String>) {
         let Options { origin, node, security, .. } = &self.options;
         let (cluster, tls) = (cluster_name(&self.options), security.peer_tls.as_ref());
         let query = PlacementQuery { node, cluster, id: stage.cluster_id(), tls };
@@ -207,7 +210,7 @@ impl Waiting {
         (answers, refusals)
     }
 
-    /// The addresses of the nodes that share a group with this one, and that have given none of `answers`.
+    /// The addresses of the nodes that share a group with this node and have not answered yet.
     fn unheard_peers(&self, answers: &[Answer]) -> BTreeSet<String> {
         let mut addresses = BTreeSet::new();
         for Answer { placement, .. } in answers {
@@ -221,7 +224,7 @@ impl Waiting {
         addresses
     }
 
-    /// What the node waits for, in words.
+    /// Tells the operator what the node is waiting for.
     fn explain(&self, stage: Stage) -> String {
         let Options { origin, node, data, .. } = &self.options;
         let state = match stage {
@@ -263,7 +266,7 @@ impl Waiting {
     }
 }
 
-/// Serves `listener`, if the node has it.
+/// Serves `listener`, if that port is bound.
 async fn with<Serving: Future>(listener: &Option<Arc<TcpListener>>, serve: impl FnOnce(Arc<TcpListener>) -> Serving) {
     if let Some(listener) = listener {
         serve(listener.clone()).await;
