@@ -131,7 +131,7 @@ fn record_a_load(cluster: &Cluster, flags: impl FnOnce(&mut Command) -> &mut Com
 
 #[test]
 #[ignore = "cargo xtask torture"]
-fn every_kind_of_client_gets_into_a_cluster_that_is_closed_to_strangers() -> anyhow::Result<()> {
+fn every_kind_of_client_gets_into_a_cluster_that_is_secured() -> anyhow::Result<()> {
     let cluster = Cluster::start(edkv_lab::Options { secure: true, ..Setup::short(EDKV, 3).cluster })?;
     cluster.wait_ready()?;
     let secrets = cluster.secrets().expect("it was asked for");

@@ -33,14 +33,14 @@ pub struct Usage {
 pub struct Budget {
     /// By how much the node's keys may still grow.
     pub free_for_keys: u64,
-    /// A write that would take [`Usage::window`] past this is held.
+    /// A write that would take [`Usage::window`] past this is blocked.
     pub window: Option<u64>,
     /// Entries that would take [`Usage::unflushed`] past this are dropped, as a network might drop them. The leader
     /// sends them again.
     pub unflushed: Option<u64>,
     /// [`Usage::retained`] is reduced to this.
     pub retained: Option<u64>,
-    /// While a snapshot of more keys than this is being read, writes are held. It is set when the process holds more
+    /// While a snapshot of more keys than this is being read, writes are blocked. It is set when the process holds more
     /// than all its shares should, for which the usual reason is the old versions that snapshots keep alive.
     pub snapshot: Option<u64>,
     /// Whether a snapshot may begin to arrive in place of keys that the replica has.

@@ -187,7 +187,7 @@ pub struct Shard {
     /// writes could keep that one out for ever.
     is_making_room: bool,
     budget: Budget,
-    /// The memory that there was room for when a write was last held. Held writes are woken once there is more.
+    /// The memory that there was room for when a write was last blocked. Blocked writes are woken once there is more.
     refused_memory_room: Option<usize>,
     disk_limits: DiskLimits,
     rng: fastrand::Rng,

@@ -114,7 +114,7 @@ impl Shard {
         if self.is_making_room || self.must_wait_for_disk(now) { 0 } else { self.replica.room(now.time) }
     }
 
-    /// Whether a write that was held may be taken now.
+    /// Whether a write that was blocked may be taken now.
     pub(super) fn has_new_room(&self, now: Now) -> bool {
         self.room(now) > 0 && Some(self.memory_room()) > self.refused_memory_room
     }

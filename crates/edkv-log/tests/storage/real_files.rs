@@ -93,8 +93,8 @@ fn a_directory_is_refused_while_it_is_locked() {
 fn a_directory_is_refused_to_another_node_or_cluster() {
     let mut machine = Machine::new();
     machine.start().unwrap();
-    for stranger in [Owner { node: 4, ..owner() }, Owner { cluster: "other".into(), ..owner() }] {
-        let error = machine.start_as(&stranger, machine.tmpfs.path().to_owned()).err().unwrap();
+    for other_owner in [Owner { node: 4, ..owner() }, Owner { cluster: "other".into(), ..owner() }] {
+        let error = machine.start_as(&other_owner, machine.tmpfs.path().to_owned()).err().unwrap();
         assert!(error.to_string().contains("belongs to node 3 of cluster \"kestrel\""), "{error}");
     }
     assert_eq!(machine.start().unwrap().1.loss, None);

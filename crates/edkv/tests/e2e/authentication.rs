@@ -1,4 +1,4 @@
-//! Passwords and TLS at the client address, and what a stranger can cost.
+//! Passwords and TLS at the client address, and what an unauthenticated caller can cost.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -144,7 +144,7 @@ fn the_log_says_who_did_what_though_failed_logins_flood_it() -> Result<()> {
 }
 
 #[test]
-fn a_stranger_gets_few_guesses_little_memory_and_little_time() -> Result<()> {
+fn an_unauthenticated_caller_gets_few_guesses_little_memory_and_little_time() -> Result<()> {
     let cluster = with_passwords()?;
     let addresses = cluster.node("a0").addresses();
     let send = |address: SocketAddr, bytes: &[u8]| {
@@ -164,7 +164,7 @@ fn a_stranger_gets_few_guesses_little_memory_and_little_time() -> Result<()> {
 }
 
 #[test]
-fn a_crowd_of_strangers_is_thinned_and_keeps_nobody_out() -> Result<()> {
+fn idle_unauthenticated_connections_are_evicted_and_keep_nobody_out() -> Result<()> {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let cluster = with_passwords()?;
@@ -228,13 +228,13 @@ fn the_command_line_takes_a_password_and_an_authority() -> Result<()> {
     assert!(edkv(&["get", "k"], &secrets.admin_password_file)?.1.contains("NOPERM"));
     assert!(edkv(&["get", "k"], cluster.file_path())?.1.contains("WRONGPASS"));
 
-    let stranger = || {
+    let anonymous = || {
         let mut command = Command::new(EDKV);
         command.args(["status", "--addr", &address(&cluster, "b0")]);
         command
     };
-    assert!(complaint(&mut stranger())?.contains("add --tls-ca"));
-    assert!(complaint(stranger().arg("--tls-ca").arg(secrets.authority.certificate()))?.contains("has a password"));
+    assert!(complaint(&mut anonymous())?.contains("add --tls-ca"));
+    assert!(complaint(anonymous().arg("--tls-ca").arg(secrets.authority.certificate()))?.contains("has a password"));
     Ok(())
 }
 

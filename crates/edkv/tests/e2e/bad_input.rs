@@ -1,4 +1,4 @@
-//! Whatever a client or a stranger sends, it gets a clear error, and the node and its data are unharmed.
+//! Whatever a client or an unauthenticated caller sends, it gets a clear error, and the node and its data are unharmed.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -87,7 +87,7 @@ fn with_few_descriptors() -> Result<Cluster> {
 }
 
 #[test]
-fn strangers_leave_the_node_descriptors_for_its_disk() -> Result<()> {
+fn unauthenticated_connections_leave_the_node_descriptors_for_its_disk() -> Result<()> {
     let cluster = with_few_descriptors()?;
     let (mut router, records) = (Router::new(&cluster), Records::large(0));
     router.save(&Records::small(0..100))?;
@@ -148,10 +148,10 @@ fn nonsense_on_the_peer_port_is_turned_away() -> Result<()> {
     let marks = router.mark_all()?;
     router.save(&records)?;
     for nonsense in [&b"GET / HTTP/1.0\r\n\r\n"[..], b"edkv-peer 999 lab b0 a0\n", &[0xff; 4096]] {
-        let mut stranger = TcpStream::connect(cluster.node("a0").addresses().peer)?;
-        stranger.write_all(nonsense)?;
-        stranger.set_read_timeout(Some(PATIENCE))?;
-        stranger.read_to_end(&mut Vec::new())?;
+        let mut caller = TcpStream::connect(cluster.node("a0").addresses().peer)?;
+        caller.write_all(nonsense)?;
+        caller.set_read_timeout(Some(PATIENCE))?;
+        caller.read_to_end(&mut Vec::new())?;
     }
     router.sync_from(&marks)?;
     router.check(&records)

@@ -86,19 +86,19 @@ async fn a_node_deals_only_with_the_holder_of_a_good_certificate_for_the_name_th
 
     assert!(!is_welcome(&cluster, &greeting, Some(&good), &details_of(99)).await?);
     assert!(!is_welcome(&cluster, &greeting, None, &details).await?);
-    // An inquiry is the least that a node can ask for.
-    let inquiry = greeting.replace(" a0\n", " *\n");
-    assert!(is_welcome(&cluster, &inquiry, Some(&good), "*\n").await?);
-    assert!(!is_welcome(&cluster, &inquiry, None, "*\n").await?);
+    // A placement query is the least that a node can ask for.
+    let query = greeting.replace(" a0\n", " *\n");
+    assert!(is_welcome(&cluster, &query, Some(&good), "*\n").await?);
+    assert!(!is_welcome(&cluster, &query, None, "*\n").await?);
     for bad in bad_certificates(&cluster, "b0")? {
-        assert!(!is_welcome(&cluster, &inquiry, Some(&bad), "*\n").await?, "{bad:?}");
+        assert!(!is_welcome(&cluster, &query, Some(&bad), "*\n").await?, "{bad:?}");
         assert!(!is_welcome(&cluster, &greeting, Some(&bad), &details).await?, "{bad:?}");
         assert_eq!(answer_as_b0(&listener, &bad).await?, None, "{bad:?}");
     }
-    for plain in [format!("{greeting}{details}"), format!("{inquiry}*\n")] {
-        let mut stranger = TcpStream::connect(a0.addresses().listen_peer).await?;
-        stranger.write_all(plain.as_bytes()).await?;
-        assert!(line(&mut stranger).await?.starts_with("refused"));
+    for plain in [format!("{greeting}{details}"), format!("{query}*\n")] {
+        let mut outsider = TcpStream::connect(a0.addresses().listen_peer).await?;
+        outsider.write_all(plain.as_bytes()).await?;
+        assert!(line(&mut outsider).await?.starts_with("refused"));
     }
     for why in ["expired", "is not for b0.lab.edkv", "has a certificate"] {
         wait_until(why, || Ok(a0.log().contains(why)))?;
@@ -115,7 +115,7 @@ async fn a_good_certificate_for_a_node_that_was_never_added_gets_nothing() -> Re
     b0.stop()?;
     let greeting = intercept(&TcpListener::bind(b0.addresses().listen_peer).await?).await?.1;
     let from = |node: &str, to: &str| greeting.replace(" a0 b0\n", &format!(" {node} {to}\n"));
-    let (member, stranger) = (authority.issue("b0.lab.edkv")?, authority.issue("z9.lab.edkv")?);
+    let (member, outsider) = (authority.issue("b0.lab.edkv")?, authority.issue("z9.lab.edkv")?);
     assert!(is_welcome(&cluster, &from("b0", "a0"), Some(&member), &format!("{id} 0 1\n")).await?);
     assert!(!is_welcome(&cluster, &from("b0", "a0"), Some(&member), &format!("{:016x} 0 1\n", !id.0)).await?);
 
@@ -130,10 +130,10 @@ async fn a_good_certificate_for_a_node_that_was_never_added_gets_nothing() -> Re
     let offer = serde_json::to_string(&forged.and_then(|forged| forged.since(0)))?;
     for number in [1, 3, 99] {
         assert!(
-            !is_welcome(&cluster, &from("z9", "a0"), Some(&stranger), &format!("{id} 0 {number}\n{offer}\n")).await?
+            !is_welcome(&cluster, &from("z9", "a0"), Some(&outsider), &format!("{id} 0 {number}\n{offer}\n")).await?
         );
     }
-    assert!(!is_welcome(&cluster, &from("z9", "*"), Some(&stranger), &format!("{id}\n")).await?);
+    assert!(!is_welcome(&cluster, &from("z9", "*"), Some(&outsider), &format!("{id}\n")).await?);
     assert!(a0.placement()?.node_named("z9").is_none());
     Ok(())
 }

@@ -74,8 +74,8 @@ fn only_an_administrator_can_claim_a_node() -> Result<()> {
     let (node, secrets) = (cluster.node("a0"), cluster.secrets().context("it is secure")?);
     let open = |credentials| Connection::open_as(node.addresses().client, PATIENCE, &credentials);
     let mut user = wait_for("a0 to listen", || node.connect())?;
-    let mut stranger = open(Credentials { password: None, ..cluster.credentials() })?;
-    assert!(format!("{:?}", stranger.call(&["ED.STATUS"])?).contains("NOAUTH"));
+    let mut anonymous = open(Credentials { password: None, ..cluster.credentials() })?;
+    assert!(format!("{:?}", anonymous.call(&["ED.STATUS"])?).contains("NOAUTH"));
     assert!(open(Credentials { password: Some(Password::new("guess")), ..cluster.credentials() }).is_err());
     assert!(open(Credentials { tls: None, ..cluster.credentials() }).is_err());
     assert!(format!("{:?}", user.call(&["AUTH", "admin", "guess"])?).contains("WRONGPASS"));

@@ -153,8 +153,8 @@ impl Cluster {
         self.kill(id).has_left = true;
     }
 
-    /// What the nodes in reach say to an inquiry. They answer only a node that their placements name.
-    pub(super) fn inquire(&self, id: MachineId) -> Vec<Answer> {
+    /// What the nodes in reach say to a placement query. They answer only a node that their placements name.
+    pub(super) fn query_placements(&self, id: MachineId) -> Vec<Answer> {
         let name = &self.machines[id].name;
         let answer = |(other, node): (MachineId, &super::Node)| {
             let placement = node.placement();
@@ -166,7 +166,7 @@ impl Cluster {
     }
 
     fn ask_to_join(&mut self, id: MachineId) {
-        let answers = self.inquire(id);
+        let answers = self.query_placements(id);
         let step = |newcomer: &mut Newcomer, disks: &Disks| {
             let before = newcomer.stage(disks)?;
             newcomer.hear(disks, &answers).and(Ok(before))

@@ -52,7 +52,7 @@ impl Cluster {
         let (caller, listener, name) = (self.node(from)?, self.node(to)?, &self.machines[from].name);
         let judge = || admit(&listener.placement(), caller.cluster_id, name, caller.id().0);
         if judge() == Admission::Unknown {
-            let mut answers = self.inquire(to);
+            let mut answers = self.query_placements(to);
             let known = listener.placement();
             answers.retain(|it| it.placement.cluster_id == known.cluster_id && known.node_named(&it.node).is_some());
             let is_in_touch = is_in_touch(&known, &self.machines[to].name, &answers);

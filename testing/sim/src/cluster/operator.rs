@@ -79,8 +79,8 @@ impl Cluster {
 
     /// Does what `edkv status` says to do, if the cluster has met anything that may need an operator.
     pub(super) fn follow_advice(&mut self, placement: &Placement) {
-        let strangers = self.running().filter(|(_, node)| node.cluster_id != placement.cluster_id);
-        let listed = strangers.filter(|&(id, _)| placement.node_named(&self.machines[id].name).is_some());
+        let foreign = self.running().filter(|(_, node)| node.cluster_id != placement.cluster_id);
+        let listed = foreign.filter(|&(id, _)| placement.node_named(&self.machines[id].name).is_some());
         listed.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.wipe(id));
         if !self.audit.as_ref().is_some_and(|audit| audit.may_need_operator) {
             return;
