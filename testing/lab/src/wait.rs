@@ -21,7 +21,7 @@ pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result
     }
 }
 
-/// As [`wait_for`], for a `condition` that has nothing to say but whether it holds.
+/// Like [`wait_for`], for a boolean `condition`.
 pub fn wait_until(what: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
     wait_for(what, || condition()?.then_some(()).context("it is not so yet"))
 }

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use edkv_lab::{Congestion, LinkLimit, Network, PATIENCE, Relay, Route};
 
-/// Long enough that a relay which let something through would have done so.
+/// Long enough for any bytes that the relay wrongly forwards to arrive.
 const QUIET: Duration = Duration::from_millis(200);
 
-/// Both ends of a connection through `relay`, which the caller's `route` leads to a new listener.
+/// Opens a connection through `relay` to a new listener, along `route`, and returns both ends.
 fn connect_by(route: impl FnOnce(SocketAddr) -> io::Result<SocketAddr>) -> (TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let caller = TcpStream::connect(route(listener.local_addr().unwrap()).unwrap()).unwrap();

@@ -1,7 +1,7 @@
-//! Sizes and speeds, for the seeds in which bytes take time.
+//! Sizes and speeds, for the seeds that simulate bandwidth.
 //!
-//! Real sizes would make those seeds slow. So most seeds divide every size and every bandwidth by one *scale*: values,
-//! windows, buffers, links and disks keep their proportions, and so does the time that anything takes.
+//! Real sizes would make those seeds slow to run. So most seeds divide every size and every bandwidth by one *scale*.
+//! Values, windows, buffers, links and disks keep their proportions, so every transfer takes the same simulated time.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::rng::RngExt;
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
-/// What every machine has while nothing is wrong with it.
+/// The hardware of a healthy machine.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hardware {
     /// How many real bytes each simulated byte stands for.
@@ -29,12 +29,13 @@ pub(crate) struct Bandwidth {
     pub(crate) packets: Rate,
 }
 
-/// So many a second.
+/// An amount per second.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rate(u64);
 
 impl Hardware {
-    /// Links and disks carry the default window of 16 MiB a few times in each lease. One seed in 200 has real sizes.
+    /// Draws hardware whose links and disks carry the default window of 16 MiB a few times in each lease. One seed in
+    /// 200 has real sizes.
     pub(crate) fn draw(rng: &mut Rng, lease: Duration) -> Self {
         let scale = if rng.u32(..200) == 0 { 1 } else { rng.pick(&[256, 512, 1024]) };
         let window = (16 << 20) / scale;
@@ -49,12 +50,12 @@ impl Hardware {
         }
     }
 
-    /// The simulated size of so many real bytes.
+    /// The simulated size of `real_bytes`.
     pub(crate) fn scaled(self, real_bytes: u64) -> u64 {
         real_bytes.div_ceil(self.scale)
     }
 
-    /// A value's size: as likely to be about the largest as a half of that, a quarter, and so on down to a few bytes.
+    /// Draws a value's size, roughly log-uniform between a few bytes and the largest value.
     pub(crate) fn draw_value_size(self, rng: &mut Rng) -> u32 {
         let most = self.largest_value >> rng.u32(..self.largest_value.ilog2());
         rng.u32(most / 2..=most)
@@ -70,7 +71,7 @@ impl Rate {
         Duration::from_nanos(amount * NANOS_PER_SECOND / self.0)
     }
 
-    /// At least one, however short the span.
+    /// The amount in `span`, and at least 1.
     pub(crate) fn amount_in(self, span: Duration) -> u64 {
         (self.0 * span.as_nanos() as u64 / NANOS_PER_SECOND).max(1)
     }

@@ -1,16 +1,23 @@
 //! A deterministic simulator that tries to make edkv break its promises.
 //!
-//! One number, the *seed*, decides a whole run: the size of the group and its settings, what clients ask, every delay
-//! and every fault. Nothing reads a real clock or starts a thread, so the same seed always does the same thing.
+//! One number, the *seed*, determines a whole run: the group's size and settings, the clients' requests, every delay
+//! and every fault. Nothing reads a real clock or starts a thread, so the same seed always gives the same run.
 //!
 //! ```
 //! let report = edkv_sim::run(edkv_sim::Target::Raft, 7, false);
 //! assert!(report.violations.is_empty());
 //! ```
 //!
-//! From the top down: `scenario` and `hardware` are what the seed decides at the start; `world` is time, the network, the clients and
-//! the faults; a `host` is the code under test on one machine; `check` is what must hold. `cluster` is a second,
-//! wider and gentler world, for changes of placement. `docs/internals/simulator.md` tells how to use it, and what it does not try.
+//! The modules, from the top down:
+//!
+//! - `scenario` and `hardware`: what the seed determines at the start.
+//! - `world`: time, the network, the clients and the faults.
+//! - `host`: the code under test on one machine.
+//! - `check`: the rules that every run must keep.
+//! - `cluster`: a separate simulation of whole clusters, with milder faults, for changes of placement.
+//! - `overload`: a separate simulation that measures flow control.
+//!
+//! `docs/internals/simulator.md` explains how to use the simulator, and what it does not cover.
 
 mod check;
 mod cluster;
@@ -34,29 +41,29 @@ use crate::host::{Bare, Node};
 use crate::scenario::Scenario;
 use crate::world::World;
 
-/// The code that a run puts to the test.
+/// The code that a run tests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Target {
-    /// `ed-raft` alone, under the smallest host that does its duties.
+    /// `ed-raft` alone, under a minimal host.
     Raft,
-    /// The node's shards, store, log and freshness marker, on disks in memory.
+    /// The node's shards, store, log and freshness marker, on in-memory disks.
     Node,
-    /// The same, with an operator who backs a shard up, restores it and recovers it.
+    /// Like `node`, with an operator who backs up, restores and recovers a shard.
     Recovery,
-    /// A cluster of such nodes, with the meta group, the planner and the gossip, and an operator who changes it.
+    /// A cluster of nodes, with the meta group, the planner, gossip, and an operator who changes the cluster.
     Cluster,
 }
 
-/// What came of one seed.
+/// The result of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// What ran.
+    /// The code that was tested.
     pub target: Target,
     /// The seed.
     pub seed: u64,
-    /// The first breach of each rule that was broken.
+    /// The first violation of each rule that was broken.
     pub violations: Vec<Violation>,
-    /// What the run reached.
+    /// How often the run reached each notable state.
     pub stats: Stats,
 }
 

@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand, ValueEnum};
 use edkv_sim::overload::{self, Scenario};
 use edkv_sim::{Rule, Target, Until};
 
-/// Runs simulated clusters through faults, and checks every promise. Exits with 1 if one is broken.
+/// Runs simulated clusters through faults, and checks every promise. Exits with 1 if a promise is broken.
 #[derive(Parser)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 struct Arguments {
@@ -25,13 +25,13 @@ struct Arguments {
     /// How many threads to use [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
-    /// Pass over every failure that does not break this rule.
+    /// Ignore every failure that does not break this rule.
     #[arg(long, value_name = "RULE")]
     seek: Option<Rule>,
-    /// Go on after a failure, and count the seeds that break each rule.
+    /// Continue after a failure, and count the seeds that break each rule.
     #[arg(long, conflicts_with = "seek")]
     keep_going: bool,
-    /// Run this one seed, and print all that happens.
+    /// Run only this seed, and print a trace of every event.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from", "seek", "keep_going"])]
     replay: Option<u64>,
 }

@@ -1,32 +1,33 @@
-//! What clients ask and are told, and what a shard that never failed would answer.
+//! The clients' requests and replies, and the model: what a shard that never failed would answer.
 
 use ed_raft::{Cut, Index, Receipt};
 use serde::{Deserialize, Serialize};
 
-/// The keys of one shard. They are few, so that nearly every write is soon read.
+/// The number of keys in one shard. There are few, so that nearly every write is soon read.
 pub(crate) const KEYS: u8 = 6;
 
-/// The keys from this one on are hashes on a node, and keep their value in a field.
+/// On a node, the keys from this one on are hashes, which keep their value in a field.
 pub(crate) const FIRST_HASH: u8 = 4;
 
-/// One command on one key. Values are numbers, so that a key which is added to sums up every write that survived.
+/// One command on one key. Values are numbers, so a key that is only added to holds the sum of every surviving write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Step {
     Get(u8),
-    /// 1 if the key is of any type.
+    /// Returns 1 if the key exists, whatever its type.
     Type(u8),
     Set(u8, i64),
-    /// Sets a hash, and so many bytes of padding beside its value. It comes alone.
+    /// Sets a hash, with this many bytes of padding beside the value. Always the only step of its request.
     SetLarge(u8, i64, u32),
     Add(u8, i64),
     Delete(u8),
     /// Sets a time to live, in milliseconds.
     Expire(u8, u64),
-    /// Gets a key, and watches it for as long as the epoch lasts. It comes alone.
+    /// Gets a key, and watches the key until the epoch ends. Always the only step of its request.
     Watch(u8),
-    /// Comes first. The other steps happen only if the key is watched and has not changed since.
+    /// Always the first step. The other steps run only if the key is watched and has not changed since.
     IfUnchanged(u8),
-    /// Counts the keys and scans them. Its results are the count, and a bit for each key found. It comes alone.
+    /// Counts and scans the keys. The results are the count, and a bit for each key found. Always the only step of its
+    /// request.
     CountAndScan,
 }
 
@@ -50,21 +51,21 @@ impl Step {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Request {
-    /// Steps that happen all together or not at all.
+    /// Steps that run atomically.
     Run(Vec<Step>),
     Sync(Option<Receipt>),
     Fate(Receipt),
 }
 
 impl Request {
-    /// Whether it is a put, whatever the keys hold.
+    /// Whether the request writes regardless of what the keys hold.
     pub(crate) fn always_writes(&self) -> bool {
         let writes = |step: &Step| matches!(step, Step::Set(..) | Step::SetLarge(..) | Step::Add(..));
         matches!(self, Self::Run(steps) if !matches!(steps[0], Step::IfUnchanged(_)) && steps.iter().any(writes))
     }
 }
 
-/// An answer that says something. Refusals promise nothing, so they are left out.
+/// A reply that the checks care about. Refusals promise nothing, so they are omitted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Reply {
     /// What each step returned.
@@ -83,18 +84,18 @@ pub(crate) struct Keys([Key; KEYS as usize]);
 struct Key {
     value: Option<i64>,
     expires_ms: Option<u64>,
-    /// The entry that last changed it.
+    /// The entry that last changed the key.
     written: Index,
     is_watched: bool,
 }
 
-/// What some steps came to.
+/// The result of running some steps.
 pub(crate) struct Outcome {
     pub(crate) results: Vec<Option<i64>>,
     pub(crate) wrote: bool,
     /// The last entry that the results depend on.
     pub(crate) rests_on: Index,
-    /// Of [`Step::CountAndScan`]: a bit for each key that has expired, but whose delete may not have been logged yet.
+    /// For [`Step::CountAndScan`]: a bit for each key that has expired, but whose delete may not have been logged yet.
     lingering: i64,
 }
 
@@ -137,7 +138,7 @@ impl Keys {
         (0..).zip(&self.0).map(|(place, key)| u8::from(is_one(key)) << place).sum()
     }
 
-    /// The same as [`Self::run`], for a shard that takes just the keys in `expired` to be past their deadlines.
+    /// Like [`Self::run`], for a shard that treats exactly the keys in `expired` as past their deadlines.
     pub(crate) fn run_expiring(&mut self, steps: &[Step], index: Index, now_ms: u64, mut expired: u8) -> Outcome {
         if steps == [Step::CountAndScan] {
             return self.count_and_scan(expired);

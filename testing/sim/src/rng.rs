@@ -1,19 +1,20 @@
-//! The ways in which the simulator draws things. All are in whole numbers, so a seed means the same on every machine.
+//! The simulator's random distributions. All use integers only, so a seed gives the same run on every machine.
 
 use std::time::Duration;
 
 use fastrand::Rng;
 
 pub(crate) trait RngExt {
-    /// True so many times in a hundred.
+    /// True with a probability of `chance` percent.
     fn percent(&mut self, chance: u32) -> bool;
     /// One of `options`.
     fn pick<T: Copy>(&mut self, options: &[T]) -> T;
-    /// One of `options`, each as likely as its weight says, unless every weight is zero.
+    /// One of `options`, with a probability proportional to its weight. `None` if every weight is zero.
     fn weighted<T: Copy>(&mut self, options: &[(T, u32)]) -> Option<T>;
-    /// Any span up to `most`, evenly.
+    /// A uniformly random duration up to `most`.
     fn up_to(&mut self, most: Duration) -> Duration;
-    /// A span up to `most`, but as likely to be about a half of it, a quarter, and so on for `halvings` halvings.
+    /// A roughly log-uniform duration: equally likely to be about `most`, a half of that, a quarter, and so on for
+    /// `halvings` halvings.
     fn scaled(&mut self, most: Duration, halvings: u32) -> Duration;
 }
 

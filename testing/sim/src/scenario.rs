@@ -1,7 +1,8 @@
-//! What a seed decides before its run begins.
+//! The parameters that a seed determines before its run begins.
 //!
-//! Each seed switches most kinds of fault off and turns a few up. A bug that needs three particular faults in a row is
-//! found far sooner by the seeds that have only those three than by an even mix, where the others get in the way.
+//! This is swarm testing: each seed disables most kinds of fault, and makes a few kinds frequent. A bug that needs
+//! three particular faults in a row is found far sooner by the seeds that have only those three than by an even mix of
+//! all faults.
 
 use std::time::Duration;
 
@@ -14,53 +15,56 @@ use crate::world::{Fault, Moment, Trial};
 
 #[derive(Debug)]
 pub(crate) struct Scenario {
-    /// The group's first voters are the machines numbered below this.
+    /// The group's initial voters are the machines numbered below this.
     pub(crate) initial_voters: u32,
-    /// The others are spares, which changes of members may bring in.
+    /// The number of machines. Those beyond the initial voters are spares, which membership changes may add.
     pub(crate) machines: u32,
-    /// No change of members leaves fewer voters than this.
+    /// No membership change leaves fewer voters than this.
     pub(crate) fewest_voters: u32,
-    /// Whether the hosts change the members themselves, to follow a placement. Otherwise they are told each step.
+    /// Whether the hosts change the membership themselves, to follow a placement. Otherwise the world proposes each
+    /// change.
     pub(crate) moves: bool,
-    /// Whether an operator gives the shard new histories.
+    /// Whether an operator forces new histories on the shard.
     pub(crate) recovery: bool,
     pub(crate) shards: usize,
     pub(crate) config: Config,
-    /// Without it, all values are small, and no message or flush takes longer for its size.
+    /// If `None`, all values are small, and no message or flush takes longer because of its size.
     pub(crate) hardware: Option<Hardware>,
-    /// What happens to the group once it has recovered.
+    /// The trial to run once the group has recovered from the random faults.
     pub(crate) trial: Option<Trial>,
     /// The machines whose wall clocks may be wrong: a minority of any membership.
     pub(crate) wrong_wall_clocks: Vec<NodeId>,
-    /// Whether those may be wrong by less than a round trip can show. Otherwise they are right, or seconds wrong at least.
+    /// Whether those clocks may be wrong by less than a round trip can reveal. Otherwise each is correct, or wrong by
+    /// seconds or more.
     pub(crate) has_small_clock_errors: bool,
-    /// How long the faults go on.
+    /// How long the faults continue.
     pub(crate) length: Duration,
-    /// Whether clocks may do anything but go back. Otherwise their rates differ by just under a tenth at most.
+    /// Whether monotonic clocks are *wild*: they may jump forwards, and run at any rate. Otherwise their rates differ
+    /// by at most just under a tenth.
     pub(crate) wild_clocks: bool,
     /// The longest that a packet usually takes.
     pub(crate) latency: Duration,
-    /// Whether packets may overtake each other as a matter of course.
+    /// Whether packets are routinely reordered.
     pub(crate) reorders: bool,
-    /// Packets in a hundred that are lost, that are repeated, and that come very late.
+    /// The percentages of packets that are lost, duplicated, and delivered very late.
     pub(crate) loss: u32,
     pub(crate) repeats: u32,
     pub(crate) late_packets: u32,
     /// The longest that a flush usually takes.
     pub(crate) flush: Duration,
-    /// Inputs in a hundred after which a host waits for more before it collects its output.
+    /// The percentage of inputs after which a host waits for more inputs before producing output.
     pub(crate) batching: u32,
-    /// Inputs in a hundred whose thread reads the clock and then waits for a core, while the others go on.
+    /// The percentage of inputs whose thread reads the clock and is then descheduled, while other threads continue.
     pub(crate) late_threads: u32,
-    /// Whether puts keep away from leaders that are deposed or cut off.
+    /// Whether puts avoid leaders that are deposed or partitioned.
     pub(crate) puts_find_the_leader: bool,
     /// The longest gap between requests.
     pub(crate) request_gap: Duration,
-    /// The longest gap between faults that come at no particular moment.
+    /// The longest gap between randomly timed faults.
     pub(crate) fault_gap: Duration,
     /// The weight of each fault.
     pub(crate) faults: Vec<(Fault, u32)>,
-    /// For each kind of moment, the chance in a hundred that it brings on faults.
+    /// For each kind of [`Moment`], the percentage chance that the moment triggers faults.
     pub(crate) targeted_faults: [u32; Moment::COUNT],
 }
 
@@ -136,7 +140,7 @@ impl Scenario {
         if rng.percent(60) {
             self.add_trial(rng, is_node);
         }
-        // The bounds that were drawn to be a few small entries' worth stay so.
+        // Bounds that were drawn as only a few small entries' worth are not scaled.
         let Config { window, batch_bytes, in_flight_bytes, buffer_bytes, .. } = &mut self.config;
         for bytes in [&mut window.bytes, batch_bytes, in_flight_bytes, buffer_bytes] {
             *bytes = if *bytes < 64 << 10 { *bytes } else { hardware.scaled(*bytes) };
@@ -161,7 +165,8 @@ impl Scenario {
         }
     }
 
-    /// One shard that stays where it is, honest clocks, and no loss of data but what the operator's story has.
+    /// Adapts the scenario for recovery runs: one shard that never moves, correct clocks, and no data loss but what the
+    /// operator's script causes.
     pub(crate) fn for_recovery(mut self) -> Self {
         use Fault::{ChangeMembers, DamagedDisk, Disaster, EmptyDisk, OldDisk, Replace};
         self.faults

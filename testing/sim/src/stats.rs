@@ -1,17 +1,17 @@
-//! Counts of what runs reached. A clean run means little unless it got somewhere dangerous.
+//! Counts of the states that runs reached. A clean run means little unless the run reached dangerous states.
 
 use std::fmt;
 
 macro_rules! counts {
     ($($name:ident $words:literal,)*) => {
-        /// Something worth counting.
+        /// An event or a state that is counted.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Count {
             $(#[doc = $words] $name,)*
         }
 
         impl Count {
-            /// Every one, with what it counts.
+            /// Every count, with its description.
             pub const ALL: &[(Count, &str)] = &[$((Count::$name, $words),)*];
         }
     };
@@ -95,7 +95,7 @@ counts! {
 pub struct Stats([u64; Count::ALL.len()]);
 
 impl Stats {
-    /// How many there were.
+    /// The value of one count.
     pub fn get(&self, count: Count) -> u64 {
         self.0[count as usize]
     }

@@ -1,4 +1,4 @@
-//! Many seeds, on many threads.
+//! Running many seeds in parallel.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,14 +8,14 @@ use std::thread;
 
 use crate::{Report, Rule, Stats, Target};
 
-/// What came of a range of seeds.
+/// The result of a range of seeds.
 #[derive(Debug, Default)]
 pub struct Sweep {
-    /// What the runs reached between them.
+    /// The counts, summed over all runs.
     pub stats: Stats,
-    /// The lowest seed that failed, however the threads happened to share the work.
+    /// The lowest seed that failed, regardless of how the threads divided the work.
     pub failure: Option<Report>,
-    /// The seeds that broke each rule, in no order.
+    /// The seeds that broke each rule, in no particular order.
     pub failures: BTreeMap<Rule, Vec<u64>>,
 }
 
@@ -24,9 +24,9 @@ pub struct Sweep {
 pub enum Until {
     /// A seed that breaks any rule.
     Failure,
-    /// A seed that breaks this rule. Other failures are passed over.
+    /// A seed that breaks this rule. Other failures are ignored.
     Breach(Rule),
-    /// Nothing.
+    /// Nothing: every seed is run.
     End,
 }
 
@@ -48,7 +48,7 @@ pub fn sweep(target: Target, seeds: Range<u64>, threads: Option<usize>, until: U
                 _ => true,
             });
             if fails && sweep.failure.as_ref().is_none_or(|lowest| seed < lowest.seed) {
-                // A lower end lets only earlier seeds go on.
+                // Lowering the end lets only earlier seeds continue.
                 end.fetch_min(if until == Until::End { u64::MAX } else { seed }, Relaxed);
                 sweep.failure = Some(report);
             }

@@ -22,7 +22,8 @@ fn ms(milliseconds: u64) -> Duration {
 #[ignore = "cargo xtask slow"]
 fn every_shard_gets_its_share_of_narrow_links() {
     let outcome = run(Scenario::NarrowLinks);
-    // The links have room for 22% of the puts. A window's worth is taken before the first answer is late, and needs 1 s.
+    // The links have room for 22% of the puts. A window's worth is accepted before the first answer is late, and takes
+    // 1 s to send.
     assert!(100 * outcome.carried() > 20 * outcome.offered());
     assert!(outcome.longest_outage() < ms(1500));
     assert!(outcome.least_share() > 80);

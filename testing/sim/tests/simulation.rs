@@ -1,4 +1,4 @@
-//! The simulator's share of CI. Long runs and the mutants have commands of their own: see
+//! The simulator runs that CI makes. Long runs and the mutants have their own commands: see
 //! `docs/internals/simulator.md`.
 
 use std::fs;
@@ -65,7 +65,8 @@ fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
     }
 }
 
-/// Every commit tries new seeds, and always the same ones. A tree without a history draws them from its lock file.
+/// Every commit runs different seeds, and one commit always runs the same seeds. Without git, the seeds come from the
+/// lock file.
 #[test]
 #[ignore = "cargo xtask slow"]
 fn seeds_drawn_from_the_commit_pass() {

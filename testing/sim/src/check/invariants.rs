@@ -1,4 +1,4 @@
-//! What must hold among the replicas of one shard at every moment.
+//! The invariants among the replicas of one shard, which must hold at every moment.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use crate::world::Traced;
 #[derive(Default)]
 pub(crate) struct Invariants {
     leaders: BTreeMap<Term, NodeId>,
-    /// The furthest that any replica has committed.
+    /// The furthest committed state of any replica.
     durable: CommittedMeta,
     latest_served: Term,
 }
@@ -20,7 +20,8 @@ impl Invariants {
         &self.durable
     }
 
-    /// Moves on to a refounded history once that has an epoch. Returns whether `committed_meta` is of the one that is followed.
+    /// Switches to a recovery's new history once that history has an epoch. Returns whether `committed_meta` belongs to
+    /// the history being tracked.
     pub(crate) fn follow(&mut self, committed_meta: &CommittedMeta) -> bool {
         let born = committed_meta.recovery_generation();
         if born > self.durable.recovery_generation() && born != Some(committed_meta.last().term) {
@@ -29,7 +30,7 @@ impl Invariants {
         born == self.durable.recovery_generation() || committed_meta.history().is_none()
     }
 
-    /// `replica` has just become a leader.
+    /// Call when `replica` has just become leader.
     pub(crate) fn on_elected(&mut self, replica: &Replica, violations: &mut Violations) {
         let (term, id) = (replica.term(), replica.id());
         let earlier = self.leaders.insert(term, id);
@@ -43,7 +44,7 @@ impl Invariants {
         self.leaders.range(term.next()..).map(|(_, &id)| id)
     }
 
-    /// `replica` has committed more, or has just started.
+    /// Call when `replica` has committed more, or has just started.
     pub(crate) fn on_committed(&mut self, replica: &Replica, violations: &mut Violations) {
         let committed_meta = replica.committed_meta();
         let is_ahead = committed_meta.last() > self.durable.last();
@@ -57,12 +58,12 @@ impl Invariants {
         }
     }
 
-    /// Whether `epoch` is later than any that has been able to serve.
+    /// Whether `epoch` is later than every epoch that has been able to serve.
     pub(crate) fn is_new(&self, epoch: Term) -> bool {
         epoch > self.latest_served
     }
 
-    /// The leader of `epoch` would answer a client now.
+    /// Call when the leader of `epoch` would answer a client now.
     pub(crate) fn on_serving(&mut self, epoch: Term, violations: &mut Violations) {
         let latest = self.latest_served;
         violations.require(epoch >= latest, Rule::OneEpoch, || format!("epoch {epoch} serves after {latest} began to"));
@@ -70,8 +71,8 @@ impl Invariants {
     }
 }
 
-/// Whether `later` continues `earlier`. One leader made all of an epoch's entries, so comparing the tables of epochs
-/// compares the logs, and every verdict with them.
+/// Whether `later` extends `earlier`. One leader wrote all of an epoch's entries, so comparing the tables of epochs
+/// compares the logs, and with them the fate of every receipt.
 fn is_prefix(earlier: &CommittedMeta, later: &CommittedMeta) -> bool {
     let Some((open, ended)) = earlier.epochs().split_last() else { return true };
     let Some([same, next @ ..]) = later.epochs().strip_prefix(ended) else { return false };

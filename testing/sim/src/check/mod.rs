@@ -1,5 +1,5 @@
-//! What must hold. [`invariants`] looks inside the replicas after every event. [`promises`] looks at what clients were
-//! told, once the run is over and it is known what survived.
+//! The rules that every run must keep. [`invariants`] inspects the replicas after every event. [`promises`] checks the
+//! clients' answers at the end of the run, when it is known which writes survived.
 
 mod invariants;
 mod promises;
@@ -10,56 +10,60 @@ use std::fmt;
 pub(crate) use invariants::Invariants;
 pub(crate) use promises::{Answer, Call, Transcript, check_promises, has_survived};
 
-/// Something that must hold.
+/// A rule that every run must keep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Rule {
-    /// Promises 1 and 4: all that a successful sync covers is durable by then, and stays so.
+    /// Promises 1 and 4: everything that a successful sync covers is durable by then, and stays durable.
     Sync,
-    /// Promise 2: an epoch's writes are in the log in the order acknowledged, so its losses are a suffix.
+    /// Promise 2: an epoch's writes are logged in the order acknowledged, so the epoch's losses are a suffix.
     Suffix,
-    /// Promises 3 and 4: every answer comes from the one history, which has all surviving puts and no lost ones.
+    /// Promises 3 and 4: every answer comes from one history, which has all surviving puts and no lost ones.
     History,
-    /// Promise 5: no sync succeeds unless a majority was reached after it arrived.
+    /// Promise 5: no sync succeeds unless the leader heard from a majority after the sync arrived.
     Majority,
-    /// Promise 5: what one failure erases fits in the window.
+    /// Promise 5: the writes that one failure erases fit in the window.
     Window,
-    /// Every verdict, and every receipt, is exact and never changes.
+    /// Every fate and every receipt is exact, and never changes.
     Fate,
     /// A term has at most one leader.
     OneLeader,
-    /// An epoch never serves once a later one has.
+    /// An epoch never serves once a later epoch has served.
     OneEpoch,
     /// A durable entry is never replaced.
     Durable,
     /// A replica is never deleted while it is a voter.
     Deletion,
-    /// Every node has the same placement for each version, and it keeps the replicas of a group in different zones.
+    /// All nodes agree on each version of the placement, and a group's replicas are in different zones.
     Placement,
-    /// Once a recovered or restored history has served, no other serves, and no receipt of another is confirmed.
+    /// Once a recovered or restored history has served, no other history serves, and no receipt of another history is
+    /// confirmed.
     Superseded,
-    /// An empty node takes no cluster's id from too few of its members, and no node ends on another cluster's word.
+    /// An empty node never adopts a cluster's id from too few members, and no node exits because another cluster
+    /// reports its removal.
     Identity,
-    /// No recovery begins a history while the old one serves.
+    /// No recovery begins a new history while the old history serves.
     Quorum,
-    /// A new history is one that an operator agreed to, having been shown the best replica or chosen the keys.
+    /// Every new history was approved by an operator, who was shown the best replica or chose the keys.
     Consent,
-    /// A command that reports failure, or is cancelled, takes no effect later.
+    /// A command that reports failure, or is cancelled, has no later effect.
     Failure,
-    /// No leader is ready unless it serves, and the status of a group that stays down says that it needs an operator.
+    /// A leader is ready only if it serves, and the status of a group that stays down says that an operator is needed.
     Status,
     /// Once the faults end, every member recovers and the group serves.
     Progress,
-    /// A dead node's replicas are rebuilt in its zone with no operator, and a node that returns is given work.
+    /// A dead node's replicas are rebuilt in its zone without an operator, and a node that returns is given replicas
+    /// again.
     Repair,
-    /// Repair moves nothing for a short absence, an outage or a node that keeps failing, nor onto a node without room.
+    /// Repair moves nothing for a short absence, a zone outage or a flapping node, and nothing onto a node without
+    /// room.
     Storm,
-    /// A stop, a move or a handover loses no acknowledged put while a majority is making progress.
+    /// A stop, a move or a leader transfer loses no acknowledged put while a majority is making progress.
     Planned,
-    /// A stop that loses an acknowledged put says so.
+    /// A stop that loses an acknowledged put reports the loss.
     SilentLoss,
-    /// While a minority is sick, a write becomes durable at least every 15 leases.
+    /// While a minority is degraded, a write becomes durable at least every 15 leases.
     Outage,
-    /// A sick replica that has lost the lead does not get it back.
+    /// A degraded replica that has lost leadership does not regain it.
     Flapping,
     /// A group whose replicas are all equally slow holds no election.
     NeedlessElection,
@@ -71,7 +75,7 @@ pub enum Rule {
     NoPanic,
 }
 
-/// A breach of a rule.
+/// A violation of a rule.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
     /// The rule.
@@ -86,7 +90,7 @@ impl fmt::Display for Violation {
     }
 }
 
-/// The first breach of each rule. A run goes on after one, to show what harm it leads to.
+/// The first violation of each rule. A run continues after a violation, to show the consequences.
 #[derive(Debug, Default)]
 pub(crate) struct Violations(pub(crate) Vec<Violation>);
 

@@ -1,8 +1,8 @@
-//! The five promises, checked against all that one shard's clients were told.
+//! The five promises, checked against every answer that one shard's clients received.
 //!
-//! The final table of epochs is the shard's own claim about where each epoch ended. Nothing else is taken from inside.
-//! If that claim were false, the values read afterwards would not match those of the model, which replays exactly the
-//! writes that are said to have survived.
+//! The only internal state used is the final table of epochs, which is the shard's own claim of where each epoch ended.
+//! The model replays exactly the writes that the table says survived. So if the claim were false, later reads would not
+//! match the model.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,30 +16,30 @@ use crate::{Count, Stats};
 
 /// A request that reached a host.
 pub(crate) struct Call {
-    /// The true time of day when its host read the clocks.
+    /// The true time of day when the host read its clocks for this request.
     pub(crate) now_ms: u64,
     pub(crate) request: Request,
-    /// The true time when it did.
+    /// The true simulated time at that moment.
     pub(crate) arrived: Time,
-    /// What the host's clock read then.
+    /// The host's monotonic clock at that moment.
     pub(crate) clock: Time,
     /// How many answers had been given by then.
     pub(crate) answers_before: usize,
 }
 
-/// A reply, and how things stood when it was given.
+/// A reply, with the state at the moment when the reply was given.
 pub(crate) struct Answer {
     pub(crate) call: usize,
     pub(crate) reply: Reply,
-    /// The clock of the host that gave it.
+    /// The monotonic clock of the host that replied.
     pub(crate) clock: Time,
     /// The true time of day.
     pub(crate) now_ms: u64,
-    /// The furthest that any replica had committed.
+    /// The highest index that any replica had committed.
     pub(crate) committed: Index,
 }
 
-/// An answer to some steps.
+/// A `Request::Run`, with its answer.
 struct Ran<'a> {
     call: &'a Call,
     answer: &'a Answer,
@@ -53,22 +53,22 @@ struct Checker<'a> {
     window: Window,
     has_wrong_wall_clocks: bool,
     wild_terms: &'a BTreeSet<Term>,
-    /// How early a key may expire, for clock errors that no message can show.
+    /// How early a key may expire, to allow for clock errors too small for any message to reveal.
     allowance_ms: u64,
     violations: &'a mut Violations,
     stats: &'a mut Stats,
 }
 
-/// One history of one shard, as it is known when the run is over.
+/// One history of one shard, as known at the end of the run.
 pub(crate) struct Transcript<'a> {
     pub(crate) calls: &'a [Call],
-    /// In the order in which they were given.
+    /// In the order given.
     pub(crate) answers: &'a [Answer],
     /// The keys that the history began with.
     pub(crate) origin: Keys,
-    /// The last word on what it committed.
+    /// The history's final committed state.
     pub(crate) truth: &'a CommittedMeta,
-    /// The terms whose leaders went by a monotonic clock that had been wild.
+    /// The terms whose leaders used a monotonic clock that had jumped or run at a rate outside the lease's bound.
     pub(crate) wild_terms: &'a BTreeSet<Term>,
 }
 
@@ -79,7 +79,8 @@ pub(crate) fn check_promises(
     stats: &mut Stats,
 ) {
     let has_wrong_wall_clocks = !scenario.wrong_wall_clocks.is_empty();
-    // Two clocks can be compared only to within a round trip, which may take a lease, and a deadline rests on two readings.
+    // Two clocks can be compared only to within a round trip, which may take a lease, and an expiry depends on two
+    // readings.
     let allowance_ms = if scenario.has_small_clock_errors { 2 * scenario.config.lease.as_millis() as u64 } else { 0 };
     let mut checker = Checker {
         truth,
@@ -91,7 +92,7 @@ pub(crate) fn check_promises(
         stats,
     };
     let mut epochs: BTreeMap<Term, Vec<Ran>> = BTreeMap::new();
-    // For each number of answers, the latest epoch to have run anything in so many.
+    // `latest_epochs[n]` is the latest epoch that ran a command within the first `n` answers.
     let mut latest_epochs = Vec::with_capacity(answers.len());
     for answer in answers {
         let call = &calls[answer.call];
@@ -115,12 +116,13 @@ pub(crate) fn check_promises(
 }
 
 impl Checker<'_> {
-    /// Replays one epoch on top of what survived those before it, and returns what survives of this one too.
+    /// Replays one epoch on the keys that survived the earlier epochs. Returns the keys that survive this epoch too.
     fn check_epoch(&mut self, inherited: Keys, epoch: &[Ran]) -> Keys {
         let (mut keys, mut surviving, mut last_write) = (inherited, inherited, Index(0));
         let (mut lost, term) = (Vec::new(), epoch[0].receipt.epoch);
-        // A leader cannot tell its own wild clock from wall clocks that jump. So it may set any deadline, and delete any
-        // key that has one. A later leader answers for the deadlines that it sets itself.
+        // A leader cannot tell a faulty monotonic clock from wall clocks that jump. So such a leader may set any
+        // deadline, and delete any key that has a deadline. A later leader is responsible only for the deadlines that
+        // it sets itself.
         let mut excused = if self.wild_terms.first().is_some_and(|&first| first <= term) { u8::MAX } else { 0 };
         for ran @ &Ran { call, answer, steps, results, receipt } in epoch {
             let expired = self.check_expiry(keys, excused, ran);
@@ -157,9 +159,11 @@ impl Checker<'_> {
         surviving.unwatched()
     }
 
-    /// Returns a bit for each key that the shard took to have expired: the fewest that explain the results. A key must
-    /// have if it was overdue when the call arrived, and may have if it was by the answer. With a wrong wall clock, a key
-    /// may expire late but never early. A key with a bit in `excused` may do either.
+    /// Returns a bit for each key that the shard treated as expired: the fewest keys that explain the results.
+    ///
+    /// A key must have expired if it was overdue when the call arrived, and may have expired if it was overdue by the
+    /// answer. With a wrong wall clock, a key may expire late but never early. A key with a bit in `excused` may expire
+    /// at any time.
     fn check_expiry(&mut self, keys: Keys, excused: u8, &Ran { call, answer, steps, results, receipt }: &Ran) -> u8 {
         let (due, overdue) = (keys.overdue(call.now_ms), keys.overdue(answer.now_ms));
         let required = if self.has_wrong_wall_clocks { 0 } else { due & !excused };
@@ -180,7 +184,8 @@ impl Checker<'_> {
         expired
     }
 
-    /// Once a later epoch has answered, a put that it lacks is lost, and no call that arrives afterwards may read it.
+    /// Once a later epoch has answered, a put that the epoch lacks is lost, and no call that arrives afterwards may
+    /// read that put.
     fn check_order(&mut self, call: usize, steps: &[Step], receipt: Receipt, latest: Term) {
         let reappeared =
             receipt.epoch < latest && matches!(steps, [Step::Get(_) | Step::CountAndScan]) && !self.survived(receipt);
@@ -191,10 +196,11 @@ impl Checker<'_> {
 
     fn check_window(&mut self, lost: &[&Ran]) {
         let Some(first) = lost.first() else { return };
-        // No host can know how long it is held up after reading its clock, so each put counts from when it was taken.
+        // A host cannot know how long it is delayed after reading its clock, so each put counts from its own clock
+        // reading.
         let age = lost.iter().map(|ran| ran.call.clock - first.answer.clock).max().unwrap_or_default();
         let (first, last) = (first.receipt, lost[lost.len() - 1].receipt);
-        // The last of them was taken while all the others were in the tail.
+        // The last lost put was accepted while all the others were in the speculative tail.
         let (tail, window) = (last.index.since(first.index), self.window);
         let bytes = (tail + 1) * Entry::OVERHEAD + lost.iter().map(|ran| ran.steps[0].padding() as u64).sum::<u64>();
         let fits = tail < window.entries && (tail == 0 || bytes <= window.bytes) && age < window.age;
@@ -253,7 +259,8 @@ impl Checker<'_> {
     }
 }
 
-// The committed metadata's own verdicts are under test, so these work them out again from its table.
+// `CommittedMeta`'s own fate logic is under test, so these functions derive fates independently from its table of
+// epochs.
 
 pub(crate) fn has_survived(truth: &CommittedMeta, receipt: Receipt) -> bool {
     Some(receipt.history) == truth.history()

@@ -1,7 +1,7 @@
-//! What must hold of one cluster: which history of each group may serve, and which keys it must have.
+//! The checks on one cluster: which history of each group may serve, and which keys that history must hold.
 //!
-//! Each put is of a new key. A key that was synced must be found for ever after, unless a recovery began another history
-//! and the plan that the operator agreed to left that key out.
+//! Each put writes a new key. A synced key must be found from then on, unless a recovery began a new history and the
+//! plan that the operator approved left that key out.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,16 +25,17 @@ use crate::{Count, Rule};
 
 pub(super) struct Audit {
     pub(super) id: ClusterId,
-    /// Whether it has lost two disks at once, or a recovery may have been left pending. Nothing else may need an operator.
+    /// Whether two disks were lost at once, or a recovery may have been left pending. No other state may need an
+    /// operator.
     pub(super) may_need_operator: bool,
-    /// Every version that any node has had.
+    /// Every placement version that any node has held.
     placements: BTreeMap<u64, Arc<Placement>>,
-    /// The keys of the backup that it was made from.
+    /// The keys of the backup that the cluster was created from.
     restored: Rc<Vec<u64>>,
-    /// The recoveries that the operator has agreed to.
+    /// The recoveries that the operator has approved.
     recoveries: Vec<Rc<RefCell<RunState>>>,
     pub(super) groups: Vec<Group>,
-    /// Puts that wait for a sync, each with the machine that took it, its key and its receipt.
+    /// The puts that await a sync, each with the machine that accepted the put, the key and the receipt.
     pub(super) syncing: Vec<(MachineId, u64, Receipt, Wait)>,
 }
 
@@ -42,16 +43,16 @@ pub(super) struct Audit {
 pub(super) struct Group {
     /// The histories that have served, in order.
     served: Vec<u64>,
-    /// Those that any replica has held, and those that a cancellation has said will never serve.
+    /// The histories that any replica has held. `cancelled` lists those that a cancellation reported will never serve.
     begun: BTreeSet<u64>,
     cancelled: BTreeSet<u64>,
-    /// The keys that the last of them must have.
+    /// The keys that the last history to serve must hold.
     pub(super) keys: Vec<u64>,
     /// Every key that was ever synced, with its receipt.
     synced: Vec<(Receipt, u64)>,
 }
 
-/// How far a replica's log went.
+/// Where a replica's log ended.
 pub(super) struct LogEnd {
     group: u32,
     history: u64,
@@ -91,7 +92,8 @@ impl Audit {
         self.recoveries.iter().find(|record| record.borrow().histories.contains(&history))
     }
 
-    /// The keys that the operator was led to expect `history` to begin with, or why nobody asked for it at all.
+    /// The keys that the operator was told `history` would begin with, or the reason why the history was never
+    /// approved.
     fn first_keys(&self, group: u32, history: u64) -> Result<Vec<u64>, &'static str> {
         let of_group = |keys: &[u64]| {
             keys.iter().copied().filter(|&key| shard_of_key(key, self.groups.len() - 1) == group).collect()
@@ -124,14 +126,14 @@ fn shown_log(replica: &ReplicaStatus) -> (u64, Position) {
 }
 
 impl Cluster {
-    /// The first seal of an init makes a cluster, which takes the place of any before it.
+    /// The first node that an init seals creates a cluster, which replaces any earlier cluster.
     pub(super) fn note_seal(&mut self, placement: Placement) {
         let id = placement.cluster_id;
         let Some(restored) = self.claims.insert(id, None).flatten() else { return };
         self.trace(format_args!("cluster {id} exists"));
         self.stats.count(if restored.is_empty() { Count::Inits } else { Count::Restores });
         self.give_up_the_cluster();
-        // A disk that was lost before the first seal may have had its replicas already.
+        // A disk that was lost before the first seal may already have held its replicas.
         let is_lost = |machine: &mut Machine| {
             std::mem::take(&mut machine.was_created_twice)
                 || machine.unmounted.is_some()
@@ -156,7 +158,7 @@ impl Cluster {
         self.machines.iter_mut().for_each(|machine| machine.loss = None);
     }
 
-    /// Checks a placement that some node has. Any node that it adds gets a machine.
+    /// Checks a placement that some node holds, and creates a machine for each new node.
     pub(super) fn notice(&mut self, placement: &Arc<Placement>) {
         let Some(audit) = self.audit.as_mut().filter(|audit| audit.id == placement.cluster_id) else { return };
         let version = placement.version;
@@ -193,11 +195,12 @@ impl Cluster {
         let held = |(&group, shard): (&u32, &Shard)| {
             Some(LogEnd { group, history: shard.replica().committed_meta().history()?.0, last: shard.replica().last() })
         };
-        // A log that has never had its voters has no put in it, however long it is.
+        // A recovering replica has not had its voters yet, so its log holds no new put, however long the log is.
         shards.iter().filter(|(_, shard)| !shard.is_recovering()).filter_map(held).collect()
     }
 
-    /// The operator has agreed to a plan. It must not pass over a better replica of the history that served last.
+    /// Call when the operator has approved a plan. The plan must not skip a better replica of the history that served
+    /// last.
     pub(super) fn note_plan(&mut self, shared: &Rc<RefCell<RunState>>) {
         let record = shared.borrow();
         let (placement, plan) = record.plan.as_ref().expect("it has just been shown");
@@ -217,11 +220,11 @@ impl Cluster {
                 format!("the plan for group {group} shows {shown:x?}, and passes over {:?}", better.map(|it| it.last))
             });
         }
-        // A recovery makes blank every replica but one, so any loss before they have caught up is a second.
+        // A recovery empties every replica but one, so any loss before those have caught up counts as a second loss.
         self.machines.iter_mut().for_each(|machine| machine.loss = machine.loss.max(Some(Loss::Evident)));
     }
 
-    /// A run has ended, or without `ending`, has been killed.
+    /// Call when a command has ended, or with `None`, has been killed.
     pub(super) fn note_ending(&mut self, record: &Rc<RefCell<RunState>>, ending: Option<Ending>) {
         self.trace(format_args!("ENDED {ending:?}"));
         let mut is_pending = record.borrow().plan.is_some();
@@ -244,7 +247,7 @@ impl Cluster {
         }
     }
 
-    /// No recovery that had ended, and was still short of voters, may serve from now on.
+    /// After a cancellation, no finished recovery command whose history still lacked voters may take effect.
     fn note_cancellation(&mut self, group: u32) {
         let statuses = self.statuses(group);
         let complete = statuses.iter().filter(|(_, it)| it.history.is_some() && !it.recovering);
@@ -256,7 +259,7 @@ impl Cluster {
         self.stats.count(Count::Cancellations);
     }
 
-    /// Looks at every replica, whether or not a client would ask it.
+    /// Checks every replica's history, whether or not a client would reach the replica.
     pub(super) fn watch_histories(&mut self) {
         let (mut replicas, mut falsely_ready) = (Vec::new(), None);
         for (id, node) in self.awake() {
@@ -275,7 +278,7 @@ impl Cluster {
         for &(id, group, history, is_serving) in &replicas {
             let Some(audit) = &mut self.audit else { return };
             if audit.groups[group as usize].begun.insert(history) {
-                // A cancellation may have let the old history go on, but not while this run was the only one.
+                // A cancellation may let the old history serve again, but not if this command was the only one running.
                 let is_alone =
                     |record| matches!(&self.runs[..], [run] if Rc::ptr_eq(record, &run.record) && !run.had_company);
                 let has_rival =

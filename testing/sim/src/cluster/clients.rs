@@ -1,4 +1,4 @@
-//! The clients. They put a new key, sync it, and read back what the [audit](super::audit) says must be there.
+//! The clients, which put a new key, sync the put, and read back the keys that the [audit](super::audit) expects.
 
 use edkv_core::rebalance::Host;
 use edkv_core::replica::{DurabilityQuery, DurabilityResult, Wait};
@@ -70,7 +70,7 @@ impl Cluster {
         self.serving(group).next().map(|(_, node)| node)
     }
 
-    /// Runs a command on a node that will take it.
+    /// Runs a command on a node that serves the group.
     fn run(&mut self, group: u32, command: &str) -> Option<(MachineId, Option<i64>, Receipt)> {
         let from_the_end = self.rng.bool();
         let mut serving = self.serving(group);

@@ -1,5 +1,5 @@
-//! The operator's runs of `edkv init` and `edkv recover`. Their steps are the real ones, polled once in each tick. A request
-//! may be lost or late, its reply may be lost, and a run may be killed between any two steps.
+//! The operator's runs of `edkv init` and `edkv recover`. The commands' real code is polled once in each tick. A
+//! request may be lost or delayed, a reply may be lost, and a command may be killed between any two steps.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,18 +20,18 @@ use super::{Cluster, MachineId, TICK};
 use crate::Count;
 use crate::rng::RngExt;
 
-/// How long a command waits for a reply, for a step to be taken, and for a history to serve.
+/// A command's timeouts: for a reply, for a step, and for a history to serve.
 const TIMEOUT: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_millis(400);
 const WAIT: Duration = Duration::from_secs(6);
-/// How many times an init pauses before it gives up.
+/// How many times an init pauses before giving up.
 const INIT_PAUSES: u32 = 10;
 
 /// A backup of every shard.
 #[derive(Clone, Default)]
 pub(super) struct Backup {
     pub(super) chunks: Rc<Vec<Vec<Vec<u8>>>>,
-    /// The keys that had been synced when it was made.
+    /// The keys that had been synced when the backup was made.
     pub(super) keys: Rc<Vec<u64>>,
 }
 
@@ -39,7 +39,7 @@ pub(super) struct Backup {
 pub(super) struct Run {
     future: Pin<Box<dyn Future<Output = Ending>>>,
     pub(super) record: Rc<RefCell<RunState>>,
-    /// Whether another has run at the same time.
+    /// Whether another command has run at the same time.
     pub(super) had_company: bool,
 }
 
@@ -50,25 +50,26 @@ pub(super) enum Ending {
     Cancel(Result<BTreeSet<u32>, Failure>),
 }
 
-/// What a run and the simulator share.
+/// The state that a command and the simulator share.
 #[derive(Default)]
 pub(super) struct RunState {
     now: Time,
-    /// Counts the rounds of requests, so that a late reply is not taken for one of the next round.
+    /// Counts the rounds of requests, so that a late reply is not mistaken for a reply in the next round.
     round: u64,
     unsent: Vec<(String, Request)>,
-    /// By place in the round. `Some(None)` if the node is known to be down.
+    /// Indexed by the request's position in the round. `Some(None)` if the node is known to be down.
     replies: Vec<Option<Option<Reply>>>,
     is_init: bool,
     pub(super) backup: Backup,
-    /// What the nodes that answered in this round really held.
+    /// The real log ends of the nodes that answered in this round.
     pub(super) seen: Vec<LogEnd>,
-    /// What the operator has agreed to, with the placement that it rests on, and whether the audit has yet to see it.
+    /// The plan that the operator approved, with the placement that it was based on. `is_plan_new` is set until the
+    /// audit has seen the plan.
     pub(super) plan: Option<(Placement, Vec<Planned>)>,
     is_plan_new: bool,
-    /// The histories that it has drawn.
+    /// The history ids that the command has generated.
     pub(super) histories: Vec<u64>,
-    /// If it has ended and said so: the groups in which alone it may take effect.
+    /// Once the command has reported its result: the only groups in which the command may take effect.
     pub(super) may_affect: Option<BTreeSet<u32>>,
 }
 
@@ -83,12 +84,12 @@ enum Reply {
     Recover(recovery::Reply),
 }
 
-/// A request on its way.
+/// A request in flight.
 pub(super) struct InFlight {
     pub(super) to: MachineId,
     arrival: Time,
     request: Request,
-    /// Where its reply goes: the run, the round and the place.
+    /// Where the reply goes: the command, the round, and the position in the round.
     sender: (Rc<RefCell<RunState>>, u64, usize),
 }
 
@@ -98,7 +99,7 @@ struct Simulated {
 }
 
 impl Run {
-    /// Whether it has got beyond asking questions.
+    /// Whether the command has gone beyond read-only requests.
     pub(super) fn is_changing_things(&self) -> bool {
         let record = self.record.borrow();
         record.plan.is_some() || (record.is_init && record.round > 1)
@@ -179,7 +180,7 @@ impl Environment for Simulated {
         history
     }
 
-    /// The operator always agrees, and takes a while to.
+    /// The operator always approves, after a delay.
     async fn confirm(&mut self, placement: &Placement, plan: &[Planned]) -> bool {
         {
             let record = &mut *self.record.borrow_mut();
@@ -211,7 +212,7 @@ impl Cluster {
         self.spawn(RunState::default(), async |environment| Ending::Init(environment.init(init).await));
     }
 
-    /// Without `options`, it cancels.
+    /// Starts `edkv recover`, or with no `options`, `edkv recover --cancel`.
     pub(super) fn start_recover(&mut self, placement: Placement, options: Option<Options>) {
         self.trace(format_args!("COMMAND recover {options:?}"));
         let record = RunState { backup: self.backup.clone().unwrap_or_default(), ..RunState::default() };
@@ -255,7 +256,7 @@ impl Cluster {
                 Poll::Pending => self.runs.push(run),
             }
         }
-        // A machine that is paused finds its requests when it wakes. One that is killed loses them.
+        // A paused machine handles its requests when it resumes. A killed machine loses them.
         let is_due = |cluster: &Self, it: &InFlight| it.arrival.max(cluster.machines[it.to].idle_until) <= cluster.now;
         while let Some(place) = self.in_flight.iter().position(|it| is_due(self, it)) {
             let request = self.in_flight.remove(place);
@@ -276,7 +277,7 @@ impl Cluster {
                 let keys = record.borrow().backup.keys.clone();
                 self.claims.entry(claim.id).or_insert(Some(keys));
             }
-            // What a partition holds up may still be delivered when it heals.
+            // A request delayed by a partition may still be delivered when the partition heals.
             let (hidden_until, is_late) = (self.machines[to].hidden_until, !self.is_healed && self.rng.percent(1));
             if hidden_until <= self.now || self.rng.bool() {
                 let delay = if is_late { self.rng.scaled(Duration::from_secs(4), 4) } else { self.rng.up_to(TICK) };

@@ -1,7 +1,7 @@
-//! Everything that goes wrong.
+//! The faults of the cluster simulation.
 //!
-//! Any number of disks may be lost in ways that show. Only a loss that a node cannot see is rationed, as the promises
-//! ration it: it is the only loss until it has been made good.
+//! Any number of disks may be lost in ways that the node can detect. Only undetectable losses are limited, as the
+//! promises require: such a loss is the only loss until the replica has caught up.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use super::{Cluster, MachineId};
 use crate::Count;
 use crate::rng::RngExt;
 
-/// The longest that a machine stays down, paused or cut off, in leases.
+/// The longest that a machine stays down, paused or partitioned, in leases.
 const LONGEST_FAULT: u32 = 16;
 const LONGEST_ABSENCE: Duration = Duration::from_secs(8);
 
@@ -25,34 +25,35 @@ pub(super) enum Fault {
     Crash,
     Reboot,
     Pause,
-    /// A crash that may last until the machine has been repaired.
+    /// A crash that may last long enough for repair to rebuild the machine's replicas.
     Absence,
-    /// Cuts the victim off, perhaps with others, from the rest and perhaps from the operator.
+    /// Partitions the victim, perhaps with other machines, from the rest and perhaps from the operator.
     Partition,
-    /// Of every machine at once.
+    /// Every machine loses power at once.
     PowerCut,
     /// The data directory moves to another host, or back.
     Relocation,
-    /// One machine, or every one, starts without its volume.
+    /// One machine, or every machine, starts without its volume mounted.
     Unmount,
-    /// Only while no other disk is lost.
+    /// A disk is emptied. Happens only while no other disk is lost.
     EmptyDisk,
-    /// A copy from earlier, of this cluster or of another.
+    /// A disk is replaced by an earlier copy, from this cluster or another.
     OldDisk,
-    /// Empties the disks of a group's nodes, or of most.
+    /// Empties the disks of all or most of a group's nodes.
     Disaster,
-    /// The operator gives the cluster up, and makes another on the first machines. The others are only switched off.
+    /// The operator abandons the cluster, and creates another on the first machines. The other machines are only
+    /// switched off.
     Rebuild,
-    /// Of the operator's command.
+    /// Kills the operator's running command.
     KillCommand,
 }
 
 /// How a machine has lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Loss {
-    /// The machine can tell that it has.
+    /// The machine can detect the loss.
     Evident,
-    /// The machine may take the loss for a reboot.
+    /// The machine may mistake the loss for a reboot.
     Hidden,
 }
 
@@ -96,7 +97,7 @@ impl Cluster {
         }
     }
 
-    /// Mostly an end of a move, or a replica of the meta group.
+    /// Usually picks the source or target of a move, or a replica of the meta group.
     fn pick_victim(&mut self) -> MachineId {
         let mut targets = vec![self.any_machine(), self.any_machine()];
         if let Some(latest) = self.placement() {
@@ -132,7 +133,7 @@ impl Cluster {
             Fault::Relocation => {
                 machine.disks.tmpfs.swap(&machine.disks.other_host);
                 if machine.loss.is_some() {
-                    // The host that it leaves may have the lost disk's freshness marker, which would show that loss again.
+                    // The previous host may hold the lost disk's freshness marker, which would report that loss again.
                     machine.disks.other_host.take();
                 }
                 Count::Relocations
@@ -176,7 +177,7 @@ impl Cluster {
             if self.rng.percent(share) {
                 self.inject(Fault::EmptyDisk, id);
             } else if self.rng.bool() {
-                // It knows what the others have forgotten, and is away for long enough to miss a recovery.
+                // This node holds data that the others have lost, and stays down for long enough to miss a recovery.
                 self.keep_down(id);
             }
         }
@@ -209,7 +210,7 @@ impl Cluster {
         self.file.shards = self.rng.u32(1..=6);
     }
 
-    /// Gives a machine an empty disk, and has it start again even if its node was removed.
+    /// Gives a machine an empty disk, and lets the machine start again even if its node was removed.
     pub(super) fn wipe(&mut self, id: MachineId) {
         self.swap_disk(id, MemDisk::new(), Loss::Evident);
     }
@@ -217,12 +218,13 @@ impl Cluster {
     fn swap_disk(&mut self, id: MachineId, data: MemDisk, loss: Loss) {
         let machine = self.kill(id);
         (machine.disks.data, machine.unmounted, machine.has_left) = (data, None, false);
-        // A freshness marker of the other disk would show a loss again, however much later it was met.
+        // A freshness marker of the previous disk would report a loss again, however much later the marker was found.
         machine.disks.other_host.take();
         self.note_loss(id, loss);
     }
 
-    /// If a node has joined a cluster on the empty directory, its real one is out of date.
+    /// Mounts a machine's real volume again. If the node has meanwhile joined a cluster on the empty directory, the
+    /// real volume is stale.
     pub(super) fn mount(&mut self, id: MachineId) {
         let Some((data, _)) = self.machines[id].unmounted.take() else { return };
         self.trace(format_args!("{} gets its volume back", self.machines[id].name));
@@ -237,7 +239,8 @@ impl Cluster {
         }
     }
 
-    /// The node starts at once, so that no reboot can take away the freshness marker that shows the loss.
+    /// Swaps the disk and starts the node at once, so that no reboot can delete the freshness marker that reveals the
+    /// loss.
     fn swap_beside_the_marker(&mut self, id: MachineId, data: MemDisk) {
         self.swap_disk(id, data, Loss::Evident);
         self.start(id);
@@ -270,7 +273,8 @@ impl Cluster {
         if is_hidden {
             self.swap_disk(id, data, Loss::Hidden);
             self.machines[id].disks.tmpfs.take();
-            // The node cannot tell this from a reboot, so it must keep a promise that it finds until that is cancelled.
+            // The node cannot tell this from a reboot, so it must honour any recovery fence on the disk until that is
+            // cancelled.
             self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= has_fence);
         } else {
             self.swap_beside_the_marker(id, data);
@@ -281,7 +285,8 @@ impl Cluster {
         self.machines.iter().any(|machine| machine.loss.is_some() || machine.unmounted.is_some())
     }
 
-    /// One lost disk never calls for an operator, unless it had the only copy. A second may, if the first has not been made good.
+    /// Records a lost disk. One loss never needs an operator, unless the disk had the only copy. A second loss may, if
+    /// the first machine has not caught up.
     pub(super) fn note_loss(&mut self, id: MachineId, loss: Loss) {
         let is_second = self.machines.iter().enumerate().any(|(other, it)| other != id && it.loss.is_some());
         self.audit.iter_mut().for_each(|audit| audit.may_need_operator |= is_second || self.file.replicas == 1);

@@ -1,5 +1,5 @@
-//! The end of a run. The faults stop, and the cluster must come to rest: by itself, unless it has met something that may
-//! need an operator, and otherwise by the operator doing what `edkv status` says.
+//! The end of a run. The faults stop, and the cluster must converge. The cluster must do so by itself, unless the run
+//! reached a state that may need an operator. In that case the operator follows the advice of `edkv status`.
 
 use ed_raft::NodeId;
 use edkv_cluster::{AdminOp, NodeState, Placement};
@@ -11,9 +11,9 @@ use super::process::Node;
 use super::{Cluster, MachineId, TICK};
 use crate::Rule;
 
-/// How many ticks the cluster has to come to rest.
+/// How many ticks the cluster has to converge.
 const HEALING_TICKS: u32 = 6_000;
-/// The operator looks this often. By the first look, every fault is over.
+/// The operator checks the cluster at this interval. Every fault is over by the first check.
 const LOOK_EVERY: u32 = 400;
 
 impl Cluster {
@@ -55,7 +55,7 @@ impl Cluster {
             }
             return;
         };
-        // Each node that is listed gets a machine that can join. The machines of other clusters are switched off.
+        // Give each listed node a machine that can join. Switch off the machines of other clusters.
         for id in 0..self.machines.len() {
             let (machine, cluster) = (&self.machines[id], self.cluster_of(id));
             let is_foreign = cluster.is_some_and(|cluster| cluster != placement.cluster_id);
@@ -76,7 +76,7 @@ impl Cluster {
         edkv_core::bootstrap::Newcomer::new(name, None, 0).stage(disks).ok()?.cluster_id()
     }
 
-    /// Why the cluster has not yet come to rest, if it has not. Nothing is asked of the machines that are `dead`.
+    /// Why the cluster has not converged yet, if it has not. The `dead` machines are ignored.
     pub(super) fn why_not_converged(&self, dead: &[MachineId]) -> Option<String> {
         let Some(latest) = self.placement() else { return Some("no node belongs to a cluster".into()) };
         if self.op.is_some() || !self.runs.is_empty() || !self.in_flight.is_empty() {
@@ -90,7 +90,7 @@ impl Cluster {
                 (&machine.name, machine.process().filter(|it| it.node.cluster_id == latest.cluster_id));
             match (process, latest.node_named(name)) {
                 (Some(_), None) if latest.has_removed(name) => Some(format!("{name} runs, though it was removed")),
-                // A recovery of the meta group may have lost the order that added it.
+                // A recovery of the meta group may have lost the admin operation that added this node.
                 (Some(_), None) if latest.generation() > 0 => None,
                 (None, None) => None,
                 (None, Some(_)) => Some(format!("{name} is not running")),
@@ -110,7 +110,7 @@ impl Cluster {
     }
 }
 
-/// What is wrong with a node's part in a group, or with what it knows of it.
+/// Describes what is wrong with a node's replica of a group, or with the node's view of the group's leader.
 fn out_of_place(node: &Node, placement: &Placement, group: u32) -> Option<String> {
     let (placed, home) = (placement.group(group), NodeId(placement.home_node(group).number));
     let membership = node.with_shard(group, |shard| {

@@ -1,4 +1,4 @@
-//! A machine: its disks, and the node on it, which waits for a cluster and then runs in one.
+//! A machine: its disks, and its node, which first waits for a cluster and then runs in one.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -24,21 +24,23 @@ pub(super) struct Machine {
     pub(super) name: String,
     pub(super) disks: Disks,
     pub(super) state: State,
-    /// Until then it does nothing, whether it is down or paused.
+    /// Until this time the machine does nothing, because it is down or paused.
     pub(super) idle_until: Time,
-    /// Which side of a partition it is on, and until when. Side 0 is everybody else.
+    /// The machine's side of a partition, and when the partition ends. Side 0 holds all the other machines.
     pub(super) side: (u32, Time),
-    /// Until then the operator's commands do not reach it.
+    /// Until this time the operator's commands do not reach the machine.
     pub(super) hidden_until: Time,
-    /// Whether it has heard of its removal, and ended for good.
+    /// Whether the node has learnt of its removal, and has exited permanently.
     pub(super) has_left: bool,
-    /// The data that it has lost, until it has caught up.
+    /// How the machine lost data. Cleared once the machine has caught up.
     pub(super) loss: Option<Loss>,
-    /// Its real data directory while an empty one stands in, and when it will be mounted again.
+    /// While the volume is unmounted: the real data directory, and when it will be mounted again.
     pub(super) unmounted: Option<(MemDisk, Time)>,
-    /// Whether an init has written to the directory that stood in, whose freshness marker then shows a loss in the real one.
+    /// Whether an init wrote to the empty mount point, whose freshness marker then reports a loss in the real
+    /// directory.
     pub(super) was_created_twice: bool,
-    /// Copies of its data directory from earlier, in this cluster or another, and whether each may hold a fence.
+    /// Earlier copies of the data directory, from this cluster or another, and whether each copy may hold a recovery
+    /// fence.
     pub(super) old_disks: Vec<(ClusterId, MemDisk, bool)>,
 }
 
@@ -50,14 +52,14 @@ pub(super) enum State {
     Running(Box<Process>),
 }
 
-/// A host's runtime directory, which has a freshness marker for each cluster that its node has been in.
+/// A host's runtime directory, which holds a freshness marker for each cluster that the node has belonged to.
 pub(super) type Tmpfs = RefCell<BTreeMap<String, MemDisk>>;
 
 #[derive(Default)]
 pub(super) struct Disks {
     pub(super) data: MemDisk,
     pub(super) tmpfs: Tmpfs,
-    /// That of the host where the data directory last ran before this one.
+    /// The runtime directory of the host on which the data directory previously ran.
     pub(super) other_host: Tmpfs,
     entropy: std::cell::Cell<u64>,
 }
@@ -74,7 +76,7 @@ impl Volume for Disks {
 }
 
 impl Disks {
-    /// The placement of the cluster that the data directory is sealed in.
+    /// The placement of the cluster that the data directory is sealed into.
     pub(super) fn placement(&self) -> Option<Placement> {
         bootstrap::load_placement(&self.data).expect("reads do not fail")
     }
@@ -128,7 +130,7 @@ impl Cluster {
         self.trace(format_args!("{name} starts as n{number} of {cluster}, version {version}, loss {is_loss}"));
     }
 
-    /// Ends the process, somewhere in a write.
+    /// Kills the process, at a random point in a write.
     pub(super) fn kill(&mut self, id: MachineId) -> &mut Machine {
         self.hang_up(id);
         self.in_flight.retain(|request| request.to != id);
@@ -143,7 +145,7 @@ impl Cluster {
         machine
     }
 
-    /// The node of `cluster` on this machine has been told that it was removed.
+    /// Call when this machine's node of `cluster` has been told that it was removed.
     pub(super) fn leave(&mut self, id: MachineId, cluster: ClusterId) {
         let name = &self.machines[id].name;
         self.trace(format_args!("{name} has been removed, and ends"));
@@ -153,7 +155,7 @@ impl Cluster {
         self.kill(id).has_left = true;
     }
 
-    /// What the nodes in reach say to a placement query. They answer only a node that their placements name.
+    /// The reachable nodes' answers to this machine's inquiry. A node answers only if its placement names the inquirer.
     pub(super) fn query_placements(&self, id: MachineId) -> Vec<Answer> {
         let name = &self.machines[id].name;
         let answer = |(other, node): (MachineId, &super::Node)| {
@@ -195,7 +197,7 @@ impl Cluster {
         stage
     }
 
-    /// Takes a step of a node that is waiting. Its process may die anywhere in that.
+    /// Runs one step of a node that is waiting for a cluster. The process may die at any point in the step.
     fn step_newcomer(
         &mut self,
         id: MachineId,

@@ -1,11 +1,13 @@
-//! A cluster's whole life: it is made, changed, damaged, recovered and rebuilt, while its machines crash.
+//! The cluster simulation: a cluster is created, changed, damaged, recovered and rebuilt, while its machines crash.
 //!
-//! The [`world`](crate::world) is hard on one group and hands it placements from nowhere. Here the cluster comes from the
-//! real `edkv init`, the placement from the real meta group, planner and gossip, and a new history from the real
-//! `edkv recover`. Time goes in ticks, and in each a machine does some of the things that a node's threads do.
+//! The [`world`](crate::world) simulation stresses single groups, and invents their placements. Here the real `edkv
+//! init` creates the cluster. The real meta group, planner and gossip produce the placement, and the real `edkv
+//! recover` begins new histories. Time advances in ticks, and in each tick a machine does some of the work of a node's
+//! threads.
 //!
-//! `operator` gives the orders and starts the `commands`, and `faults` breaks things. `clients` write and read, `audit`
-//! knows what they must find, and `healing` brings the cluster to rest. In half of the seeds `repair` is on, and is then put to a trial.
+//! `operator` submits admin operations and starts the `commands`, and `faults` injects faults. `clients` write and
+//! read, `audit` knows what the clients must find, and `healing` waits for the cluster to converge. In half of the
+//! seeds automatic repair is on, and `repair` then runs a trial of it.
 
 mod audit;
 mod clients;
@@ -40,10 +42,10 @@ use crate::rng::RngExt;
 use crate::{Count, Stats, Violation};
 
 const TICK: Duration = Duration::from_millis(10);
-/// For how many ticks there are orders and faults.
+/// For how many ticks there are admin operations and faults.
 const FAULT_TICKS: u32 = 3_000;
 
-/// A machine's place in [`Cluster::machines`]. A node's number will not do: each cluster has its own numbers.
+/// A machine's index in [`Cluster::machines`]. Node numbers cannot be used, because each cluster has its own.
 type MachineId = usize;
 
 struct Cluster {
@@ -53,21 +55,22 @@ struct Cluster {
     is_traced: bool,
     /// The faults of this seed, with their weights.
     faults: Vec<(Fault, u32)>,
-    /// In a thousand ticks, how often the operator thinks of running a command that is not needed.
+    /// How often, in a thousand ticks, the operator runs a command that is not needed.
     needless_command_rate: u32,
     machines: Vec<Machine>,
-    /// By receiver and sender.
+    /// Keyed by receiver and sender.
     connections: BTreeMap<(MachineId, MachineId), Connection>,
-    /// The order that the operator is trying to give.
+    /// The admin operation that the operator is trying to submit.
     op: Option<AdminOp>,
-    /// The commands that are running, and the requests on their way, which may outlive their commands.
+    /// The running commands. The requests in `in_flight` may outlive their commands.
     runs: Vec<Run>,
     in_flight: Vec<InFlight>,
-    /// For each id that an init has claimed a node for, the keys of its backup, until a node is sealed with that id.
+    /// For each cluster id that an init has claimed a node for: the keys of the init's backup, until a node is sealed
+    /// with that id.
     claims: BTreeMap<ClusterId, Option<Rc<Vec<u64>>>>,
-    /// The operator's latest.
+    /// The operator's latest backup.
     backup: Option<Backup>,
-    /// Of the cluster that the operator made last, unless the operator has given it up.
+    /// The audit of the cluster that the operator created last, unless the operator has abandoned that cluster.
     audit: Option<Audit>,
     is_healed: bool,
     violations: Violations,
@@ -133,7 +136,8 @@ impl Cluster {
         let faults_in_a_thousand = self.rng.pick(&[2, 8, 20]);
         for _ in 0..FAULT_TICKS {
             self.operate();
-            // A command takes few ticks, and each is a step at which something should fail.
+            // Raise the fault rate during a command, which lasts only a few ticks, and should be interrupted at every
+            // step.
             let chance = if self.runs.iter().any(Run::is_changing_things) { 4 } else { 1 } * faults_in_a_thousand;
             if self.rng.u32(..1_000) < chance {
                 self.inject_fault();
@@ -171,17 +175,17 @@ impl Cluster {
         (0..self.machines.len()).filter_map(|id| Some((id, self.node(id)?)))
     }
 
-    /// The running nodes of the cluster that the operator means.
+    /// The running nodes of the operator's current cluster.
     fn members(&self) -> impl Iterator<Item = (MachineId, &Node)> {
         self.running().filter(|(_, node)| self.audit.as_ref().is_some_and(|audit| audit.id == node.cluster_id))
     }
 
-    /// Those of them that are not paused.
+    /// The members that are not paused.
     fn awake(&self) -> impl Iterator<Item = (MachineId, &Node)> {
         self.members().filter(|&(id, _)| self.machines[id].idle_until <= self.now)
     }
 
-    /// The latest placement that any of them has.
+    /// The latest placement that any member holds.
     fn placement(&self) -> Option<Arc<Placement>> {
         self.members().map(|(_, node)| node.placement()).max_by_key(|placement| placement.version)
     }

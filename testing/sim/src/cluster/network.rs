@@ -1,4 +1,5 @@
-//! Connections between nodes. As with TCP, each delivers in order until it breaks, and then loses what it held.
+//! Connections between nodes. As with TCP, a connection delivers in order until it breaks, and then loses the frames in
+//! flight.
 
 use std::collections::VecDeque;
 
@@ -14,15 +15,15 @@ use crate::Count;
 use crate::rng::RngExt;
 
 pub(super) struct Connection {
-    /// The number that the sender gave when it called.
+    /// The node number that the sender gave in the handshake.
     caller: NodeId,
-    /// Each with the time at which it may arrive.
+    /// Each frame, with its earliest arrival time.
     frames: VecDeque<(Time, Frame)>,
     gossip_cursor: GossipCursor,
 }
 
 impl Cluster {
-    /// The nodes, of any cluster, that would answer a call from this machine.
+    /// The nodes, of any cluster, that would accept a connection from this machine.
     pub(super) fn reachable_from(&self, id: MachineId) -> impl Iterator<Item = (MachineId, &Node)> {
         let answers = move |other: MachineId| other != id && self.machines[other].idle_until <= self.now;
         self.running().filter(move |&(other, _)| answers(other) && self.are_joined(id, other))
@@ -33,7 +34,7 @@ impl Cluster {
         side(one).map(|(side, _)| side) == side(other).map(|(side, _)| side)
     }
 
-    /// Sends a frame, if there is a connection or one can be made.
+    /// Sends a frame, if a connection exists or can be opened.
     pub(super) fn send(&mut self, from: MachineId, to: NodeId, frame: impl FnOnce(&mut GossipCursor, &Node) -> Frame) {
         let Some(placement) = self.node(from).map(Host::placement) else { return };
         let Some(to) = placement.node(to.0).and_then(|node| self.machine_named(&node.id)) else { return };
@@ -47,7 +48,7 @@ impl Cluster {
         }
     }
 
-    /// The handshake. A node that has been removed may hear of it here.
+    /// The handshake. A node that has been removed may learn of its removal here.
     fn connect(&mut self, from: MachineId, to: MachineId) -> Option<()> {
         let (caller, listener, name) = (self.node(from)?, self.node(to)?, &self.machines[from].name);
         let judge = || admit(&listener.placement(), caller.cluster_id, name, caller.id().0);
@@ -78,7 +79,7 @@ impl Cluster {
 
     pub(super) fn gossip(&mut self, from: MachineId, placement: &Placement) {
         let Some(me) = self.node(from).map(Host::id) else { return };
-        // As a node does, it passes over the next in line while that cannot be reached.
+        // Like a real node, skip unreachable successors in the ring.
         let (before, after): (Vec<_>, Vec<_>) = placement.nodes.iter().partition(|node| node.number <= me.0);
         let reachable: Vec<_> = self.reachable_from(from).map(|(id, _)| &self.machines[id].name).collect();
         let next = after.into_iter().chain(before).find(|node| reachable.contains(&&node.id));
@@ -96,7 +97,7 @@ impl Cluster {
                 process.receive(connection.caller, frame);
             }
         }
-        // A node hangs up on a caller that is no longer a member.
+        // A node closes the connections of a peer that is no longer a member.
         let placement = process.node.placement();
         self.connections.retain(|&(to, _), connection| to != id || placement.node(connection.caller.0).is_some());
     }

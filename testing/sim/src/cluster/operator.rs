@@ -1,5 +1,5 @@
-//! The operator, who waits for no move to finish, so that orders pile up and undo each other. The operator also runs
-//! commands that are not called for, runs two at once, and agrees to whatever they propose.
+//! The simulated operator. The operator never waits for a move to finish, so admin operations pile up and undo each
+//! other. The operator also runs needless commands, runs two commands at once, and approves every plan.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -30,7 +30,7 @@ impl Cluster {
             None => {}
             Some(placement) if is_needless => self.run_any_command(&placement),
             Some(placement) => {
-                // Now and then the operator gives up on an order, which may or may not have been taken.
+                // Occasionally replace the pending admin operation, which may or may not have been accepted.
                 if self.rng.percent(1) {
                     self.op = Some(self.draw_admin_op(&placement));
                     self.trace(format_args!("ADMIN {:?}", self.op));
@@ -77,7 +77,7 @@ impl Cluster {
         if fits && self.rng.percent(80) { Source::Backup } else { Source::Empty }
     }
 
-    /// Does what `edkv status` says to do, if the cluster has met anything that may need an operator.
+    /// Follows the advice of `edkv status`, if the cluster has reached a state that may need an operator.
     pub(super) fn follow_advice(&mut self, placement: &Placement) {
         let foreign = self.running().filter(|(_, node)| node.cluster_id != placement.cluster_id);
         let listed = foreign.filter(|&(id, _)| placement.node_named(&self.machines[id].name).is_some());
@@ -101,7 +101,7 @@ impl Cluster {
         }
     }
 
-    /// What the running replicas of `group` say of themselves, each with its node's id.
+    /// The status of each running replica of `group`, with its node's id.
     pub(super) fn statuses(&self, group: u32) -> Vec<(&str, ReplicaStatus)> {
         let describe = |(id, node): (usize, &super::Node)| {
             let placement = node.placement();
@@ -131,7 +131,7 @@ impl Cluster {
         let (id, zone) = (self.any_machine(), self.rng.pick(&ZONES[..=self.file.replicas]));
         let (old, new) = (self.machines[id].name.clone(), entry(zone, self.machines.len()));
         match self.rng.u32(..9) {
-            // The machine of an earlier cluster may be put to use again, disk and all.
+            // The machine of an earlier cluster may be reused, together with its disk.
             0 if placement.node_named(&old).is_none() => {
                 AdminOp::Add(entry(&old[..1], old[1..].parse().expect("a serial")))
             }
@@ -149,7 +149,7 @@ impl Cluster {
         }
     }
 
-    /// Gives the order to every node, as the command line would in turn.
+    /// Submits the pending admin operation to every node, as the command line would in turn.
     pub(super) fn give_admin_op(&mut self) {
         let Some(op) = &self.op else { return };
         let is_setting = matches!(op, AdminOp::Set { .. });
@@ -164,7 +164,8 @@ impl Cluster {
             }
             self.op = None;
         }
-        // Whoever confirmed it has the version that says so, and the audit must see that before a crash can hide it.
+        // The confirming node holds the new placement version. The audit must see that version before a crash can hide
+        // it.
         let placements: Vec<_> = self.members().map(|(_, node)| node.placement()).collect();
         placements.iter().for_each(|placement| self.notice(placement));
     }

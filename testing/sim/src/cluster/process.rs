@@ -1,4 +1,4 @@
-//! One running node: real shards, a real log, and the real [`placing`] between them. This file stands in for its threads.
+//! One running node: real shards, a real log, and the real [`rebalance`] logic. This file replaces the node's threads.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ use fastrand::Rng;
 pub(super) struct Process {
     pub(super) node: Node,
     boot: Boot,
-    /// The version of the placement on its disk.
+    /// The version of the placement on the node's disk.
     pub(super) saved: u64,
     log: Log,
     batch: Batch,
@@ -26,7 +26,7 @@ pub(super) struct Process {
     planning: Planning,
 }
 
-/// What the threads of a real node share.
+/// The state that the threads of a real node share.
 pub(super) struct Node {
     id: NodeId,
     pub(super) cluster_id: ClusterId,
@@ -75,7 +75,7 @@ impl Process {
         }
     }
 
-    /// It ends in a write, which its disk has been told to cut short.
+    /// Dies during a write, which the disk has been set to interrupt.
     pub(super) fn die(mut self) {
         _ = self.log.write([&self.batch]);
     }
@@ -91,7 +91,7 @@ impl Process {
         }
     }
 
-    /// A worker's round. Returns what it has to send.
+    /// One round of a replication worker. Returns the frames to send.
     pub(super) fn round(&mut self) -> Vec<(NodeId, Frame)> {
         let (mut frames, mut output) = (Vec::new(), Output::default());
         for (&shard, replica) in self.node.shards.borrow_mut().iter_mut() {
@@ -116,7 +116,7 @@ impl Process {
         }
     }
 
-    /// The reconciler's round. Returns how many replicas gave way to another history.
+    /// One round of the reconciler. Returns how many replicas were reset because another history superseded theirs.
     pub(super) fn reconcile(&mut self, disk: &MemDisk, is_quiet: bool) -> usize {
         let (placement, mut superseded) = (self.node.placement(), 0);
         if placement.version > self.saved && (is_quiet || rebalance::concerns(&self.node, &placement, self.saved)) {
@@ -138,7 +138,7 @@ impl Process {
         }
     }
 
-    /// Whether each replica that it should have is verified and has caught up.
+    /// Whether every replica that the node should hold is verified and caught up.
     pub(super) fn is_ready(&self) -> bool {
         let is_ready = |group| self.node.with_shard(group, |shard| shard.is_ready(self.node.now()));
         self.node.placement().groups_on(self.node.id.0).all(|group| is_ready(group) == Some(true))

@@ -1,5 +1,5 @@
-//! Repair. Amid the other faults it need only be safe. Once the cluster is at rest, a trial brings one kind of failure, for
-//! which it is known what repair must do and what it must not.
+//! Automatic repair. During random faults, repair only has to be safe. Once the cluster has converged, a *trial*
+//! injects a single kind of failure, for which it is known exactly what repair must and must not do.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,12 +13,12 @@ use crate::rng::RngExt;
 use crate::{Count, Rule};
 
 const REPAIR_AFTER: Duration = Duration::from_secs(2);
-/// How long a trial waits for anything. The longest wait of a node that returns is 32 times `repair_after`.
+/// The timeout of every wait in a trial. A returning node waits for at most 32 times `repair_after`.
 const PATIENCE: Duration = Duration::from_secs(100);
-/// The end of an absence that the trial will end itself.
+/// The duration of an absence that the trial will end itself.
 const FOR_GOOD: Duration = Duration::from_secs(3600);
 
-/// A machine of a zone that has others, and those others.
+/// The victim of a trial, and the other machines of the victim's zone.
 struct Trial {
     before: Arc<Placement>,
     victim: MachineId,
@@ -42,7 +42,7 @@ impl Cluster {
 
     fn prepare_a_trial(&mut self) -> Option<Trial> {
         self.op = Some(AdminOp::Pace(2));
-        // The detector must have heard the nodes that were the last to return.
+        // Let the failure detector hear from the nodes that returned last.
         self.pass(REPAIR_AFTER);
         self.await_convergence(&[]);
         let before = self.placement().filter(|placement| placement.copies() > 1)?;
@@ -50,7 +50,7 @@ impl Cluster {
         let others = |of: &Node| Vec::from_iter(active().filter(|it| it.zone == of.zone && it.id != of.id));
         let mut victims: Vec<_> =
             active().filter(|it| !others(it).is_empty() && before.groups_on(it.number).next().is_some()).collect();
-        // Half of the time it is the planner that fails, if it can be replaced.
+        // Half of the time the victim is the planner's node, if that node can be replaced.
         let planner = before.home_node(before.meta_group_number());
         if self.rng.bool() && victims.contains(&planner) {
             victims = vec![planner];
@@ -60,7 +60,7 @@ impl Cluster {
         Some(Trial { victim: self.machine_named(&victim.id)?, others, before })
     }
 
-    /// The victim is away for less than `repair_after`, and then for good: it crashes, or is cut off from all the rest.
+    /// The victim is absent for less than `repair_after`, and then permanently, through a crash or a partition.
     fn death(&mut self, trial: &Trial) {
         self.trace(format_args!("TRIAL death of {}", self.machines[trial.victim].name));
         self.take_down(&[trial.victim]);
@@ -76,7 +76,7 @@ impl Cluster {
         self.expect_repair(trial);
     }
 
-    /// Once repaired, the victim keeps returning for less time than it must be steady.
+    /// After being repaired, the victim keeps returning for too short a time to count as stable.
     fn flapping(&mut self, trial: &Trial) {
         self.trace(format_args!("TRIAL flapping of {}", self.machines[trial.victim].name));
         self.take_down(&[trial.victim]);
@@ -91,7 +91,7 @@ impl Cluster {
         self.expect_no_move(&Trial { before, victim: trial.victim, others: Vec::new() }, "for a node that flaps");
     }
 
-    /// The zone is lost, but for one node if it has three. Its nodes return one by one.
+    /// The victim's zone goes down, except perhaps one node if the zone has three. The nodes then return one by one.
     fn outage(&mut self, trial: &Trial) {
         self.trace(format_args!("TRIAL outage around {}", self.machines[trial.victim].name));
         let spared = usize::from(trial.others.len() > 1 && self.rng.bool());
@@ -104,7 +104,7 @@ impl Cluster {
         self.expect_no_move(trial, "in an outage");
     }
 
-    /// The zone's other nodes have no room, until they are given some.
+    /// The zone's other nodes have no capacity at first, and are given some later.
     fn no_room(&mut self, trial: &Trial) {
         self.trace(format_args!("TRIAL no room around {}", self.machines[trial.victim].name));
         self.set_capacity(&trial.others, 0);
@@ -136,7 +136,7 @@ impl Cluster {
         let is_moving =
             |cluster: &Self| cluster.placement().is_some_and(|it| it.groups().any(|(_, it)| it.is_moving()));
         self.wait_until_none(|cluster| (!is_moving(cluster)).then(|| format!("{name} is dead, and nothing moves")));
-        // The version that ends one move begins the next, even if the meta group has a new leader.
+        // The placement version that ends one move begins the next, even if the meta group has a new leader.
         self.wait_until_none(|cluster| is_moving(cluster).then(|| format!("the moves off {name} never end")));
         let left = left(self);
         self.violations.require(left == 0, Rule::Repair, || format!("the moves stop with {left} replicas on {name}"));

@@ -1,4 +1,4 @@
-//! The smallest host that does all that `ed-raft` asks of one. Its state machine is the model itself.
+//! The smallest host that meets all of `ed-raft`'s requirements. Its state machine is the model itself.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -20,21 +20,21 @@ use crate::world::Traced;
 pub(crate) struct Bare {
     replica: Replica,
     committed: Keys,
-    /// The state that clients see, and the term that it belongs to.
+    /// The state that clients see, and the term that the state belongs to.
     speculative: Option<(Term, Keys)>,
     /// Syncs and fates, in the order of their barriers.
     waiting: VecDeque<(Barrier, Ticket, Request)>,
     /// The keys of a snapshot that the next write must store.
     installed: Option<Keys>,
-    /// The snapshots on their way, each with the time at which to give it up.
+    /// The snapshots in transit, each with the time at which to abandon the transfer.
     transfers: Vec<(NodeId, Time)>,
     unflushed: Vec<Record>,
-    /// The last write collected.
+    /// The last write polled from the replica.
     collected: WriteId,
     /// How many records the next flush takes, and the last write among them.
     flushing: (usize, WriteId),
     on_disk: WriteId,
-    /// Kept for its memory.
+    /// A buffer that is reused between calls.
     messages: Vec<Message>,
 }
 
@@ -105,7 +105,7 @@ impl Host for Bare {
     }
 
     fn hand_over(&mut self, _: usize, successor: NodeId, io: &mut Io<Packet>) {
-        // Most attempts are refused, as they should be.
+        // Most attempts are correctly refused.
         let _ = self.replica.hand_over(io.now, successor);
     }
 
@@ -190,11 +190,12 @@ impl Bare {
         self.apply_committed();
         let own = self.speculative.filter(|(term, _)| *term == committed.epoch);
         let mut keys = own.map_or(self.committed, |(_, keys)| keys);
-        // A read logs nothing, so the next write says which keys it found gone. Its own clock may be earlier.
+        // A read logs nothing, so the next write records which keys were found expired. That write's own clock may be
+        // earlier.
         let gone = keys.absent();
         let outcome = keys.run(steps, self.replica.last().index + 1, io.now_ms);
         let receipt = if outcome.wrote {
-            // Watches are the leader's own affair.
+            // Watches are local to the leader, and are not logged.
             let steps: Vec<_> = steps.iter().filter(|step| !matches!(step, Step::IfUnchanged(_))).collect();
             let mut data = postcard::to_stdvec(&(&steps, io.now_ms, gone)).expect("steps encode");
             data.resize(data.len() + steps[0].padding(), 0);

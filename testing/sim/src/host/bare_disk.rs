@@ -1,4 +1,4 @@
-//! The bare host's disk and freshness marker: what `edkv-log` promises, without its files.
+//! The bare host's disk and freshness marker: the guarantees of `edkv-log`, without its files.
 
 use ed_raft::{Boot, Entry, Stored, Write};
 use fastrand::Rng;
@@ -7,11 +7,11 @@ use super::Disk;
 use crate::model::Keys;
 use crate::rng::RngExt;
 
-/// One thing to store, whole or not at all.
+/// One record, which is stored atomically.
 pub(super) enum Record {
-    /// A write, with the keys of the snapshot that it installs, if it installs one.
+    /// A write, with the keys of the snapshot that the write installs, if any.
     Write(Write, Option<Keys>),
-    /// Takes the place of all before it.
+    /// A checkpoint, which replaces all earlier records.
     Checkpoint(Stored, Keys),
 }
 
@@ -37,7 +37,7 @@ struct Contents {
     is_damaged: bool,
 }
 
-/// How far a disk has got.
+/// How far a disk's log extends.
 #[derive(Clone, Copy, Default)]
 struct Extent {
     start: u64,
@@ -45,7 +45,7 @@ struct Extent {
 }
 
 impl BareDisk {
-    /// Judges the disk against its freshness marker. A blank disk holds `blank`.
+    /// Checks the disk against its freshness marker, and returns the contents. A blank disk holds `blank`.
     pub(super) fn open(&mut self, blank: Stored, rng: &mut Rng) -> (Stored, Keys, Boot) {
         let fresh = Boot { disk_incarnation: rng.u64(..), loss: None, seed: rng.u64(..) };
         let marker = self.marker.filter(|_| self.contents.is_some());
@@ -99,7 +99,7 @@ impl Disk for BareDisk {
         *is_damaged = true;
         stored.entries.truncate(rng.u32(..=stored.entries.len() as u32) as usize);
         stored.commit = stored.commit.min(stored.committed_meta.last().index + stored.entries.len() as u64);
-        // What is left is a prefix of the records, so its term is no earlier than that of its last entry.
+        // A prefix of the records remains, so the stored term is no earlier than the term of the last remaining entry.
         if let Some(hard) = stored.hard.as_mut().filter(|_| rng.percent(50)) {
             hard.term = stored.entries.last().map_or(stored.committed_meta.last().term, |entry| entry.term);
             hard.vote = None;

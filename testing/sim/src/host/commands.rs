@@ -1,4 +1,4 @@
-//! The model's steps as real commands, and their replies as the model's results.
+//! Translates the model's steps into real commands, and the replies into the model's results.
 
 use ed_raft::Refusal;
 use edkv_core::replica::{Now, Shard};
@@ -36,7 +36,7 @@ impl Connection {
                 None => steps.iter().map(|&step| perform(step, is_unchanged, &mut call)).collect(),
             };
         })?;
-        // To the checks, this is one more way in which a write is not taken.
+        // The checks treat this like any other refusal of a write.
         if out.as_bytes().starts_with(b"-DISKFULL") {
             return Err(Refusal::WindowFull);
         }
@@ -78,7 +78,7 @@ pub(crate) fn values_in(chunks: &[Vec<u8>]) -> Vec<Option<i64>> {
     values
 }
 
-/// Runs a command whose reply is a number, or nothing.
+/// Runs a command whose reply is a number or nil.
 pub(crate) fn call(transaction: &mut Transaction, command: &str, out: &mut Writer) -> Option<i64> {
     let args: Vec<&[u8]> = command.split(' ').map(str::as_bytes).collect();
     let start = out.len();
@@ -114,7 +114,7 @@ fn perform(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<
     }
 }
 
-/// One command for several steps that all set strings.
+/// A single `MSET`, if there are several steps and all of them set strings.
 fn as_mset(steps: &[Step]) -> Option<String> {
     let pair = |step: &Step| match step {
         Step::Set(key, value) if *key < FIRST_HASH && steps.len() > 1 => Some(format!(" k{key} {value}")),
@@ -124,7 +124,7 @@ fn as_mset(steps: &[Step]) -> Option<String> {
 }
 
 fn number_in(reply: &[u8]) -> Option<i64> {
-    // A transaction that needs the window while it is full writes no more replies.
+    // A transaction that finds the window full writes no further replies.
     match Reply::parse(reply).expect("the reply is RESP")?.0 {
         Reply::Int(number) => Some(number),
         Reply::Simple(word) if word == "string" || word == "hash" => Some(1),

@@ -1,6 +1,7 @@
-//! The node's own shards, store, log and freshness marker, with several shards sharing one log on a disk in memory.
+//! A host made of the node's real shards, store, log and freshness marker. Several shards share one log on an in-memory
+//! disk.
 //!
-//! This file stands in for the node's threads and sockets, and nothing more.
+//! This file replaces only the node's threads and sockets.
 
 use std::fmt;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use crate::rng::RngExt;
 use crate::scenario::Scenario;
 use crate::world::Traced;
 
-/// A client gives up waiting for a verdict after this many leases.
+/// A client stops waiting for a sync or a fate after this many leases.
 const PATIENCE: u32 = 10;
 
 pub(crate) struct Node {
@@ -40,34 +41,36 @@ pub(crate) struct Node {
     write_rate: WriteRate,
     output: Output,
     batch: Batch,
-    /// The tokens of what is in the batch.
+    /// The flush tokens of the records in `batch`.
     collected: Vec<(usize, FlushToken)>,
-    /// The batch of the flush that is under way, and its tokens.
+    /// The batch being flushed. `on_disk` holds its tokens.
     flushing: Batch,
     on_disk: Vec<(usize, FlushToken)>,
-    /// When the first record was put in each of the two batches.
+    /// When the first record was added to each of the two batches.
     batch_since: Option<Time>,
     flushing_since: Option<Time>,
-    /// What the node's background thread has yet to do.
+    /// The pending work of the node's background thread.
     checkpoint: Option<(usize, Checkpoint)>,
     maintenance: Vec<Maintenance>,
-    /// What the last review of the space found.
+    /// The result of the last space review.
     space: Space,
     waiting: Vec<Waiter>,
     deadline: Time,
     is_retiring: bool,
     stopping: Option<Stopping>,
     exit: Option<Exit>,
-    /// If so, any replica may be asked about any receipt as if it had just issued it.
+    /// Whether the run has only one history. If so, any replica may be asked about any receipt as if the replica had
+    /// just issued it.
     has_one_history: bool,
 }
 
-/// A client that waits for a verdict. It asks again only when the shard wakes it.
+/// A client that waits for a sync or a fate. The query is repeated only when the shard wakes the waiter.
 struct Waiter {
     ticket: Ticket,
     is_sync: bool,
     wait: Wait,
-    /// Its own thread never asks with an earlier time than this, however late the one that wakes it.
+    /// The waiter's own thread never uses an earlier time than this, even if the waking thread's clock reading is
+    /// older.
     since: Time,
     until: Time,
     alarm: Arc<Alarm>,
@@ -300,7 +303,7 @@ impl Host for Node {
     }
 
     fn flushed(&mut self, io: &mut Io<Packet>) {
-        // A write that found no room is tried again, and confirms nothing until then.
+        // A write that found the disk full is retried, and confirms nothing until the retry succeeds.
         if self.flushing.is_empty() {
             let took = self.flushing_since.take().map_or(Duration::ZERO, |since| io.now - since);
             self.load = Load::new(Duration::ZERO, took, 0);
@@ -359,7 +362,7 @@ impl Node {
         self.maintenance.extend(self.log.maintenance());
     }
 
-    /// While writes are refused or paused, no flush may come to set off the background work.
+    /// Runs background work while writes are refused or paused, since no flush may come to trigger that work.
     fn keep_reclaiming(&mut self, io: &mut Io<Packet>) -> DiskLimits {
         if self.space.growth_bytes == 0 || self.space.credit_bytes == 0 {
             self.deadline = self.deadline.min(io.now + self.shards[0].0.replica().config().lease / 8);
@@ -392,7 +395,7 @@ impl Node {
     }
 }
 
-/// A write may find the disk full, and fails in no other way.
+/// Returns whether a write succeeded. A full disk is the only failure allowed.
 fn found_room(outcome: edkv_log::Result<()>, io: &mut Io<Packet>) -> bool {
     let Err(error) = outcome else { return true };
     assert!(error.is_disk_full(), "the disk works, but: {error}");

@@ -16,18 +16,21 @@ pub(crate) struct NodeDisk {
     data: MemDisk,
     truth: Truth,
     tmpfs: MemDisk,
-    /// The freshness markers that it has left on other hosts.
+    /// The freshness markers that the disk has left on other hosts.
     elsewhere: Vec<MemDisk>,
-    /// Whether a process has opened it, and lives.
+    /// Whether a running process has the disk open.
     is_open: bool,
 }
 
-/// What the simulator knows of a data directory, to check each start's verdict with. It goes with every copy.
+/// The simulator's ground truth about a data directory, against which each start's verdict is checked. Copied with the
+/// directory.
 #[derive(Clone, Default)]
 struct Truth {
-    /// The freshness marker as it was whenever a process died or a copy was taken. The directory has all that those saw.
+    /// The marker's contents each time that a process died or a copy was taken. The directory holds every flush that
+    /// these record.
     reached: BTreeSet<Vec<u8>>,
-    /// Those that it had reached when it was last damaged. A replaced machine may bring one back.
+    /// The value of `reached` when the directory was last damaged. A replaced machine may bring one of these markers
+    /// back.
     doubtful: BTreeSet<Vec<u8>>,
     loss: Option<u64>,
     is_damaged: bool,
@@ -57,7 +60,8 @@ impl NodeDisk {
             self.crash_during(rng, || open(entropy).map(drop));
         }
         let mut opened = open(rng.u64(..));
-        // A repair needs more than the reserve, and at these sizes so may any start. An operator then makes room.
+        // A repair needs more space than the reserve holds, and at these small sizes any start may. An operator then
+        // frees space.
         if opened.as_ref().is_err_and(edkv_log::Error::is_disk_full) {
             self.set_free_space(None);
             opened = open(rng.u64(..));
@@ -70,18 +74,18 @@ impl NodeDisk {
         (log, recovered)
     }
 
-    /// Writes the first replica of each group, given its voters, with no keys.
+    /// Writes the initial, empty replica of each group, given the group's voters.
     pub(crate) fn create(&mut self, id: NodeId, groups: impl Iterator<Item = (u32, Vec<NodeId>)>, rng: &mut Rng) {
         let (mut log, _) = self.open(id, Options::default(), rng);
         let replicas = groups.map(|(shard, voters)| FirstReplica { shard, voters, chunks: Vec::new() });
         create_replicas(&mut log, HistoryId(1), replicas).expect("no fault has been planned yet");
     }
 
-    /// Ends the process at some step of `work`, or after it.
+    /// Crashes the process at a random step of `work`, or after `work`.
     pub(crate) fn crash_during(&mut self, rng: &mut Rng, work: impl FnOnce() -> edkv_log::Result<()>) {
         let most = rng.pick(&[0, 2, 8, 32]);
         self.data.fail_after(rng.u64(..=most));
-        // An error is the crash.
+        // An error here is the simulated crash.
         let _ = work();
         self.data.crash();
         self.tmpfs.crash();
@@ -102,7 +106,8 @@ impl Disk for NodeDisk {
 
     fn swap_for(&mut self, other: Self) {
         (self.data, self.truth) = (other.data, other.truth);
-        // An old copy beside its own old freshness marker is a replaced machine come back, which is a fault of its own.
+        // An old copy together with its own old marker would be a replaced machine returning, which is a separate
+        // fault.
         self.elsewhere.retain(|tmpfs| self.truth.lacks_what_was_seen_by(tmpfs));
     }
 
@@ -111,7 +116,7 @@ impl Disk for NodeDisk {
     }
 
     fn take_reserve(&mut self) {
-        // There may be none yet.
+        // The reserve may not exist yet.
         let _ = edkv_log::Disk::edit(&self.data, "reserve").and_then(|file| file.truncate(0));
     }
 
@@ -127,10 +132,10 @@ impl Disk for NodeDisk {
     }
 
     fn damage(&mut self, must_show: bool, rng: &mut Rng) {
-        // Nobody can say which earlier freshness markers a damaged directory will still satisfy.
+        // It is impossible to tell which earlier markers a damaged directory will still satisfy.
         self.elsewhere.clear();
         (self.truth.is_damaged, self.truth.doubtful) = (true, self.truth.reached.clone());
-        // A flipped bit may fall in garbage, or in the last frame, where it looks like a torn write.
+        // A flipped bit may land in unused bytes, or in the last frame, where the damage looks like a torn write.
         for _ in 0..rng.u32(1..=4) {
             self.data.flip_bit(rng.u64(..));
         }

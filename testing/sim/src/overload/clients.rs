@@ -1,5 +1,5 @@
-//! Clients that make calls at a fixed rate, whatever becomes of them. They gather, retry and look for leaders by the
-//! rules of `edkv-client`.
+//! Open-loop clients, which make calls at a fixed rate. They batch, retry and look for leaders by the same rules as
+//! `edkv-client`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use super::outcome::Outcome;
 use super::scenarios::{Plan, Workload};
 
 pub(super) const TICK: Duration = Duration::from_millis(1);
-/// A call that could not be sent for this long is given up.
+/// A call that could not be sent for this long is abandoned.
 const TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(5);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(15);
@@ -25,7 +25,7 @@ pub(super) const CALL_BYTES: u64 = 50;
 pub(super) enum Kind {
     Put,
     Sync,
-    /// Asks who leads.
+    /// Asks for the shard's leader.
     Refresh,
 }
 
@@ -44,9 +44,9 @@ struct ShardQueue {
     queue: VecDeque<Time>,
     refused: Vec<Time>,
     in_flight: usize,
-    /// After a refusal one call goes alone, and each success makes room for more.
+    /// After a refusal only one call is sent at a time, and each success raises this limit.
     most_in_flight: usize,
-    /// Since when its calls have got nowhere.
+    /// Since when the shard's calls have made no progress.
     stuck_since: Option<Time>,
     retry_at: Time,
     refresh_at: Time,
@@ -69,7 +69,7 @@ pub(super) struct Client {
 }
 
 impl Link {
-    /// A slow connection gathers calls for as long as they would queue anyway.
+    /// A slow connection batches calls for as long as the calls would wait in network queues anyway.
     fn should_batch(&self, now: Time) -> bool {
         self.awaited.len() >= 4
             && now - self.awaited[self.awaited.len() - 1] < now - self.awaited[0] - TICK.min(now - self.awaited[0])
@@ -152,7 +152,7 @@ impl Client {
         }
     }
 
-    /// Forgets what it awaited from a node that was cut off.
+    /// Drops the outstanding calls to a node that was partitioned.
     pub(super) fn reconnect(&mut self, node: usize) {
         self.links[node] = Link::default();
         self.queues.iter_mut().filter(|queue| queue.leader == node).for_each(|queue| queue.in_flight = 0);

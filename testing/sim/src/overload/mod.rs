@@ -23,9 +23,9 @@ pub use self::outcome::Outcome;
 pub use self::scenarios::Scenario;
 use self::scenarios::{Change, Plan};
 
-/// How often tails and lags are sampled. It is in step with no round and no heartbeat.
+/// How often tails and lags are sampled. The interval is not a multiple of any round or heartbeat interval.
 const SAMPLE_INTERVAL: Duration = Duration::from_micros(7_300);
-/// A replica is behind if it lacks an entry that committed this long ago.
+/// A replica counts as behind if it lacks an entry that committed this long ago.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
 
 type EventQueue = crate::world::EventQueue<Event>;
@@ -33,7 +33,7 @@ type EventQueue = crate::world::EventQueue<Event>;
 enum Event {
     /// A packet has reached its machine.
     Arrived(Packet),
-    /// It has passed that machine's queue.
+    /// The packet has passed through that machine's receive queue.
     Delivered(Packet),
     /// Its node's processor has read it.
     Read(Packet),
@@ -45,7 +45,7 @@ enum Event {
     Sample,
 }
 
-/// All that lies outside a node.
+/// Everything outside a node.
 struct Io {
     plan: Plan,
     event_queue: EventQueue,
@@ -53,7 +53,7 @@ struct Io {
     rng: Rng,
     outcome: Outcome,
     value: Vec<u8>,
-    /// Until when a connection's probes need no padding.
+    /// Until when each connection's health probes need no padding.
     padded_until: BTreeMap<Route, Time>,
 }
 
@@ -61,7 +61,7 @@ struct World {
     io: Io,
     nodes: Vec<Node>,
     clients: Vec<Client>,
-    /// For each node and shard, an entry that the replica should come to have, and when that had committed.
+    /// For each node and shard, an entry that the replica must reach, and when that entry had committed.
     owed: BTreeMap<(usize, u32), (Index, Time)>,
     returned_at: Time,
     last_behind: Time,

@@ -1,6 +1,6 @@
-//! Connections that keep order and lose nothing, over links that are limited in bytes and in packets.
+//! Ordered, lossless connections, over links that are limited in bytes and in packets.
 //!
-//! A machine has one queue for all that it sends and one for all that it receives. Nothing passes anything in either.
+//! A machine has one send queue and one receive queue. Both are strictly first in, first out.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use edkv_core::replica::PeerMessage;
 use super::clients::Call;
 use super::{Event, EventQueue};
 
-/// The most that one connection has in the network, as TCP's window. The rest waits at the sender.
+/// The most bytes that one connection has in the network, like TCP's window. The rest waits at the sender.
 const WINDOW_BYTES: u64 = 256 << 10;
 const PACKET_BYTES: u64 = 16 << 10;
 const HEADER_BYTES: u64 = 80;
@@ -21,7 +21,7 @@ const TO_A_CLIENT: Duration = Duration::from_micros(200);
 pub(super) enum Frame {
     PeerMessage(u32, Box<PeerMessage>),
     Call(Call),
-    /// Whether the call succeeded, and who leads its shard as far as the node knows.
+    /// Whether the call succeeded, and the shard's leader as far as the node knows.
     Reply(Call, bool, Option<NodeId>),
 }
 
@@ -33,7 +33,7 @@ pub(super) struct Route {
     pub(super) is_control: bool,
 }
 
-/// The size of a queue's outlet, in each second.
+/// The rate at which a queue drains, per second.
 #[derive(Clone, Copy)]
 pub(super) struct Rate {
     pub(super) bytes: u64,
@@ -56,7 +56,7 @@ pub(super) struct Machine {
 /// The counts are of bytes since the start of the run.
 #[derive(Default)]
 struct Connection {
-    /// Each with the count at its end.
+    /// Each frame, with the byte count at its end.
     frames: VecDeque<(u64, Frame)>,
     written: u64,
     sent: u64,
@@ -72,7 +72,7 @@ pub(super) struct Packet {
 
 #[derive(Default)]
 pub(super) struct Network {
-    /// One for each zone, and a last for the clients.
+    /// One for each zone, and a last one for the clients.
     pub(super) machines: Vec<Machine>,
     nodes_per_machine: usize,
     connections: BTreeMap<Route, Connection>,
@@ -81,7 +81,7 @@ pub(super) struct Network {
 }
 
 impl Queue {
-    /// When a packet that joins the queue at `now` leaves it.
+    /// Adds a packet to the queue at `now`, and returns when the packet leaves.
     pub(super) fn pass(&mut self, now: Time, bytes: u64) -> Time {
         let nanos =
             |rate: Rate| ((bytes + HEADER_BYTES) * 1_000_000_000 / rate.bytes).max(1_000_000_000 / rate.packets);
@@ -140,12 +140,12 @@ impl Network {
         std::iter::from_fn(|| connection.frames.pop_front_if(|(at, _)| *at <= *end)).map(|(_, frame)| frame).collect()
     }
 
-    /// How many bytes of entries and answers have come from one node to another.
+    /// How many bytes of entries and responses one node has received from another.
     pub(super) fn received(&self, from: usize, to: usize) -> u64 {
         self.connections.get(&Route { from, to, is_control: false }).map_or(0, |connection| connection.delivered)
     }
 
-    /// Cuts a machine off, and loses all that is on its way to it or from it.
+    /// Partitions a machine, and drops everything in flight to or from the machine.
     pub(super) fn partition(&mut self, machine: usize) {
         self.machines[machine].is_cut_off = true;
         let nodes = machine * self.nodes_per_machine..(machine + 1) * self.nodes_per_machine;

@@ -22,14 +22,14 @@ use super::processor::Processor;
 use super::scenarios::Plan;
 use super::{Event, Io};
 
-/// For how long a node waits for a sync's verdict.
+/// How long a node waits for a sync's result.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 /// What a frame adds to a peer message.
 const FRAME_BYTES: u64 = 10;
 
 pub(super) struct Node {
     number: usize,
-    /// Each with the time at which to collect from it.
+    /// Each shard, with the time at which to poll it.
     pub(super) shards: BTreeMap<u32, (Shard, Time)>,
     limits: Limits,
     rounds: Rounds,
@@ -44,7 +44,7 @@ pub(super) struct Node {
 struct Waiter {
     alarm: Arc<Alarm>,
     client: usize,
-    /// A put is not here, since it stays in its session.
+    /// Set for a sync. A waiting put stays in its session instead.
     sync: Option<(Call, Wait)>,
 }
 
@@ -56,7 +56,7 @@ pub(super) struct Disk {
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
     flushing: Vec<(u32, FlushToken)>,
-    /// How long the flush under way takes and its size, and the same of the last.
+    /// The duration and the size of the current flush. `last_flush` holds the same for the previous flush.
     flush: (Duration, u64),
     last_flush: (Duration, u64),
 }
@@ -64,7 +64,7 @@ pub(super) struct Disk {
 /// A client's connection, whose calls run in order.
 #[derive(Default)]
 struct Session {
-    /// The calls that were read together, and when.
+    /// The calls that were read together. `began` is when they were read.
     batch: VecDeque<Call>,
     began: Time,
     /// The shards that have refused a put of the batch, and so refuse the rest.
@@ -88,7 +88,7 @@ fn clocks(time: Time) -> Now {
 }
 
 impl Node {
-    /// Starts a node, with the log that an init leaves if this is its first `incarnation`, and otherwise with none.
+    /// Starts a node. In its first `incarnation` the node has the log that an init leaves, and otherwise no log.
     pub(super) fn start(number: usize, incarnation: u64, plan: &Plan, now: Time, seed: u64) -> Self {
         let id = |node: usize| NodeId(node as u32);
         let held = || (0..plan.shards).filter(|&shard| plan.replicas(shard).contains(&number));
@@ -125,7 +125,7 @@ impl Node {
         }
     }
 
-    /// Runs `visit` on a shard, and brings the shard's next collection forward if it has become more urgent.
+    /// Runs `visit` on a shard, and polls the shard sooner if the shard has become more urgent.
     fn visit<T>(&mut self, shard: u32, now: Time, visit: impl FnOnce(&mut Shard) -> T) -> T {
         let (shard, due) = self.shards.get_mut(&shard).expect("replicas do not move");
         let before = shard.urgency();
@@ -157,7 +157,7 @@ impl Node {
         self.serve(from, io);
     }
 
-    /// Runs a connection's calls until one is held.
+    /// Runs a connection's calls until one blocks.
     fn serve(&mut self, client: usize, io: &mut Io) {
         let (Some(mut session), now) = (self.sessions.remove(&client), io.event_queue.now) else { return };
         while !session.is_blocked && session.batch.len() + session.unread.len() > 0 {
@@ -225,7 +225,7 @@ impl Node {
         io.network.write(Route { from: self.number, to, is_control: false }, CALL_BYTES / 2, frame);
     }
 
-    /// Collects from every shard that is due.
+    /// Polls every shard that is due.
     pub(super) fn round(&mut self, io: &mut Io) {
         let (now, mut output) = (io.event_queue.now, Output::default());
         let load = self.processor.load(now, self.disk.last_flush);
@@ -252,7 +252,7 @@ impl Node {
         }
     }
 
-    /// Follows any event: serves the clients that have been woken, and plans the next flush and the next round.
+    /// Runs after every event: serves the woken clients, and schedules the next flush and the next round.
     pub(super) fn go_on(&mut self, io: &mut Io) {
         for Waiter { client, sync, .. } in
             self.waiting.extract_if(.., |it| it.alarm.0.load(Relaxed)).collect::<Vec<_>>()
@@ -286,7 +286,7 @@ fn send(from: usize, to: NodeId, shard: u32, peer_message: PeerMessage, io: &mut
         FRAME_BYTES + postcard::experimental::serialized_size(&peer_message).expect("it can be encoded") as u64;
     io.outcome.snapshots +=
         u64::from(matches!(peer_message, PeerMessage::SnapshotChunk { chunk: SnapshotChunk::End(_), .. }));
-    // The probes of one lease share their padding.
+    // The health probes of one lease share their padding.
     if peer_message.is_health_probe() && io.padded_until.get(&route).is_none_or(|&until| io.event_queue.now >= until) {
         io.padded_until.insert(route, io.event_queue.now + config.lease);
         bytes += config.probe_bytes();

@@ -7,28 +7,28 @@ use ed_raft::{Term, Time};
 
 use super::clients::{Call, Kind};
 
-/// What came of a scenario, from the end of its warm-up.
+/// The measurements of a scenario, from the end of its warm-up.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Outcome {
-    /// How many times a put was refused. Its client tries again for up to a second.
+    /// How many times a put was refused. The client retries for up to a second.
     pub refused: u64,
-    /// How many times flow control held a connection.
+    /// How many times flow control blocked a connection.
     pub throttled: u64,
-    /// How many terms began to be led, handovers included.
+    /// How many terms had a leader elected, including leader transfers.
     pub elections: u64,
     /// How many packets the nodes sent each other.
     pub peer_packets: u64,
     /// The longest that a packet can have waited in one machine's queue.
     pub longest_queue: Duration,
-    /// How long after a zone's return a replica was last behind, or `None` if one was at the end.
+    /// How long after a zone's return the last replica caught up, or `None` if a replica was still behind at the end.
     pub catch_up: Option<Duration>,
     /// How many snapshots were sent to their end.
     pub snapshots: u64,
     /// In how many samples every replica was ready, and how many samples there were.
     pub(super) ready: (u64, u64),
-    /// The latencies of the quiet client's puts and of all syncs, in order of length.
+    /// The sorted latencies of the quiet client's puts, and of all syncs.
     pub(super) latencies: [Vec<Duration>; 2],
-    /// The sums of the uncommitted tails that were sampled, in entries and in age, and how many they were.
+    /// The sampled uncommitted tails: the sum of their entries, the sum of their ages, and the number of samples.
     pub(super) tails: (u64, Duration, u32),
     pub(super) shards: Vec<ShardOutcome>,
 }
@@ -37,7 +37,7 @@ pub struct Outcome {
 pub(super) struct ShardOutcome {
     offered: u64,
     carried: u64,
-    /// When the first put was made since one last succeeded.
+    /// When the first put since the last successful put was made.
     waiting_since: Option<Time>,
     longest_outage: Duration,
     pub(super) term: Term,
@@ -50,7 +50,7 @@ impl ShardOutcome {
 }
 
 impl Outcome {
-    /// Forgets all that has been measured.
+    /// Discards all measurements so far.
     pub(super) fn restart(&mut self) {
         let shards = self.shards.iter().map(|it| ShardOutcome { term: it.term, ..Default::default() }).collect();
         *self = Self { shards, ..Self::default() };
@@ -75,7 +75,7 @@ impl Outcome {
         self.refused += u64::from(call.kind == Kind::Put && !has_succeeded);
     }
 
-    /// Takes in a call that has succeeded, or been given up.
+    /// Records the latency of a call that has succeeded or been abandoned.
     pub(super) fn note_latency(&mut self, call: Call, now: Time, is_quiet: bool) {
         self.latencies[usize::from(call.kind == Kind::Sync)].extend(is_quiet.then_some(now - call.made_at));
     }
@@ -97,12 +97,13 @@ impl Outcome {
         self.shards.iter().map(|shard| shard.carried).sum()
     }
 
-    /// The longest that any shard had a put waiting, and acknowledged none.
+    /// The longest time that any shard had a put waiting and acknowledged none.
     pub fn longest_outage(&self) -> Duration {
         self.shards.iter().map(|shard| shard.longest_outage).max().unwrap_or_default()
     }
 
-    /// The least that any shard carried, in percent of an equal part, or of its own puts if those were fewer.
+    /// The lowest throughput of any shard, as a percentage of an equal share, or of the shard's own puts if those were
+    /// fewer.
     pub fn least_share(&self) -> u64 {
         let equal_part = self.carried() / self.shards.len() as u64;
         self.shards.iter().map(|it| 100 * it.carried / equal_part.min(it.offered).max(1)).min().unwrap_or(0)

@@ -1,4 +1,4 @@
-//! The clusters, their loads, and what befalls them.
+//! The overload scenarios: their clusters, loads and faults.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use fastrand::Rng;
 use super::clients::Kind;
 use super::network::Rate;
 
-/// A way to be overloaded.
+/// An overload scenario.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
     /// A zone is lost from machines of 21 nodes, and for 2 s after the failover one of the others passes 7,000 packets a second.
@@ -18,25 +18,25 @@ pub enum Scenario {
     ZoneLoss,
     /// A zone returns to machines of 21 nodes whose links are nearly full of bytes.
     ZoneReturn,
-    /// The same, with empty disks.
+    /// Like `zone-return`, with empty disks.
     ZoneRebuilt,
     /// For 12 s, both followers' links carry a quarter of the load.
     NarrowLinks,
     /// One follower's disk takes 1.5 s to flush, and the other nodes have hiccups of 50 ms.
     SlowFollower,
-    /// One follower is rebuilt over a narrow link, with the same hiccups.
+    /// One follower is rebuilt over a narrow link, and the other nodes have hiccups of 50 ms.
     RebuildingFollower,
     /// Two of five disks take 1.5 s to flush, and the other three take 80 ms.
     SlowDisks,
     /// A follower that was away for a second catches up from the log, while the load takes 90% of the leader's link.
     CatchUpByLog,
-    /// The same for a follower that has lost its disk.
+    /// Like `catch-up-by-log`, for a follower that has lost its disk.
     CatchUpBySnapshot,
     /// A follower that was away for a second returns to a leader whose link is too narrow for the load.
     CatchUpOverloaded,
     /// Links are too narrow for the load for 6 s, beside a follower whose own link stays far too narrow.
     OverloadEnds,
-    /// The same, but the quorum's link recovers to only a little more than the load.
+    /// Like `overload-ends`, but the quorum's link recovers to only a little more than the load.
     OverloadBarelyEnds,
     /// One client floods a leader whose followers' links are narrow, beside a quiet client.
     Flood,
@@ -48,7 +48,7 @@ pub enum Scenario {
     NarrowHandover,
     /// Each node takes 300 puts a second.
     Trickle,
-    /// Nothing goes wrong, under the load that three nodes are sized for.
+    /// No faults, under the load that three nodes are sized for.
     Calm,
 }
 
@@ -56,7 +56,7 @@ pub enum Scenario {
 pub(super) struct Workload {
     pub(super) kind: Kind,
     pub(super) per_second: u64,
-    /// Whether its latencies are reported.
+    /// Whether this client's latencies are reported.
     pub(super) is_quiet: bool,
 }
 
@@ -64,7 +64,7 @@ pub(super) struct Workload {
 pub(super) enum Change {
     Isolate,
     Return,
-    /// Its nodes start again with empty disks.
+    /// The zone's nodes restart with empty disks.
     Wipe,
     Sending(Rate),
     Receiving(Rate),
@@ -73,25 +73,25 @@ pub(super) enum Change {
     /// It becomes the home of every shard.
     Home,
     FlushTime(Duration),
-    /// Its links and disks stand still for so long.
+    /// The zone's links and disks stall for this long.
     Hiccup(Duration),
 }
 
 pub(super) struct Plan {
-    /// Each is one machine, and has one replica of every shard.
+    /// The number of zones. Each zone is one machine, and has one replica of every shard.
     pub(super) zones: usize,
-    /// The shards' homes are in the first so many.
+    /// How many zones, counting from the first, are the homes of shards.
     home_zones: usize,
     pub(super) nodes_per_machine: usize,
     pub(super) shards: u32,
-    /// In each shard.
+    /// The number of keys in each shard.
     pub(super) keys: u32,
     pub(super) value_bytes: u64,
     pub(super) clients: Vec<Workload>,
     pub(super) clients_back_off: bool,
-    /// Each with its time in milliseconds, and its zone.
+    /// Each change, with its time in milliseconds and its zone.
     pub(super) changes: Vec<(u64, usize, Change)>,
-    /// From when until when it is measured, in milliseconds.
+    /// The start and the end of the measurement, in milliseconds.
     pub(super) measured: (u64, u64),
 }
 
@@ -118,7 +118,7 @@ impl Plan {
         if rng.bool() { shard } else { shard.max(rng.u32(..self.shards)) }
     }
 
-    /// One node leads 64 shards, under so many `puts` a second from four clients, beside a quiet one.
+    /// One node leads 64 shards, under `puts` a second from four clients, beside a quiet client.
     fn one_leader(puts: u64, measured: (u64, u64), changes: Vec<(u64, usize, Change)>) -> Self {
         let clients = [vec![loud(puts / 4); 4], quiet(200, 500)].concat();
         let (zones, home_zones, nodes_per_machine, shards, keys, value_bytes) = (3, 1, 1, 64, 500, 1000);

@@ -1,4 +1,4 @@
-//! Clients. They know no better than to ask whoever thinks that it leads, so a deposed leader gets its share.
+//! The clients. They send to any replica that believes that it leads, so a deposed leader gets requests too.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use crate::host::{Host, Ticket};
 use crate::model::{FIRST_HASH, KEYS, Reply, Request, Step};
 use crate::rng::RngExt;
 
-/// All that has been seen of one shard.
+/// Everything recorded about one shard.
 #[derive(Default)]
 pub(super) struct ShardRecord {
     pub(super) invariants: Invariants,
@@ -26,7 +26,7 @@ pub(super) struct ShardRecord {
 }
 
 impl<H: Host> World<H> {
-    /// Sends a request or a burst of them, and plans the next.
+    /// Sends a request or a burst of requests, and schedules the next.
     pub(super) fn on_client(&mut self) {
         let shard = self.any_shard();
         let burst = if self.io.rng.percent(10) { self.io.rng.u32(2..8) } else { 1 };
@@ -44,7 +44,8 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// A deposed leader that takes a put can never sync again. So in some runs it gets only the other requests.
+    /// Whether to withhold a write from a deposed leader. Such a leader can never sync again once it accepts a put, so
+    /// in some runs the leader gets only the other requests.
     fn is_turned_away(&self, id: NodeId, shard: usize, request: &Request) -> bool {
         let latest = self.shards[shard].invariants.durable().last().term;
         let is_deposed = self.replica(id, shard).is_some_and(|replica| replica.term() < latest);
@@ -73,7 +74,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Mostly a recent one.
+    /// Draws a receipt, usually a recent one.
     fn draw_receipt(&mut self, shard: usize) -> Option<Receipt> {
         let reach = self.io.rng.pick(&[1, 1, 8, 40, usize::MAX]);
         let receipts = &self.shards[shard].receipts;
@@ -87,13 +88,13 @@ impl<H: Host> World<H> {
         match rng.u32(..100) {
             0..32 => Step::Get(key),
             32..35 => Step::Type(key),
-            // Key 0 is only ever added to, so one wrong write or loss shows in it for ever.
+            // Key 0 is only ever added to, so a single wrong write or loss stays visible in that key permanently.
             35..55 => Step::Add(0, number),
             _ if key == 0 => Step::Get(key),
             55..65 => Step::Add(key, number),
             65..87 => Step::Set(key, number),
             87..94 => Step::Delete(key),
-            // The model could not tell when the keys of a backup expire.
+            // The model cannot tell when the keys of a backup expire.
             _ if self.scenario.recovery => Step::Delete(key),
             _ if !self.scenario.wrong_wall_clocks.is_empty() && rng.bool() => Step::Expire(key, 1 << rng.u32(9..24)),
             _ => Step::Expire(key, rng.u64(1..300)),

@@ -1,18 +1,18 @@
-//! A machine's clock. It never goes back while the machine is up.
+//! A machine's monotonic clock, which never goes back while the machine is up.
 
 use ed_raft::Time;
 
-/// Rates are in thousandths of the true one.
+/// Rates are in thousandths of the true rate.
 pub(super) const TRUE_RATE: u64 = 1000;
-/// The slowest of these is just over nine tenths of the fastest, which is all that the lease allows for.
+/// The slowest of these is just over nine tenths of the fastest, which is the most drift that the lease tolerates.
 pub(super) const HONEST_RATES: [u64; 3] = [948, TRUE_RATE, 1052];
 pub(super) const WILD_RATES: [u64; 6] = [1, 50, 300, TRUE_RATE, 3_000, 10_000];
 
 #[derive(Clone, Copy)]
 pub(super) struct Clock {
-    /// The true time at which it was last set.
+    /// The true time at which the clock was last set.
     set_at: Time,
-    /// What it read then.
+    /// The clock's reading at that time.
     set_to: Time,
     rate: u64,
 }
@@ -30,7 +30,7 @@ impl Clock {
         Time(self.set_to.0 + (now.0 - self.set_at.0) * self.rate / TRUE_RATE)
     }
 
-    /// The true time at which it will first show `reading`.
+    /// The true time at which the clock will first show `reading`.
     pub(super) fn reaches(self, reading: Time) -> Time {
         let span = reading.0.saturating_sub(self.set_to.0).saturating_mul(TRUE_RATE).div_ceil(self.rate);
         Time(self.set_at.0.saturating_add(span))

@@ -1,4 +1,4 @@
-//! Machines that half work: the process runs and answers heartbeats, but its disk, its link or its wall clock is bad.
+//! Gray failures: the process runs and answers heartbeats, but the machine's disk, link or wall clock is faulty.
 
 use std::time::Duration;
 
@@ -10,32 +10,32 @@ use crate::hardware::{Bandwidth, Hardware, Rate};
 use crate::host::Host;
 use crate::rng::RngExt;
 
-/// The time of day when a run begins, in milliseconds. It leaves room for clocks that are behind.
+/// The time of day at which a run begins, in milliseconds. The value leaves room for clocks that are behind.
 const START_OF_RUN_MS: u64 = 1_000_000_000;
-/// The furthest that a wall clock is wrong.
+/// The largest error of a wall clock.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(48 * 3600);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Defect {
-    /// No flush ends.
+    /// No flush completes.
     HungDisk,
     /// Each flush takes about this much longer.
     SlowFlushes(Duration),
-    /// The disk writes only so many bytes a second.
+    /// The disk writes only at this rate, in bytes.
     SlowWrites(Rate),
     NarrowLink(Bandwidth),
     /// No message that carries more than `largest` bytes leaves the machine, as on a path whose MTU is wrong.
     SmallPackets {
         largest: u64,
-        /// Whether none reaches the machine either.
+        /// Whether such messages also fail to reach the machine.
         is_both_ways: bool,
-        /// Whether such a message holds up its connection, as under TCP. Otherwise it is lost.
+        /// Whether such a message blocks its connection, as under TCP. Otherwise the message is lost.
         blocks: bool,
     },
 }
 
 impl<H: Host> World<H> {
-    /// What is wrong with a machine now, and until when.
+    /// A machine's current defect, and when the defect ends.
     pub(super) fn defect(&self, id: NodeId) -> Option<(Defect, Time)> {
         self.machines[id].defect.filter(|&(_, until)| self.event_queue.now < until)
     }
@@ -51,7 +51,7 @@ impl<H: Host> World<H> {
         self.machines[id].defect = Some((defect, until));
     }
 
-    /// A defect that leaves a leader all but useless.
+    /// Draws a defect that makes a leader almost useless.
     pub(super) fn draw_severe_defect(&mut self, hardware: Hardware) -> Defect {
         let (lease, rng) = (self.scenario.config.lease, &mut self.io.rng);
         let largest = u64::from(hardware.largest_value);
@@ -67,8 +67,8 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// A defect under which a group keeps making progress. It commits something every few leases, but full windows take
-    /// up to about 16 leases to drain.
+    /// Draws a defect under which a group keeps making progress. The group commits something every few leases, but a
+    /// full window takes up to about 16 leases to drain.
     pub(super) fn draw_slowness(&mut self, hardware: Hardware) -> Defect {
         let (lease, rng) = (self.scenario.config.lease, &mut self.io.rng);
         let (windows, drain) = (hardware.scaled(16 << 20) * self.scenario.shards as u64, rng.scaled(lease * 16, 2));
@@ -81,7 +81,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// When a flush of so many bytes that begins now will end.
+    /// When a flush of `bytes` that begins now will end.
     pub(super) fn flush_ends(&mut self, id: NodeId, bytes: u64) -> Time {
         let writing = self.scenario.hardware.map_or(Duration::ZERO, |hardware| hardware.disk.time_for(bytes));
         let (now, usual) = (self.event_queue.now, self.disk_delay(id) + writing);
@@ -101,7 +101,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// If the path refuses a message of this size: until when, and whether the message blocks its connection.
+    /// If the path refuses a message of this size: when the defect ends, and whether the message blocks its connection.
     pub(super) fn refuses(&self, from: NodeId, to: NodeId, bytes: u64) -> Option<(Time, bool)> {
         [from, to].into_iter().find_map(|id| match self.defect(id)? {
             (Defect::SmallPackets { largest, is_both_ways, blocks }, until) => {
@@ -111,7 +111,8 @@ impl<H: Host> World<H> {
         })
     }
 
-    /// Sets one of the wall clocks that may be wrong: by a millisecond or by days, ahead or behind, or right again.
+    /// Sets one of the wall clocks that may be wrong: ahead or behind by anything from a millisecond to days, or
+    /// correct again.
     pub(super) fn set_a_wall_clock(&mut self) {
         let id = self.io.rng.pick(&self.scenario.wrong_wall_clocks);
         let halvings = if self.scenario.has_small_clock_errors { 26 } else { 14 };

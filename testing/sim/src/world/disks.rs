@@ -1,7 +1,7 @@
-//! The faults that lose data, and the limits within which the promises must hold all the same.
+//! The faults that lose data, and the limits within which the promises must still hold.
 //!
-//! Only a minority may have lost data and not been verified since. A *disaster* goes beyond that, with losses that all
-//! show: the group may then stop, but must still give no false answer.
+//! At most a minority of the machines may have lost data and not been verified since. A *disaster* exceeds that limit,
+//! but only with detectable losses. The group may then stop serving, but must still give no false answer.
 
 use ed_raft::{NodeId, Time};
 
@@ -13,16 +13,16 @@ use crate::rng::RngExt;
 /// How a machine has lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum DataLoss {
-    /// The machine can tell that it has.
+    /// The machine can detect the loss.
     Evident,
-    /// The machine may take the loss for a reboot.
+    /// The machine may mistake the loss for a reboot.
     Hidden,
-    /// The machine was replaced, has come back, and believes that it only restarted.
+    /// The machine was replaced, has returned, and believes that it only restarted.
     Returned,
 }
 
 impl<H: Host> World<H> {
-    /// Keeps the copy that [`Fault::OldDisk`] will put back.
+    /// Saves the copy that [`Fault::OldDisk`] will restore.
     pub(super) fn copy_disk(&mut self, id: NodeId) {
         if self.scenario.has(Fault::OldDisk) {
             let machine = &mut self.machines[id];
@@ -83,8 +83,8 @@ impl<H: Host> World<H> {
         self.event_queue.plan(until, Event::FreeDisk(id));
     }
 
-    /// Any number of intact disks may move. But a freshness marker of a disk that has since been swapped shows a loss, however
-    /// long ago that was, and so is rationed like one.
+    /// Moves a disk to another host. Any number of intact disks may move. But the marker of a disk that has since been
+    /// swapped reports a loss, however long ago the swap was, so such a move counts against the limit on data loss.
     pub(super) fn relocate(&mut self, id: NodeId) {
         if self.machines[id].process.is_none() {
             return;
@@ -99,8 +99,9 @@ impl<H: Host> World<H> {
         self.start(id);
     }
 
-    /// Only one replaced machine is kept, and only while the members stay the same. Two that came back, or one and a
-    /// removed member, could make a majority with a laggard, and nothing in it could show that it was out of date.
+    /// Replaces a machine, or brings the replaced machine back. Only one replaced machine is kept, and only while the
+    /// membership is unchanged. Two returning machines, or one and a removed member, could form a majority with a
+    /// lagging replica, and no member of that majority could detect that the majority is stale.
     pub(super) fn replace(&mut self, victim: NodeId) {
         let id = self.replaced.as_ref().map_or(victim, |&(id, _)| id);
         if !self.may_lose_data(id) || self.has_returned_machine() {
@@ -122,13 +123,14 @@ impl<H: Host> World<H> {
         self.io.stats.count(count);
         let machine = &mut self.machines[id];
         machine.loss = Some(loss);
-        // The event that ends a full disk would reach only the next machine.
+        // The event that ends a full disk would apply only to the new machine.
         machine.disk.set_free_space(None);
         let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
         self.replaced = (loss == DataLoss::Evident && !self.scenario.moves).then_some((id, leaving));
     }
 
-    /// The worst moment for a disaster is while a leader has not noticed its successor: all who know may forget.
+    /// Schedules a disaster if a leader has not noticed its successor. That is the worst moment, because every replica
+    /// that knows of the successor may lose its data.
     pub(super) fn exploit_deposed_leader(&mut self, shard: usize) {
         if self.scenario.machines().any(|id| self.is_deposed_leader(id, shard)) {
             let soon = self.event_queue.now + self.io.rng.up_to(self.scenario.latency * 4);
@@ -141,8 +143,8 @@ impl<H: Host> World<H> {
         self.replica(id, shard).and_then(|replica| replica.leading()).is_some_and(|term| term < latest)
     }
 
-    /// Spoils disks, in ways that show, until a majority have lost data. The one that is furthest behind is spared,
-    /// however little it has heard: with no survivor, this would be a new group.
+    /// Destroys data detectably, until a majority of the disks have lost data. The replica that is furthest behind is
+    /// always spared, however little it holds: with no survivor, this would be a new group.
     pub(super) fn disaster(&mut self, shard: usize) {
         let has_hidden_loss = self.machines.iter().any(|machine| machine.loss > Some(DataLoss::Evident));
         if self.had_disaster || has_hidden_loss || self.scenario.machines != self.scenario.initial_voters {
@@ -163,7 +165,7 @@ impl<H: Host> World<H> {
             let fault = self.io.rng.pick(&[Fault::EmptyDisk, Fault::DamagedDisk]);
             self.lose_data(fault, id, true);
         }
-        // Whoever was cut off comes back to find the others changed.
+        // Heal all partitions, so that any partitioned replica now meets the damaged ones.
         self.links.iter_mut().for_each(|link| (link.partitioned_until, link.stalled_until) = (Time::ZERO, Time::ZERO));
     }
 }

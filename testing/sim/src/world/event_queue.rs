@@ -1,14 +1,14 @@
-//! True time, and what is due to happen.
+//! Simulated time, and the queue of future events.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use ed_raft::Time;
 
-/// Events in order of time, and then of planning.
+/// Events, ordered by time and then by the order of scheduling.
 pub(crate) struct EventQueue<E> {
     pub(crate) now: Time,
-    /// The events stay where they are, because they are large and the heap moves its items about.
+    /// The heap holds only indexes into `events`, because events are large and a heap moves its items often.
     order: BinaryHeap<Reverse<(Time, u32, u32)>>,
     events: Vec<Option<E>>,
     vacant: Vec<u32>,
@@ -30,7 +30,7 @@ impl<E> EventQueue<E> {
         self.order.push(Reverse((at.max(self.now), self.planned, place)));
     }
 
-    /// Moves time on to the next event, or to `limit` if that comes first.
+    /// Advances time to the next event, or to `limit` if that comes first.
     pub(crate) fn next_until(&mut self, limit: Time) -> Option<E> {
         if self.order.peek().is_none_or(|Reverse((at, ..))| *at > limit) {
             self.now = limit;

@@ -1,6 +1,6 @@
-//! Everything that goes wrong. Each fault ends by itself, after a span that is drawn around the length of a lease.
+//! The faults. Each fault ends by itself, after a random duration of the order of a lease.
 //!
-//! Any number of machines may crash, reboot, pause or be cut off. Only the loss of *data* is rationed, to what the
+//! Any number of machines may crash, reboot, pause or be partitioned. Only the loss of *data* is limited, to what the
 //! promises allow: see [`disks`](super::disks).
 
 use std::time::Duration;
@@ -18,50 +18,52 @@ use crate::rng::RngExt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
-    /// Cuts the victim off, in one direction or both.
+    /// Partitions the victim, in one direction or both.
     Isolate,
-    /// Cuts the victim and some others off from the rest.
+    /// Partitions the victim and some other machines from the rest.
     Split,
-    /// Cuts some of the victim's links and leaves the others.
+    /// Breaks only some of the victim's links.
     PartialPartition,
-    /// Holds up some of what the victim sends or is sent, and then delivers it.
+    /// Delays some of the victim's traffic, and then delivers that traffic.
     Stall,
     Pause,
-    /// The victim takes input, but does only its control work.
+    /// The victim accepts input, but does only its control work.
     Backlog,
     SlowDisk,
-    /// Changes the rate of the victim's clock. A wild clock may jump too.
+    /// Changes the rate of the victim's clock. A wild clock may also jump.
     Drift,
-    /// An orderly stop, with a limit on the time it may take, and a restart.
+    /// A graceful stop with a time limit, and a restart.
     Stop,
-    /// A stop that takes as long as the process sees fit, and a restart.
+    /// A graceful stop that takes as long as the process chooses, and a restart.
     Terminate,
-    /// The victim's disk or link half works: see [`defects`](super::defects).
+    /// The victim's disk or link is degraded: see [`defects`](super::defects).
     Defect,
     /// Another program takes all or most of the free space on the victim's disk, or on every disk.
     FullDisk,
     Crash,
-    /// A crash that the process's watchdog outlives.
+    /// A crash that the process's watchdog survives, so a death notice is sent.
     Kill,
     Reboot,
     PowerCut,
     OldDisk,
     EmptyDisk,
     DamagedDisk,
-    /// A new machine takes the victim's place; or the one that was replaced comes back, disk, freshness marker and all.
+    /// A new machine replaces the victim, or the replaced machine returns with its disk and its freshness marker.
     Replace,
     HandOver,
     ChangeMembers,
-    /// A majority of the disks lose data, each in a way that shows.
+    /// A majority of the disks lose data, each in a detectable way.
     Disaster,
-    /// The victim's disk goes to another host, as a pod's volume does, and may meet a freshness marker that it left there.
+    /// The victim's disk moves to another host, as a pod's volume does, and may find a freshness marker from an earlier
+    /// stay there.
     Relocate,
-    /// The victim, or every machine, takes up another lease. A restart goes back to the seed's own.
+    /// The victim, or every machine, switches to a different lease. A restart returns to the seed's own lease.
     ChangeLease,
 }
 
 impl Fault {
-    /// Those that any seed may have. It weighs them in this order, so another order would change what every seed means.
+    /// The faults that any seed may have. Weights are drawn in this order, so reordering would change the run of every
+    /// seed.
     #[rustfmt::skip]
     pub(crate) const ALL: [Self; 21] = [
         Self::Isolate, Self::Split, Self::PartialPartition, Self::Stall, Self::Pause, Self::SlowDisk, Self::Drift, Self::Stop,
@@ -71,7 +73,7 @@ impl Fault {
 }
 
 impl<H: Host> World<H> {
-    /// Strikes `victim`, or else more likely a leader than another.
+    /// Injects a random fault at `victim`, or else at a random machine, preferring leaders.
     pub(super) fn inject_fault(&mut self, victim: Option<NodeId>) {
         let Some(fault) = self.io.rng.weighted(&self.scenario.faults) else { return };
         let shard = self.any_shard();
@@ -122,7 +124,7 @@ impl<H: Host> World<H> {
                 self.scenario.machines().for_each(|id| self.feed(id, Input::HandOver(shard, successor)));
             }
             Fault::ChangeMembers => {
-                // Most changes are steps of a longer move, so they come in runs.
+                // Most changes are steps of a longer move, so schedule several in a row.
                 for step in 0..self.io.rng.u32(1..=8) {
                     self.event_queue.plan(self.event_queue.now + span * step / 4, Event::ChangeMembers(shard));
                 }
@@ -173,7 +175,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Cuts a leader off for `span`, and restarts all who have promised it a lease.
+    /// Partitions a leader for `span`, and restarts all the followers that granted its lease.
     pub(super) fn restart_followers(&mut self, span: Duration) {
         let shard = self.any_shard();
         let Some(leader) = self.any_leader(shard) else { return };
@@ -202,7 +204,8 @@ impl<H: Host> World<H> {
         self.wake_by(id, now);
     }
 
-    /// Half of all restarts come at once, while the old process's packets are still on their way.
+    /// Crashes a process and schedules its restart. Half of all restarts are immediate, while the old process's packets
+    /// are still in flight.
     pub(super) fn crash(&mut self, id: NodeId) {
         self.io.stats.count(Count::Crashes);
         self.kill(id);
@@ -229,7 +232,7 @@ impl<H: Host> World<H> {
             Some(true) if !has_spare_voter => return,
             Some(_) => Change::Remove(id),
         };
-        // A paused leader would act on this later, when the count of voters may be another.
+        // A paused leader would act on this later, when the number of voters may have changed.
         if !self.has_returned_machine() && !self.is_paused(leader) {
             self.replaced = None;
             self.feed(leader, Input::Change(shard, change));

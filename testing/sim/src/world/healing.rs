@@ -1,5 +1,5 @@
-//! The end of a run: the faults stop, and the group must recover completely. In some runs it must then go on without
-//! a minority, its leader among them, or pass one of the [`trials`](super::trials).
+//! The end of a run: the faults stop, and the group must recover completely. In some runs the group must then keep
+//! serving without a minority that includes the leader, or must pass one of the [`trials`](super::trials).
 
 use std::time::Duration;
 
@@ -16,9 +16,9 @@ use crate::rng::RngExt;
 
 /// How many leases recovery may take.
 const PATIENCE: u32 = 100;
-/// How long a stop waits for a group that makes no progress.
+/// How long a graceful stop waits for a group that makes no progress.
 const LONGEST_STOP: Duration = Duration::from_secs(10);
-/// How many leases a fault that has already struck can last.
+/// How many leases a fault that has already been injected can last.
 pub(super) const LONGEST_FAULT: u32 = 10;
 
 impl<H: Host> World<H> {
@@ -51,7 +51,8 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// A stop that is under way is a fault that has not ended. Without a majority, it takes its whole limit.
+    /// Waits for graceful stops, which count as faults until they end. Without a majority, a stop takes its whole time
+    /// limit.
     fn wait_for_stops(&mut self) {
         let limit = self.event_queue.now + LONGEST_STOP + self.scenario.config.lease * PATIENCE;
         while let Some(id) = self.scenario.machines().find(|&id| self.is_stopping(id)) {
@@ -62,7 +63,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Lets time pass until `is_done`. If that takes more than [`PATIENCE`], the shard has failed at its `task`.
+    /// Runs until `is_done`. If that takes more than [`PATIENCE`], reports that the shard failed at its `task`.
     pub(super) fn require_progress(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
         let limit = self.event_queue.now + self.scenario.config.lease * PATIENCE;
         while self.event_queue.now < limit {
@@ -76,7 +77,7 @@ impl<H: Host> World<H> {
         self.violations.report(Rule::Progress, || format!("shard {shard} did not {task}:{replicas}"));
     }
 
-    /// Cuts off, for good, as many voters as the shard can do without.
+    /// Permanently partitions as many voters as the shard can tolerate losing.
     fn lose_a_minority(&mut self, shard: usize) {
         let membership = self.shards[shard].invariants.durable().membership();
         let mut voters: Vec<NodeId> = membership.voters().map(|member| member.id).collect();
@@ -92,7 +93,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// After a disaster, and only then, a shard may stop instead, if it says why.
+    /// Whether the shard has stopped and reports lost data. That outcome is allowed only after a disaster.
     fn has_stopped(&self, shard: usize) -> bool {
         let mut replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
         self.had_disaster && replicas.any(|replica| replica.suspects_data_loss())
@@ -107,7 +108,7 @@ impl<H: Host> World<H> {
         self.serves(shard)
     }
 
-    /// Whether every member is verified, and has committed and applied all that anybody has.
+    /// Whether every member is verified, and has committed and applied everything that any replica has committed.
     fn is_caught_up(&self, shard: usize) -> bool {
         let durable = self.shards[shard].invariants.durable();
         durable.history().is_some()
@@ -120,7 +121,8 @@ impl<H: Host> World<H> {
             })
     }
 
-    /// Any member could be the next to lead, so none may hide a lost put or lack a surviving one.
+    /// Checks that all members hold the same keys. Any member could lead next, so none may hold a lost put or lack a
+    /// surviving one.
     fn compare_members(&mut self, shard: usize) {
         let members = self.shards[shard].invariants.durable().membership().members().iter();
         let state_of = |id: NodeId| Some(self.machines[id].process.as_mut()?.host.committed(shard));
@@ -130,7 +132,7 @@ impl<H: Host> World<H> {
         });
     }
 
-    /// Whether the shard takes a put, and a sync of it. Every key is read too, for the checks to compare.
+    /// Whether the shard accepts a put and syncs the put. Every key is read too, for the checks to compare.
     fn serves(&mut self, shard: usize) -> bool {
         let Some(leader) = self.any_leader(shard) else { return false };
         let steps = (0..KEYS).map(Step::Get).chain([Step::Add(0, 1)]).collect();

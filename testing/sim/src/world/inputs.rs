@@ -1,7 +1,8 @@
-//! The way in which inputs reach a machine's process, and what it does after each.
+//! How inputs reach a machine's process, and what the process does after each.
 //!
-//! A real node has several threads, and each reads the clock before it takes a shard's lock. So here an input is first
-//! *taken*, with a reading of the clock, and then *handed in*. Now and then others overtake it in between.
+//! A real node has several threads, and each thread reads the clock before taking a shard's lock. So here an input is
+//! first *taken*, together with a clock reading, and then *handed in*. Other inputs sometimes overtake the input
+//! between those two steps.
 
 use ed_raft::{Change, Config, NodeId, Time};
 use edkv_core::replica::Now;
@@ -16,9 +17,9 @@ use crate::rng::RngExt;
 pub(super) enum Input<P> {
     Packet(NodeId, P),
     Request(usize, Request),
-    /// A request that has been taken, and written down.
+    /// A request that has been taken and recorded.
     Call(Ticket),
-    /// An input that was taken a while ago, and what the clocks read then.
+    /// An input that was taken a while ago, with the clock readings from that time.
     Late(Now, Box<Self>),
     HandOver(usize, NodeId),
     Change(usize, Change),
@@ -41,12 +42,12 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Gives a machine's process an input, as soon as it is not paused.
+    /// Gives an input to a machine's process, as soon as the process is not paused.
     pub(super) fn feed(&mut self, id: NodeId, input: Input<H::Packet>) {
         let now = self.event_queue.now;
         let Some(process) = &mut self.machines[id].process else { return };
         if now < process.paused_until {
-            // What piled up during a pause is met in any order.
+            // Inputs that piled up during a pause are handled in random order.
             let at = Time(process.paused_until.0 + self.io.rng.u64(..4));
             return self.plan_input(at, id, input);
         }
@@ -71,7 +72,7 @@ impl<H: Host> World<H> {
         self.reap(id);
     }
 
-    /// Sets the time that `input` comes with. Returns it, unless its thread must now wait for a core.
+    /// Sets the clock reading for `input`. Returns the input, unless its thread is descheduled now.
     fn take(&mut self, id: NodeId, input: Input<H::Packet>) -> Option<Input<H::Packet>> {
         self.read_clock(id);
         let input = match input {
@@ -129,7 +130,7 @@ impl<H: Host> World<H> {
             }
             Input::Flush => {
                 trace!(self, "n{id} flushes");
-                // Where bytes take no time, a flush takes along all that was written while it waited.
+                // Without simulated bandwidth, a flush also includes everything written while the flush waited.
                 if self.scenario.hardware.is_none() {
                     host.begin_flush();
                 }
@@ -164,7 +165,8 @@ impl<H: Host> World<H> {
         self.wake_by(id, deadline);
     }
 
-    /// Now and then a process pauses between deciding and sending, so what it says arrives long after it was true.
+    /// Sends the pending packets. Sometimes the process pauses between deciding and sending, so that its messages
+    /// arrive long after they were true.
     fn send_packets(&mut self, id: NodeId) {
         let mut leaves = self.event_queue.now;
         if let Some((_, span)) = self.pause_before_sending.take_if(|(who, _)| *who == id && !self.io.packets.is_empty())

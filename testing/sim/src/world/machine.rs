@@ -1,4 +1,5 @@
-//! One machine: its process, disk and clock. The process starts, pauses and dies here, and [`inputs`](super::inputs) feeds it.
+//! One machine: its process, disk and clock. This module starts, pauses and kills the process, and
+//! [`inputs`](super::inputs) delivers the process's inputs.
 
 use ed_raft::{Message, NodeId, Time};
 
@@ -15,40 +16,41 @@ use crate::rng::RngExt;
 
 pub(super) struct Machine<H: Host> {
     pub(super) process: Option<Process<H>>,
-    /// Counts its processes, so that events meant for one never reach the next.
+    /// Counts the machine's processes, so that events meant for one process never reach the next.
     pub(super) process_number: u32,
     pub(super) disk: H::Disk,
-    /// A copy of its disk from some earlier time.
+    /// An earlier copy of the disk.
     pub(super) old_disk: Option<H::Disk>,
     pub(super) clock: Clock,
-    /// How far its wall clock is ahead.
+    /// How far the wall clock is ahead.
     pub(super) wall_clock_error_ms: i64,
     pub(super) uplink: Uplink<H::Packet>,
-    /// What is wrong with it, and until when.
+    /// The machine's defect, and when the defect ends.
     pub(super) defect: Option<(Defect, Time)>,
     pub(super) last_heard: Option<NodeId>,
-    /// Until then, its flushes are slow.
+    /// Until this time, flushes are slow.
     pub(super) slow_until: Time,
-    /// Until then, it does only its control work.
+    /// Until this time, the process does only its control work.
     pub(super) behind_until: Time,
-    /// How it has lost data, if it has not been verified since.
+    /// How the machine has lost data. Cleared once the machine is verified again.
     pub(super) loss: Option<DataLoss>,
 }
 
 pub(super) struct Process<H> {
     pub(super) host: H,
     pub(super) paused_until: Time,
-    /// When it is next due to work.
+    /// When the process is next due to work.
     pub(super) wakes_at: Time,
     pub(super) is_flushing: bool,
     pub(super) stop: Option<Stop>,
-    /// The time that it was given with the last input.
+    /// The clock reading passed with the last input.
     pub(super) last_told: Time,
-    /// Whether its monotonic clock has ever jumped, or run at a rate that the lease does not allow for.
+    /// Whether the monotonic clock has ever jumped, or run at a rate that the lease does not tolerate.
     pub(super) has_had_wild_clock: bool,
-    /// Each replica as it was after the last input.
+    /// The state of each replica after the last input.
     pub(super) seen: Vec<Seen>,
-    /// Each replica's death notice, as it was when that last settled a term. A watchdog's copy may be as stale as this.
+    /// Each replica's death notice, as of the last time that the replica settled a term. A watchdog's copy may be this
+    /// stale.
     pub(super) death_notices: Vec<Vec<Message>>,
 }
 
@@ -108,7 +110,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Sends a process's death notices, as its watchdog would: soon, or after being held up itself.
+    /// Sends a process's death notices, as its watchdog would: promptly, or after a delay of the watchdog's own.
     pub(super) fn send_death_notices(&mut self, id: NodeId) {
         let Some(process) = &self.machines[id].process else { return };
         let notices = process.death_notices.clone();
@@ -120,7 +122,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// A machine that boots has a clock with a new origin.
+    /// Gives the machine's clock a new origin, as a boot does.
     pub(super) fn reset_clock(&mut self, id: NodeId) {
         let (origin, rate) = (Time(self.io.rng.u64(..1 << 34)), self.io.rng.pick(&HONEST_RATES));
         self.machines[id].clock = Clock::new(self.event_queue.now, origin, rate);
@@ -129,7 +131,7 @@ impl<H: Host> World<H> {
     pub(super) fn read_clock(&mut self, id: NodeId) {
         self.io.now = self.clock_of(id);
         self.io.now_ms = self.time_of_day().saturating_add_signed(self.machines[id].wall_clock_error_ms);
-        // Only a node reckons the time of day from its monotonic clock.
+        // Only a node derives the time of day from its monotonic clock.
         if let Some(process) = self.machines[id].process.as_ref().filter(|it| H::IS_NODE && it.has_had_wild_clock) {
             for (shard, record) in self.shards.iter_mut().enumerate() {
                 record.wild_terms.extend(process.host.replica(shard).leading());
@@ -137,7 +139,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// What a machine's clock shows at this instant.
+    /// The current reading of a machine's clock.
     pub(super) fn clock_of(&self, id: NodeId) -> Time {
         self.machines[id].clock.read(self.event_queue.now)
     }

@@ -1,7 +1,8 @@
-//! The world in which hosts run: one loop that takes the next event from the event queue and lets it happen.
+//! The simulated world in which hosts run: one loop that takes the next event from the queue and handles the event.
 //!
-//! A run has two parts. First [`clients`] send requests while [`faults`] strike, some at random and some at the
-//! moments that [`watch`] picks out. Then comes [`healing`], in some runs one of the [`trials`], and last the check of all that clients were told.
+//! First, [`clients`] send requests while [`faults`] are injected, some at random times and some at the moments that
+//! [`watch`] detects. Then comes [`healing`], and in some runs one of the [`trials`]. Finally, every answer that
+//! clients received is checked.
 
 mod clients;
 mod clock;
@@ -47,10 +48,10 @@ use crate::rng::RngExt;
 use crate::scenario::Scenario;
 use crate::{Count, Stats};
 
-/// A run that takes more events than this is going round in circles.
+/// A run that takes more events than this is in a livelock.
 const MAX_EVENTS: u64 = 5_000_000;
 
-/// Prints a line of the trace, if one is wanted.
+/// Prints a line of the trace, if tracing is on.
 macro_rules! trace {
     ($world:expr, $($words:tt)*) => {
         if $world.is_traced {
@@ -68,14 +69,14 @@ pub(crate) struct World<H: Host> {
     links: Vec<Link>,
     shards: Vec<ShardRecord>,
     placements: Vec<Placements>,
-    /// A process that will pause for so long, just before it next sends something.
+    /// A process that will pause for this long just before it next sends a packet.
     pause_before_sending: Option<(NodeId, Duration)>,
-    /// The disk and freshness marker of a machine that was replaced, and may come back.
+    /// The disk and the freshness marker of a machine that was replaced, and may return.
     replaced: Option<(NodeId, H::Disk)>,
-    /// What clients put while a trial lasts.
+    /// The clients' load during a trial.
     load: Option<Load>,
     had_disaster: bool,
-    /// How many times a [`Moment`] has brought on faults.
+    /// How many times a [`Moment`] has triggered faults.
     targeted_faults: u32,
     is_healed: bool,
     is_traced: bool,
@@ -89,7 +90,7 @@ enum Event<P> {
         packet: P,
         sent: Time,
     },
-    /// For one process of one machine.
+    /// An input for one process of one machine.
     Input {
         id: NodeId,
         process_number: u32,
@@ -98,20 +99,20 @@ enum Event<P> {
     /// A machine's link is free to send more.
     Turn(NodeId),
     Start(NodeId),
-    /// The end of an orderly stop.
+    /// The end of a graceful stop.
     Stop(NodeId),
     Client,
     Load,
     ChangeMembers(usize),
     ReviewMoves,
     Disaster(usize),
-    /// Follows a [`Fault::ChangeLease`], and has the new lease.
+    /// Follows a [`Fault::ChangeLease`], and carries the new lease.
     RestartFollowers(Duration),
     /// The end of a [`Fault::FullDisk`].
     FreeDisk(NodeId),
-    /// A fault, and perhaps its victim.
+    /// A fault, optionally with its victim.
     Fault(Option<NodeId>),
-    /// A fault at no particular moment, which plans the next.
+    /// A randomly timed fault, which also schedules the next.
     RandomFault,
 }
 
@@ -156,7 +157,7 @@ impl<H: Host> World<H> {
         (self.violations.0, self.io.stats)
     }
 
-    /// Plays `story`, and takes a panic in it for a violation.
+    /// Runs `story`, and reports a panic as a violation.
     fn play(&mut self, story: impl FnOnce(&mut Self)) {
         trace!(self, "{:?}", self.scenario);
         self.io.stats.count(Count::Seeds);
@@ -168,7 +169,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Plans the first of each kind of event.
+    /// Schedules the first event of each kind.
     fn begin(&mut self) {
         for id in self.scenario.machines() {
             self.reset_clock(id);
@@ -181,7 +182,8 @@ impl<H: Host> World<H> {
         if self.scenario.moves {
             self.event_queue.plan(Time::ZERO, Event::ReviewMoves);
         }
-        // A founding needs every member, so most runs leave it alone: there would be little else in them.
+        // A new group needs every member for its first election, so most runs delay the faults. Otherwise the group
+        // would rarely start.
         let calm = if self.io.rng.percent(20) { Duration::ZERO } else { self.scenario.config.lease * 3 };
         self.event_queue.plan(Time::ZERO + calm, Event::RandomFault);
     }
@@ -226,7 +228,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// True so many times in a hundred, until the healing.
+    /// True with a probability of `chance` percent, and always false once healing has begun.
     fn unlucky(&mut self, chance: u32) -> bool {
         !self.is_healed && self.io.rng.percent(chance)
     }
@@ -247,7 +249,7 @@ impl<H: Host> World<H> {
         self.io.rng.u32(..self.scenario.shards as u32) as usize
     }
 
-    /// One of those that think that they lead.
+    /// A random one of the replicas that believe that they lead.
     fn any_leader(&mut self, shard: usize) -> Option<NodeId> {
         let (first, machines) = (self.any_machine().0, self.scenario.machines);
         let mut ids = (first..first + machines).map(|number| NodeId(number % machines));

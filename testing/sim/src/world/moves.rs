@@ -1,7 +1,7 @@
-//! Moves, for hosts that make them by themselves. This stands in for the meta group and the gossip.
+//! Replica moves, for hosts that carry out moves by themselves. This module replaces the meta group and gossip.
 //!
-//! It is harsher than they are. Any member may be swapped for any other machine at any moment, so moves pile up and
-//! turn back; and a machine hears of them late, skips some, and forgets them with its disk.
+//! The replacement is harsher than the real thing. Any member may be swapped for any other machine at any moment, so
+//! moves pile up and reverse. A machine learns of moves late, skips some, and forgets them when its disk is lost.
 
 use ed_raft::NodeId;
 use edkv_core::replica::Target;
@@ -16,7 +16,7 @@ use crate::rng::RngExt;
 
 /// The versions of one shard's placement.
 pub(super) struct Placements {
-    /// Each is at the position of its revision.
+    /// Indexed by revision.
     targets: Vec<Target>,
     /// For each machine, the revision that is on its disk.
     heard: PerMachine<usize>,
@@ -61,7 +61,7 @@ impl<H: Host> World<H> {
         !self.scenario.moves || self.any_leader(shard) == Some(self.placements[shard].latest().members[0])
     }
 
-    /// Ends the moves that a leader has finished, and brings some machines a later target.
+    /// Completes the moves that a leader has finished, and sends a later target to some machines.
     pub(super) fn review_moves(&mut self) {
         for shard in 0..self.scenario.shards {
             let Target { members, revision, .. } = self.placements[shard].latest().clone();
@@ -83,7 +83,7 @@ impl<H: Host> World<H> {
         self.event_queue.plan(self.event_queue.now + self.scenario.config.lease / 4, Event::ReviewMoves);
     }
 
-    /// A machine saves a revision, unless it has a later one, and acts on what it has saved.
+    /// Saves a revision on a machine, unless the machine has a later one, and applies the saved revision.
     pub(super) fn set_target(&mut self, id: NodeId, shard: usize, revision: usize) {
         let Placements { targets, heard } = &mut self.placements[shard];
         let heard = &mut heard[id];
@@ -93,7 +93,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// A machine that loses data may be left with any older placement, and most likely with the first.
+    /// A machine that loses data may be left with any older placement, most often the first.
     pub(super) fn forget_moves(&mut self, id: NodeId) {
         for Placements { heard, .. } in self.placements.iter_mut().filter(|_| self.scenario.moves) {
             let heard = &mut heard[id];
@@ -101,7 +101,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// No replica is deleted while the shard counts on it.
+    /// Checks that no replica is deleted while the shard counts the replica as a voter.
     pub(super) fn on_deleted(&mut self, id: NodeId, shard: usize) {
         let Some(replica) = self.replica(id, shard) else { return };
         let (disk_state, had_data) = (replica.disk_state(), replica.committed_meta().history().is_some());
@@ -114,7 +114,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Whether the shard's last move is over, and its membership is just what the placement says.
+    /// Whether the shard's last move is finished, and the membership matches the placement exactly.
     pub(super) fn is_in_place(&self, shard: usize) -> bool {
         let (target, membership) =
             (self.placements[shard].latest(), self.shards[shard].invariants.durable().membership());

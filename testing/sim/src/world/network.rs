@@ -1,7 +1,7 @@
-//! The network: packets are delayed, lost, repeated and overtaken, and links are cut or stall.
+//! The network: packets are delayed, lost, duplicated and reordered, and links are partitioned or stalled.
 //!
-//! Each machine has two connections to each other: one for control messages, and one for the rest. In seeds that limit
-//! bandwidth, a message first waits in its sender's [`uplink`](super::uplink).
+//! Each machine has two connections to each other machine: one for control messages, and one for the rest. In seeds
+//! that limit bandwidth, a message first waits in its sender's [`uplink`](super::uplink).
 
 use ed_raft::{NodeId, Time};
 
@@ -14,17 +14,18 @@ use crate::rng::RngExt;
 /// One direction between two machines.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Link {
-    /// Until then, packets are lost.
+    /// Until this time, packets are lost.
     pub(super) partitioned_until: Time,
-    /// Until then, packets wait, as they do in a TCP connection that has stalled.
+    /// Until this time, packets wait, as in a stalled TCP connection.
     pub(super) stalled_until: Time,
-    /// When the latest packet to get through was sent.
+    /// The send time of the latest packet that was delivered.
     pub(super) heard: Time,
-    /// For each connection, when the last packet to keep its place in the queue will arrive.
+    /// For each connection, when the last in-order packet will arrive.
     queue_ends: [Time; 2],
-    /// Until then, the connection for entries waits for a message that is too large for the path.
+    /// Until this time, the connection for entries is blocked behind a message that is too large for the path.
     blocked_until: Time,
-    /// The bytes of entries and keys in the packets that have got through, and the most that the receiver has counted.
+    /// The bytes of entries and keys in the delivered packets. `counted` is the highest total that the receiver has
+    /// been told.
     delivered: u64,
     counted: u64,
 }
@@ -34,18 +35,18 @@ impl<H: Host> World<H> {
         &mut self.links[(from.0 * self.scenario.machines + to.0) as usize]
     }
 
-    /// Whether some machine cannot hear this one.
+    /// Whether some machine cannot receive from this one.
     pub(super) fn is_cut_off(&self, id: NodeId) -> bool {
         let mut links = self.links.chunks(self.scenario.machines as usize).nth(id.0 as usize).into_iter().flatten();
         links.any(|link| self.event_queue.now < link.partitioned_until.max(link.stalled_until))
     }
 
-    /// The size of a packet, apart from its header.
+    /// The size of a packet, without its header.
     pub(super) fn size_of(&self, packet: &H::Packet) -> u64 {
         if packet.is_health_probe() { self.scenario.config.probe_bytes() } else { packet.payload_bytes() }
     }
 
-    /// How many bytes of entries and keys have crossed a link, with those of a packet that is still crossing.
+    /// How many bytes of entries and keys have crossed a link, including those of a partly sent packet.
     pub(super) fn count_received(&mut self, from: NodeId, to: NodeId) -> u64 {
         let crossing =
             self.machines[from].uplink.partly_sent(to).filter(|&bytes| self.refuses(from, to, bytes).is_none());
@@ -62,7 +63,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Carries a packet whose last byte `leaves` its machine then.
+    /// Transmits a packet whose last byte leaves its machine at `leaves`.
     pub(super) fn transmit(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time, leaves: Time) {
         if self.unlucky(self.scenario.repeats) {
             self.dispatch(from, to, packet.clone(), sent, leaves);
@@ -72,7 +73,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Sends a packet on a connection of its own, which keeps no order with the rest.
+    /// Sends a packet on a separate connection, which is not ordered with the others.
     pub(super) fn send_apart(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
         if !self.unlucky(self.scenario.loss) {
             let arrives = sent + self.io.rng.scaled(self.scenario.latency, 1);
@@ -92,9 +93,10 @@ impl<H: Host> World<H> {
         self.event_queue.plan(arrives, Event::Arrival { from, to, packet, sent });
     }
 
-    /// A packet reaches the far end of its link. Judging the link only now lets a fault catch packets in flight.
+    /// Handles a packet at the far end of its link. The link is checked only now, so that a fault also hits packets in
+    /// flight.
     pub(super) fn on_arrival(&mut self, from: NodeId, to: NodeId, packet: H::Packet, sent: Time) {
-        // A path's limit is not scaled down, so neither is the probe that must fit through it.
+        // A path's size limit is not scaled down, so neither is the probe that must fit through the path.
         let size = |it: Hardware| self.size_of(&packet) * if packet.is_health_probe() { it.scale } else { 1 };
         match self.scenario.hardware.and_then(|hardware| self.refuses(from, to, size(hardware))) {
             Some((until, true)) => self.link(from, to).blocked_until = until,

@@ -5,7 +5,7 @@ use std::slice;
 
 use ed_raft::NodeId;
 
-/// A machine's id is its position.
+/// A list indexed by machine id.
 pub(super) struct PerMachine<T>(Vec<T>);
 
 impl<T> PerMachine<T> {

@@ -1,9 +1,10 @@
-//! Runs in which an operator backs up, restores and recovers a shard, while the usual faults go on.
+//! Runs in which an operator backs up, restores and recovers a shard, while the usual faults continue.
 //!
-//! This operator is more reckless than `edkv` lets one be. It cuts the network until a shard that serves can be fenced,
-//! often fences no more than a bare majority, picks any of those to go on from, and starts again while an earlier attempt
-//! is still spreading. Whichever history is the last must keep every promise, from the keys that it was given; and once
-//! it serves, no other may confirm anything. The [`cluster`](crate::cluster) runs the real command.
+//! This operator is more reckless than `edkv recover` allows. The operator partitions the network until a serving shard
+//! can be fenced, often fences only a bare majority, picks any fenced replica as the source, and starts again while an
+//! earlier attempt is still spreading. The last history must keep every promise, starting from the keys that it was
+//! given. Once that history serves, no other history may confirm anything. The [`cluster`](crate::cluster) simulation
+//! runs the real command.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,7 +26,7 @@ type Values = Vec<Option<i64>>;
 struct Operator {
     /// The chunks of the latest backup, if there has been one.
     backup: Vec<Vec<u8>>,
-    /// What each history began with.
+    /// The values that each history began with.
     origins: BTreeMap<HistoryId, Values>,
 }
 
@@ -33,7 +34,7 @@ struct Operator {
 struct Fenced {
     generation: Term,
     history: HistoryId,
-    /// The one among them that will begin the history.
+    /// The fenced replica that will begin the new history.
     source: NodeId,
 }
 
@@ -74,7 +75,7 @@ impl World<Node> {
         self.require_progress(0, "end with one history", is_done);
     }
 
-    /// A recovery whose history has begun must finish by itself.
+    /// Whether the shard needs the operator. A recovery whose history has begun must finish by itself.
     fn needs_operator(&mut self) -> bool {
         let all = self.describe(self.scenario.machines());
         let has_begun = |generation| all.iter().any(|it| it.recovery_generation == Some(generation) && !it.fenced);
@@ -95,7 +96,7 @@ impl World<Node> {
         self.io.stats.count(Count::Backups);
     }
 
-    /// Fences a majority. If it cannot, it lifts the fences that it can reach, unless an earlier recovery may rest on them.
+    /// Fences a majority. On failure, lifts the reachable fences, unless an earlier recovery may depend on them.
     fn fence(&mut self, operator: &Operator) -> Option<Fenced> {
         let (lease, machines) = (self.scenario.config.lease, self.scenario.machines());
         if self.any_leader(0).is_some() && !self.is_healed {
@@ -119,7 +120,7 @@ impl World<Node> {
             asked.retain(|id| !newly.contains(id));
             fenced.extend(newly);
             if fenced.len() >= majority && (asked.is_empty() || !self.is_healed) {
-                // Often the others stay out of touch until well after the new history serves.
+                // Often the unfenced replicas stay partitioned until well after the new history serves.
                 for absent in machines.clone().filter(|id| !fenced.contains(id)).collect::<Vec<_>>() {
                     if self.unlucky(50) {
                         self.isolate(absent, lease * 30);
@@ -146,10 +147,10 @@ impl World<Node> {
         }
     }
 
-    /// Time passes between the steps, so a crash may interrupt it.
+    /// Restores the latest backup. Time passes between the steps, so a crash may interrupt the restore.
     fn restore(&mut self, operator: &mut Operator) {
         let Some(Fenced { generation, history, source }) = self.fence(operator) else { return };
-        // The first try only has the replica's keys set aside.
+        // The first call only makes the replica set its keys aside.
         for _ in 0..2 {
             self.run_for(self.scenario.config.lease / 2);
             self.operate(source, |shard, now| shard.begin_restore(now, generation).ok());
@@ -180,7 +181,8 @@ impl World<Node> {
         self.note_origin(operator, source, history, values);
     }
 
-    /// Often the machine fails at once, before or just after its new history is on disk.
+    /// Records a new history's initial values. Often the machine then crashes, just before or after the history is on
+    /// disk.
     fn note_origin(&mut self, operator: &mut Operator, id: NodeId, history: HistoryId, values: Values) {
         trace!(self, "the operator begins history {history} on n{id}, with {values:?}");
         operator.origins.insert(history, values);
@@ -190,7 +192,7 @@ impl World<Node> {
         }
     }
 
-    /// Does something to a replica, if its process is running.
+    /// Applies `act` to a replica, if the replica's process is running.
     fn operate<T>(&mut self, id: NodeId, act: impl FnOnce(&mut Shard, Now) -> Option<T>) -> Option<T> {
         if self.is_paused(id) {
             return None;
@@ -202,8 +204,9 @@ impl World<Node> {
         outcome
     }
 
-    /// Key 0 sums every write to it. So a copy as of some entry must have what the last client to add before it was
-    /// told: no less, which would drop a tail, and no more, which would be speculation.
+    /// Checks a copy of the keys as of some entry. Key 0 is the sum of every write to that key, so the copy must hold
+    /// the sum that the last earlier add returned. Less would mean a dropped tail, and more would mean speculative
+    /// data.
     fn check_copy(&mut self, history: HistoryId, as_of: Position, values: &[Option<i64>]) {
         let shard = &self.shards[0];
         let told =
@@ -220,8 +223,8 @@ impl World<Node> {
         });
     }
 
-    /// Once `history` has served, no call may be confirmed by another or about another. Then the promises are checked
-    /// on the answers that belong to it, as if there had been no others.
+    /// Checks that once `history` has served, no other history confirms a call, and no receipt of another history is
+    /// confirmed. Then checks the promises on the answers that belong to `history` alone.
     fn check_last_history(&mut self, history: HistoryId, origin: &[Option<i64>]) {
         let shard = std::mem::take(&mut self.shards[0]);
         let is_ours = |answer: &Answer| matches!(answer.reply, Reply::Ran(_, receipt) if receipt.history == history);

@@ -1,4 +1,4 @@
-//! Stops on `SIGTERM`. The process decides when to exit, and whether to say that it may have lost puts.
+//! Graceful stops on `SIGTERM`. The process decides when to exit, and whether to report that puts may have been lost.
 
 use std::collections::BTreeSet;
 
@@ -11,12 +11,12 @@ use crate::check::{Answer, Rule, has_survived};
 use crate::host::{Exit, Host};
 use crate::model::Reply;
 
-/// A stop that is under way.
+/// A stop in progress.
 pub(super) struct Stop {
-    /// Whether the machine starts its process again by itself.
+    /// Whether the machine restarts the process automatically.
     restarts: bool,
-    /// The epochs whose puts the process answers for, each with its shard: those that it led when it was told to stop,
-    /// unless they had been cut by then, and those in which it has served since.
+    /// The epochs, each with its shard, whose puts the process is responsible for. These are the epochs that the
+    /// process led when told to stop, unless already cut, and the epochs in which the process has served since.
     epochs: BTreeSet<(usize, Term)>,
 }
 
@@ -61,7 +61,7 @@ impl<H: Host> World<H> {
         if restarts { self.crash(id) } else { self.kill(id) }
     }
 
-    /// A process that exited cleanly has lost none of the puts that it answers for.
+    /// Checks that a process that exited cleanly lost none of the puts that the process is responsible for.
     pub(super) fn check_stops(&mut self) {
         for shard in 0..self.scenario.shards {
             for (id, epoch) in std::mem::take(&mut self.shards[shard].stopped_cleanly) {
@@ -75,7 +75,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// The acknowledged puts that are not in the committed log, leaving out the first `skip` answers.
+    /// The acknowledged puts that are not in the committed log, ignoring the first `skip` answers.
     pub(super) fn lost_puts(&self, shard: usize, skip: usize) -> impl Iterator<Item = Receipt> {
         let record = &self.shards[shard];
         let put = |answer: &Answer| match answer.reply {

@@ -1,7 +1,7 @@
-//! Trials. A group that has recovered is put under a steady load of large puts, and then just one thing happens to it.
+//! Trials: a recovered group is put under a steady load of large puts, and then exactly one event happens.
 //!
-//! Among random faults any loss or outage has an excuse. Here there is none, so these are the runs that check what
-//! planned work may lose, and how soon a shard serves while a fault *lasts*.
+//! Among random faults, any loss or outage could be legitimate. In a trial none is. So trials check that planned work
+//! loses nothing, and how soon a shard serves while a fault *persists*.
 
 use std::time::Duration;
 
@@ -17,28 +17,29 @@ use crate::host::Host;
 use crate::model::{FIRST_HASH, KEYS, Request, Step};
 use crate::rng::RngExt;
 
-/// With a healthy majority, a write becomes durable within so many leases: 3 s by default.
+/// With a healthy majority, a write must become durable within this many leases: 3 s by default.
 const LONGEST_OUTAGE: u32 = 15;
-/// For each shard: what a leader took before its disk fell behind, what its successors sent, and a snapshot.
+/// The bound on unflushed data for each shard, in windows. It covers what a leader accepted before its disk fell
+/// behind, what later leaders sent, and a snapshot.
 const MOST_UNFLUSHED_WINDOWS: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trial {
-    /// The lead is asked to go to another replica, a few times over.
+    /// Leadership is transferred to another replica, once or twice.
     HandOver,
-    /// Machines are stopped and started again, one at a time.
+    /// Machines are stopped and restarted, one at a time.
     RollingRestart,
     /// All machines are stopped at about the same time.
     FullStop,
     /// A replica moves to another machine, as in a drain.
     Move,
-    /// A minority, nearly always with the leader in it, gets a severe defect that lasts.
+    /// A minority, which nearly always includes the leader, gets a severe and lasting defect.
     SickLeader,
     /// Every machine becomes slow in the same way.
     AllSlow,
 }
 
-/// What clients put during a trial.
+/// The clients' load during a trial.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Load {
     /// The longest gap between bursts.
@@ -77,7 +78,7 @@ impl<H: Host> World<H> {
         self.any_leader(shard).filter(|_| !self.violations.has(Rule::Progress))
     }
 
-    /// Sends a burst of puts to each shard, and plans the next.
+    /// Sends a burst of puts to each shard, and schedules the next burst.
     pub(super) fn on_load(&mut self) {
         let Some((load, hardware)) = self.load.zip(self.scenario.hardware) else { return };
         for shard in 0..self.scenario.shards {
@@ -111,7 +112,7 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Some machines or all are slow, but none has failed. So no put may be lost, and no epoch cut.
+    /// Some or all machines are slow, but none has failed. So no put may be lost, and no epoch may end cut.
     fn try_planned_work(&mut self, trial: Trial, shard: usize, hardware: Hardware) {
         self.io.stats.count(Count::PlannedTrials);
         let answers_before: Vec<usize> = self.shards.iter().map(|record| record.answers.len()).collect();
@@ -141,8 +142,8 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// The leader and a majority are healthy, so that leader's puts must all survive. Later epochs are not checked: once
-    /// the leader has stopped, or the lead has gone to a sick machine, there may be no healthy majority.
+    /// The leader and a majority are healthy, so all that leader's puts must survive. Later epochs are not checked:
+    /// once the leader has stopped, or a degraded machine leads, there may be no healthy majority.
     fn try_planned_work_with_sick_followers(&mut self, trial: Trial, shard: usize, leader: NodeId, hardware: Hardware) {
         self.io.stats.count(Count::PlannedTrials);
         let (epoch, skip) = (self.latest_term(shard), self.shards[shard].answers.len());
@@ -163,7 +164,7 @@ impl<H: Host> World<H> {
         });
     }
 
-    /// `chosen` is the machine to stop, or to hand over from.
+    /// `chosen` is the machine to stop, or to transfer leadership from.
     fn do_planned_work(&mut self, trial: Trial, shard: usize, chosen: NodeId) {
         let (lease, voters) = (self.scenario.config.lease, self.voters(shard));
         let successor = self.io.rng.pick(&voters);
@@ -196,8 +197,8 @@ impl<H: Host> World<H> {
         machines.iter().for_each(|&id| self.start(id));
     }
 
-    /// A majority is healthy. So writes must keep becoming durable, and a machine that has lost the lead to a healthy one
-    /// must not get it back.
+    /// A majority is healthy. So writes must keep becoming durable, and a degraded machine that has lost leadership to
+    /// a healthy one must not regain it.
     fn try_sick_leader(&mut self, shard: usize, leader: NodeId, hardware: Hardware) {
         let is_leader_sick = self.io.rng.percent(85);
         let sick = self.draw_minority(shard, leader, is_leader_sick);
@@ -210,7 +211,7 @@ impl<H: Host> World<H> {
         let defect = self.draw_severe_defect(hardware);
         sick.iter().for_each(|&id| self.set_defect(id, defect, until));
         if self.io.rng.percent(25) {
-            // A restart cures nothing, but the process forgets whatever it had learned of its own state.
+            // A restart does not cure the defect, but the process forgets what it had learnt about its own health.
             let at = self.event_queue.now + self.io.rng.up_to(until - self.event_queue.now);
             self.event_queue.plan(at, Event::Stop(sick[0]));
         }
@@ -228,7 +229,7 @@ impl<H: Host> World<H> {
         self.end_trial();
     }
 
-    /// No other replica could do better. So there must be no election.
+    /// Every replica is equally slow, so there must be no election.
     fn try_all_slow(&mut self, shard: usize, hardware: Hardware) {
         self.io.stats.count(Count::AllSlowTrials);
         let terms: Vec<Term> = (0..self.scenario.shards).map(|shard| self.latest_term(shard)).collect();
@@ -245,7 +246,8 @@ impl<H: Host> World<H> {
         self.end_trial();
     }
 
-    /// Lets time pass. Returns the longest that a client would have waited for a put to be taken and then to be durable.
+    /// Runs until `until`. Returns the longest that a client would have waited for a put to be accepted and become
+    /// durable.
     fn longest_outage(&mut self, shard: usize, until: Time) -> Duration {
         let (mut since, mut skip, mut longest) =
             (self.event_queue.now, self.shards[shard].receipts.len(), Duration::ZERO);
@@ -260,7 +262,7 @@ impl<H: Host> World<H> {
         longest
     }
 
-    /// A minority of the voters, of any size but none, with or without the leader. A group of one or two has none.
+    /// Draws a non-empty minority of the voters, with or without the leader. A group of one or two has no minority.
     fn draw_minority(&mut self, shard: usize, leader: NodeId, has_leader: bool) -> Vec<NodeId> {
         let mut voters = self.voters(shard);
         self.io.rng.shuffle(&mut voters);

@@ -1,8 +1,8 @@
-//! The link by which a machine sends. All its connections share that link, which is limited in bytes and in packets.
+//! A machine's outgoing link, which all its connections share, and which is limited in bytes and in packets.
 //!
-//! Each connection is a queue, and the connections take short turns. So a control message waits for no backlog on
-//! another connection, but a message does wait for all that is before it on its own. Messages that leave in one turn
-//! share packets.
+//! Each connection is a queue, and the connections take short turns. So a control message does not wait for another
+//! connection's backlog, but every message waits for those ahead of it on its own connection. Messages that leave in
+//! one turn share packets.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,18 +13,18 @@ use super::{Event, World};
 use crate::hardware::Hardware;
 use crate::host::{Host, Packet};
 
-/// A connection's turn lasts a lease divided by this, at most.
+/// A connection's turn lasts at most a lease divided by this.
 const TURNS_PER_LEASE: u32 = 64;
-// These are in real bytes. The first is the node's own.
+// These are in real, unscaled bytes. The first matches the real node's limit.
 const MAX_QUEUED_BYTES: u64 = 32 << 20;
 const HEADER_BYTES: u64 = 64;
 const PACKET_BYTES: u64 = 64 << 10;
 
-/// The peer, and whether the connection is the one for control messages.
+/// The peer, and whether the connection is the control channel.
 type ConnectionId = (NodeId, bool);
 
 pub(super) struct Uplink<P> {
-    /// Only those that have something to send.
+    /// Only the connections that have something to send.
     connections: BTreeMap<ConnectionId, Connection<P>>,
     last_turn: ConnectionId,
     busy_until: Time,
@@ -33,7 +33,7 @@ pub(super) struct Uplink<P> {
 
 struct Connection<P> {
     queue: VecDeque<Queued<P>>,
-    /// The sum of what is left of each.
+    /// The total bytes left to send.
     bytes: u64,
 }
 
@@ -44,7 +44,7 @@ struct Queued<P> {
 }
 
 impl<P: Packet> Uplink<P> {
-    /// How many bytes of entries have left for `peer`, of the message that is leaving.
+    /// How many payload bytes of the message being sent to `peer` have left.
     pub(super) fn partly_sent(&self, peer: NodeId) -> Option<u64> {
         let first = self.connections.get(&(peer, false))?.queue.front()?;
         first.packet.payload_bytes().checked_sub(first.bytes_left)
@@ -57,12 +57,12 @@ impl<P> Uplink<P> {
         Self { connections, last_turn, busy_until: Time::ZERO, is_turn_planned: false }
     }
 
-    /// What has not left goes with the process.
+    /// Drops the unsent messages, which die with the process.
     pub(super) fn clear(&mut self) {
         self.connections.clear();
     }
 
-    /// Takes up to `most` bytes from the next connection. Returns its peer, the bytes, and the messages that they finish.
+    /// Takes up to `most` bytes from the next connection. Returns the peer, the byte count, and the messages completed.
     fn take_turn(&mut self, most: u64) -> Option<(NodeId, u64, Vec<Queued<P>>)> {
         let ids = self.connections.keys().copied();
         let id = ids.clone().find(|&id| id > self.last_turn).or(ids.min())?;
@@ -84,7 +84,7 @@ impl<P> Uplink<P> {
 }
 
 impl<H: Host> World<H> {
-    /// Queues a message. A full connection drops it, as the node's does.
+    /// Queues a message. A full connection drops the message, as on a real node.
     pub(super) fn enqueue(&mut self, from: NodeId, to: NodeId, packet: H::Packet, hardware: Hardware) {
         let bytes_left = hardware.scaled(HEADER_BYTES) + self.size_of(&packet);
         let connection = self.machines[from].uplink.connections.entry((to, packet.is_control()));

@@ -1,4 +1,4 @@
-//! Watching the replicas after every input: for broken invariants, and for the moments at which a fault hurts most.
+//! Inspects the replicas after every input, for broken invariants and for the moments at which a fault does most harm.
 
 use ed_raft::{Index, NodeId, Position, Refusal, Replica, RoleName, Status, Term, Time};
 
@@ -7,26 +7,26 @@ use crate::Count;
 use crate::host::Host;
 use crate::rng::RngExt;
 
-/// Faults bring on moments, and moments faults. Without a limit some runs would be one chain reaction.
+/// Faults cause moments, and moments trigger faults. Without a limit, some runs would be one endless chain of both.
 const MAX_TARGETED_FAULTS: u32 = 60;
 
-/// A moment at which a replica is halfway through something.
+/// A moment at which a replica is part-way through a change of state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Moment {
     Started,
-    /// It has entered a new term as a follower, most likely to vote in it.
+    /// The replica has entered a new term as a follower, most likely to vote.
     Voted,
     Campaigned,
     Elected,
     Settled,
     Released,
-    /// It leads, and has appended a membership.
+    /// The replica leads, and has appended a membership change.
     ChangedMembership,
-    /// Its log has become shorter.
+    /// The replica's log has been truncated.
     Truncated,
-    /// It has been verified, or has ended a loss of data.
+    /// The replica has been verified, or has recovered from a loss of data.
     ChangedStatus,
-    /// It has told a client that something is durable.
+    /// The replica has told a client that something is durable.
     Confirmed,
 }
 
@@ -34,7 +34,7 @@ impl Moment {
     pub(crate) const COUNT: usize = Self::Confirmed as usize + 1;
 }
 
-/// What is noted of a replica, to tell what the next input changes.
+/// A summary of a replica's state, for detecting what the next input changes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Seen {
     term: Term,
@@ -62,7 +62,7 @@ impl Seen {
         }
     }
 
-    /// The most notable thing to have happened since `before`.
+    /// The most notable change since `before`.
     fn moment_since(self, before: Self) -> Option<Moment> {
         let is_new_role = (self.role, self.term) != (before.role, before.term);
         match self.role? {
@@ -134,8 +134,8 @@ impl<H: Host> World<H> {
         moment
     }
 
-    /// A lease only runs out between inputs. So it is enough to look at a leader after each of its own inputs, and at
-    /// all the others when a new epoch first serves.
+    /// Checks that no old epoch serves. Between inputs a lease can only expire, so it is enough to check a leader after
+    /// each of its own inputs, and all other replicas when a new epoch first serves.
     fn watch_serving(&mut self, id: NodeId, shard: usize) {
         let Some(epoch) = self.serving(id, shard) else { return };
         let is_new = self.shards[shard].invariants.is_new(epoch);
@@ -153,7 +153,7 @@ impl<H: Host> World<H> {
         Some(replica.serving(self.clock_of(id)).ok()?.epoch)
     }
 
-    /// Whether the committed membership of every shard has a machine as verified.
+    /// Whether the committed membership of every shard lists the machine as verified.
     pub(super) fn is_verified(&self, id: NodeId) -> bool {
         self.shards.iter().enumerate().all(|(number, shard)| {
             let member = shard.invariants.durable().membership().member(id);
@@ -163,14 +163,14 @@ impl<H: Host> World<H> {
         })
     }
 
-    /// Perhaps plans a few faults for the next moments.
+    /// With some probability, schedules a few faults just after `moment`.
     pub(super) fn target_faults(&mut self, id: NodeId, moment: Moment) {
         if matches!(moment, Moment::Voted | Moment::Campaigned) && self.io.rng.percent(80) {
-            // The vote is not on the disk yet, so this copy of it is the most treacherous there can be.
+            // The vote is not on the disk yet, so this copy is the most dangerous one to restore.
             self.copy_disk(id);
         }
         let chance = self.scenario.targeted_faults[moment as usize];
-        // Confirmations are far commoner than the other moments.
+        // Confirmations are far more common than the other moments.
         if self.targeted_faults == MAX_TARGETED_FAULTS
             || !self.unlucky(chance)
             || (moment == Moment::Confirmed && self.io.rng.percent(80))
@@ -184,7 +184,7 @@ impl<H: Host> World<H> {
             if self.io.rng.bool() {
                 at = at + self.io.rng.scaled(step * 2, 3);
             }
-            // The last machine to be heard is the other party to the moment: the deciding voter, say.
+            // The last sender is the other party to the moment, such as the deciding voter.
             let other = self.machines[id].last_heard;
             let victim = self.io.rng.pick(&[Some(id), Some(id), other, None]);
             self.event_queue.plan(at, Event::Fault(victim));
