@@ -1,24 +1,26 @@
-//! Draws lines or bars against time, as SVG, with the faults shaded behind them.
+//! Draws lines or bars against time, with the faults shaded behind them.
 
-use std::fmt::{self, Write};
+use std::fmt;
 
-use html_escape::encode_text;
+use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
+use plotters::prelude::*;
 
 use crate::record::{Record, seconds};
 
-const WIDTH: f64 = 1000.0;
-const HEIGHT: f64 = 170.0;
-/// Room for the labels of the axes.
-const LEFT: f64 = 60.0;
-const MARGIN: f64 = 22.0;
-/// Room for a fault's number.
-const LABEL_WIDTH: f64 = 16.0;
-const PLOT_WIDTH: f64 = WIDTH - LEFT - MARGIN;
+const SIZE: (u32, u32) = (1000, 180);
+const FONT: (&str, u32) = ("sans-serif", 14);
+const TEXT: RGBColor = RGBColor(0x66, 0x70, 0x7a);
+const GRID: RGBColor = RGBColor(0xdf, 0xe3, 0xe7);
+const FAULT: RGBAColor = RGBAColor(0xc6, 0x36, 0x2f, 0.09);
+/// The room for a fault's number, in pixels.
+const NUMBER_SIZE: i32 = 16;
+/// The bottom of a logarithmic axis.
+const LOG_FLOOR: f64 = 0.1;
 
 /// One quantity, with an optional value for each time slice of the run.
 pub(super) struct Series {
     pub(super) name: &'static str,
-    pub(super) colour: &'static str,
+    pub(super) colour: RGBColor,
     pub(super) values: Vec<Option<f64>>,
 }
 
@@ -36,102 +38,70 @@ pub(super) struct Chart<'a> {
     pub(super) record: &'a Record,
 }
 
-/// The values labelled on the vertical axis, from the bottom to the top, evenly spaced.
-struct Axis {
-    ticks: Vec<f64>,
-    logarithmic: bool,
-}
-
-impl Axis {
-    fn fitting(chart: &Chart) -> Self {
-        let top = chart.series.iter().flat_map(|series| series.values.iter().flatten()).fold(4.0, |a, &b| b.max(a));
-        if chart.style == Style::LogarithmicLines {
-            return Self {
-                ticks: (-1..=top.log10().ceil() as i32).map(|power| 10f64.powi(power)).collect(),
-                logarithmic: true,
-            };
-        }
-        let step = round_step(top / 4.0);
-        Self { ticks: (0..=(top / step).ceil() as u32).map(|n| f64::from(n) * step).collect(), logarithmic: false }
-    }
-
-    fn y(&self, value: f64) -> f64 {
-        let warp = |value: f64| if self.logarithmic { value.ln() } else { value };
-        let (bottom, top) = (warp(self.ticks[0]), warp(self.ticks[self.ticks.len() - 1]));
-        HEIGHT - MARGIN - (HEIGHT - 2.0 * MARGIN) * ((warp(value) - bottom) / (top - bottom)).max(0.0)
-    }
-}
-
-/// The least of 1, 2 or 5 times a power of ten that is at least `least`.
-fn round_step(least: f64) -> f64 {
-    let power = 10f64.powf(least.log10().floor());
-    [1.0, 2.0, 5.0].map(|digit| digit * power).into_iter().find(|&step| step >= least).unwrap_or(10.0 * power)
-}
-
 impl Chart<'_> {
-    fn duration(&self) -> f64 {
-        seconds(self.record.load_ended).max(1.0e-3)
-    }
+    fn svg<Y>(&self, y_axis: Y) -> anyhow::Result<String>
+    where
+        Y: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
+    {
+        let (mut svg, duration) = (String::new(), seconds(self.record.load_ended).max(1.0e-3));
+        let page = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
+        let mut chart = ChartBuilder::on(&page)
+            .margin_top(NUMBER_SIZE + 4)
+            .margin_right(22)
+            .x_label_area_size(24)
+            .y_label_area_size(60)
+            .build_cartesian_2d(0.0..duration, y_axis)?;
+        chart
+            .configure_mesh()
+            .disable_x_mesh()
+            .max_light_lines(0)
+            .bold_line_style(GRID)
+            .axis_style(GRID)
+            .label_style(FONT.into_font().color(&TEXT))
+            .y_labels(6)
+            .x_label_formatter(&|second| format!("{} s", *second as f32))
+            .y_label_formatter(&|value| (*value as f32).to_string())
+            .draw()?;
 
-    fn x(&self, second: f64) -> f64 {
-        LEFT + PLOT_WIDTH * (second / self.duration()).min(1.0)
-    }
-
-    fn draw_faults(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut label_x = 0.0;
+        let (bottom, top, mut number_x) = (chart.y_range().start, chart.y_range().end, 0);
         for (fault, number) in self.record.faults.iter().zip(1..) {
-            let (x, end) = (self.x(seconds(fault.from)), self.x(seconds(fault.until)));
-            let (width, height, what) = ((end - x).max(1.5), HEIGHT - 2.0 * MARGIN, encode_text(&fault.what));
-            write!(f, r#"<rect class="fault" x="{x:.1}" y="{MARGIN}" width="{width:.1}" height="{height}">"#)?;
-            label_x = x.max(label_x + LABEL_WIDTH);
-            write!(f, r#"<title>{what}</title></rect><text x="{label_x:.1}" y="{}">{number}</text>"#, MARGIN - 5.0)?;
+            let (x, y) = chart.backend_coord(&(seconds(fault.from).min(duration), top));
+            let (end_x, end_y) = chart.backend_coord(&(seconds(fault.until).min(duration), bottom));
+            page.draw(&Rectangle::new([(x, y), (end_x.max(x + 2), end_y)], FAULT.filled()))?;
+            number_x = x.max(number_x + NUMBER_SIZE);
+            page.draw(&Text::new(format!("{number}"), (number_x, y - NUMBER_SIZE), FONT.into_font().color(&TEXT)))?;
         }
-        Ok(())
-    }
-
-    fn draw_axes(&self, axis: &Axis, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for &tick in &axis.ticks {
-            let y = axis.y(tick);
-            write!(f, r#"<path class="grid" d="M{LEFT} {y:.1}h{PLOT_WIDTH}"/>"#)?;
-            write!(f, r#"<text x="{}" y="{:.1}" text-anchor="end">{tick}</text>"#, LEFT - 6.0, y + 4.0)?;
-        }
-        let step = round_step(self.duration() / 12.0).max(1.0);
-        for second in (0..=self.duration() as usize).step_by(step as usize) {
-            let (x, y) = (self.x(second as f64), HEIGHT - 6.0);
-            write!(f, r#"<text x="{x:.1}" y="{y}" text-anchor="middle">{second} s</text>"#)?;
-        }
-        Ok(())
-    }
-
-    fn draw_series(&self, series: &Series, axis: &Axis, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut path = String::new();
-        let mut joined = false;
-        for (slice, value) in series.values.iter().enumerate() {
-            let x = LEFT + PLOT_WIDTH * (slice as f64 + 0.5) / series.values.len() as f64;
-            match value.map(|value| axis.y(value)) {
-                Some(y) if self.style == Style::Bars => write!(path, "M{x:.1} {}V{y:.1}", HEIGHT - MARGIN)?,
-                Some(y) if joined => write!(path, "L{x:.1} {y:.1}")?,
-                Some(y) => write!(path, "M{x:.1} {y:.1}h.5")?,
-                None => {}
+        for Series { colour, values, .. } in &self.series {
+            let time = |slice| duration * (f64::from(slice) + 0.5) / values.len() as f64;
+            let points = values.iter().zip(0..).map(|(value, slice)| Some((time(slice), (*value)?.max(bottom))));
+            // A slice with no value breaks the line.
+            for run in Vec::from_iter(points).split(Option::is_none) {
+                let points = run.iter().flatten().copied();
+                let bar = |(x, y)| PathElement::new([(x, bottom), (x, y)], colour.stroke_width(4));
+                match self.style {
+                    Style::Bars => chart.draw_series(points.map(bar))?,
+                    _ if run.len() == 1 => chart.draw_series(points.map(|at| Circle::new(at, 1, colour.filled())))?,
+                    _ => chart.draw_series(LineSeries::new(points, colour))?,
+                };
             }
-            joined = value.is_some();
         }
-        let width = if self.style == Style::Bars { 3.5 } else { 1.4 };
-        write!(f, r#"<path d="{path}" fill="none" stroke="{}" stroke-width="{width}"/>"#, series.colour)
+        page.present()?;
+        drop((chart, page));
+        Ok(svg)
     }
 }
 
 impl fmt::Display for Chart<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "<h3>{}", self.title)?;
-        for Series { name, colour, .. } in &self.series {
-            write!(f, r#" <span style="color:{colour}">&#9632; {name}</span>"#)?;
+        for Series { name, colour: RGBColor(red, green, blue), .. } in &self.series {
+            write!(f, r#" <span style="color:rgb({red} {green} {blue})">&#9632; {name}</span>"#)?;
         }
-        write!(f, r#"</h3><svg viewBox="0 0 {WIDTH} {HEIGHT}">"#)?;
-        let axis = Axis::fitting(self);
-        self.draw_faults(f)?;
-        self.draw_axes(&axis, f)?;
-        self.series.iter().try_for_each(|series| self.draw_series(series, &axis, f))?;
-        write!(f, "</svg>")
+        let top = self.series.iter().flat_map(|series| series.values.iter().flatten()).fold(4.0, |a, &b| b.max(a));
+        let svg = match self.style {
+            Style::LogarithmicLines => self.svg((LOG_FLOOR..top * 2.0).log_scale()),
+            Style::Lines | Style::Bars => self.svg(0.0..top * 1.1),
+        };
+        write!(f, "</h3>{}", svg.unwrap_or_else(|error| format!("<p>cannot draw it: {error}</p>")))
     }
 }

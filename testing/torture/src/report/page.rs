@@ -2,6 +2,7 @@
 
 use hdrhistogram::Histogram;
 use html_escape::encode_text;
+use plotters::style::RGBColor;
 
 use super::chart::{Chart, Series, Style};
 use super::timeline::{Slice, Timeline};
@@ -10,12 +11,12 @@ use crate::record::{Fault, seconds};
 
 const STYLE: &str = include_str!("page.css");
 
-const BLUE: &str = "#1f6fb5";
-const PALE_BLUE: &str = "#7db4dd";
-const GREEN: &str = "#2a8a5c";
-const AMBER: &str = "#c98a00";
-const RED: &str = "#c6362f";
-const VIOLET: &str = "#7a52b3";
+const BLUE: RGBColor = RGBColor(0x1f, 0x6f, 0xb5);
+const PALE_BLUE: RGBColor = RGBColor(0x7d, 0xb4, 0xdd);
+const GREEN: RGBColor = RGBColor(0x2a, 0x8a, 0x5c);
+const AMBER: RGBColor = RGBColor(0xc9, 0x8a, 0x00);
+const RED: RGBColor = RGBColor(0xc6, 0x36, 0x2f);
+const VIOLET: RGBColor = RGBColor(0x7a, 0x52, 0xb3);
 
 pub(super) fn render(report: &Report) -> String {
     let title = encode_text(&report.record.title);
