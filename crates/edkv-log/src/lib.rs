@@ -79,6 +79,7 @@ pub use owner::Owner;
 pub use recovered::Recovered;
 pub use reserve::Reserve;
 pub use space::{Space, StateSize};
+pub use temp_file::TempFile;
 
 /// Identifies one of the groups that share a log. Ids need not be consecutive.
 pub type Group = u32;

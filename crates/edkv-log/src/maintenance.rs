@@ -79,7 +79,9 @@ impl Preallocated {
         let created = Writer::create(disk, &self.owner, self.number, self.nonces.u64(..), &self.recycled);
         match created.and_then(|(temp_file, writer)| temp_file.publish(disk, &*writer.file).map(|()| writer)) {
             Ok(writer) => (self.ready, self.number) = (Some(writer), self.number + 1),
-            Err(error) if error.kind() == ErrorKind::StorageFull => TempFile::discard(disk, Name::Segment(self.number)),
+            Err(error) if error.kind() == ErrorKind::StorageFull => {
+                TempFile::of_log(&Name::Segment(self.number)).discard(disk)
+            }
             Err(error) => return Err(error),
         }
         Ok(())

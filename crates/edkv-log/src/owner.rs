@@ -9,7 +9,6 @@ use crate::disk::Disk;
 use crate::file_header::{self, Magic};
 use crate::marker::MarkerRecord;
 use crate::name::Name;
-use crate::recycled::RecycledFiles;
 use crate::temp_file::TempFile;
 use crate::{Position, Result};
 
@@ -68,7 +67,8 @@ impl OwnerFile {
 
     /// Replaces the file, atomically and durably.
     pub(crate) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let (temp_file, file) = TempFile::create(disk, Name::Owner, &RecycledFiles::default())?;
+        let temp_file = TempFile::of_log(&Name::Owner);
+        let file = disk.create(temp_file.temporary_name())?;
         file.write_at(0, &file_header::wrap(MAGIC, self))?;
         temp_file.publish(disk, &*file)
     }

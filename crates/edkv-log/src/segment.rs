@@ -92,7 +92,8 @@ impl Writer {
         nonce: u64,
         recycled: &RecycledFiles,
     ) -> io::Result<(TempFile, Writer)> {
-        let (temp_file, file) = TempFile::create(disk, Name::Segment(number), recycled)?;
+        let temp_file = TempFile::of_log(&Name::Segment(number));
+        let file = recycled.create(disk, temp_file.temporary_name())?;
         let header = file_header::wrap(MAGIC, &Header { owner: owner.clone(), number, nonce });
         file.write_at(0, &header)?;
         Ok((temp_file, Writer { number, file, size: header.len() as u64, nonce }))

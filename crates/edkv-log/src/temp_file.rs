@@ -1,40 +1,76 @@
-//! Atomic file creation: write under a temporary name, then rename, so that a crash never leaves a partial file.
+//! The one way in which edkv replaces a file: write a temporary file, flush it, rename it, and flush the directory.
 
 use std::io;
 
 use crate::disk::{Disk, File};
 use crate::name::Name;
-use crate::recycled::RecycledFiles;
 
-/// A file being written under a temporary name.
-pub(crate) struct TempFile(String);
+/// A file that is written under a temporary name. After a crash, its real name has all of it or none of it.
+pub struct TempFile {
+    name: String,
+    temporary_name: String,
+}
 
 impl TempFile {
-    /// Creates the file under a temporary name, which the next start would delete. Reuses a `recycled` file if there is
-    /// one.
-    pub(crate) fn create(
-        disk: &dyn Disk,
-        name: Name,
-        recycled: &RecycledFiles,
-    ) -> io::Result<(TempFile, Box<dyn File>)> {
-        let temp_file = TempFile(name.to_string());
-        let file = recycled.create(disk, &temp_file.temporary_name())?;
-        Ok((temp_file, file))
+    /// The file `name`, which is called `NAME.partial` until it is published. This touches no disk.
+    pub fn new(name: &str) -> TempFile {
+        TempFile { name: name.to_owned(), temporary_name: format!("{name}.partial") }
     }
 
-    /// Syncs the file, renames it to its final name, and syncs the directory.
-    pub(crate) fn publish(self, disk: &dyn Disk, file: &dyn File) -> io::Result<()> {
+    /// One of the log's own files, under a temporary name that [`open`](crate::open) deletes.
+    pub(crate) fn of_log(name: &Name) -> TempFile {
+        TempFile { name: name.to_string(), temporary_name: Name::Incomplete(name.to_string()).to_string() }
+    }
+
+    /// The file's name until it is published.
+    pub fn temporary_name(&self) -> &str {
+        &self.temporary_name
+    }
+
+    /// Makes the temporary file, empty, in place of any that an earlier attempt left.
+    pub fn create(&self, disk: &dyn Disk) -> io::Result<Box<dyn File>> {
+        match disk.remove(&self.temporary_name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => disk.create(&self.temporary_name),
+        }
+    }
+
+    /// Gives `file`, which is the temporary file, its real name, durably.
+    pub fn publish(&self, disk: &dyn Disk, file: &dyn File) -> io::Result<()> {
         file.sync()?;
-        disk.rename(&self.temporary_name(), &self.0)?;
+        disk.rename(&self.temporary_name, &self.name)?;
         disk.sync()
     }
 
-    /// Deletes the temporary file that a failed attempt to create `name` has left.
-    pub(crate) fn discard(disk: &dyn Disk, name: Name) {
-        let _ = disk.remove(&TempFile(name.to_string()).temporary_name());
+    /// Creates the file with `bytes`, and publishes it.
+    pub fn write(&self, disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
+        let file = self.create(disk)?;
+        file.write_at(0, bytes)?;
+        self.publish(disk, &*file)
     }
 
-    fn temporary_name(&self) -> String {
-        Name::Incomplete(self.0.clone()).to_string()
+    /// Deletes whatever a failed attempt has left.
+    pub fn discard(&self, disk: &dyn Disk) {
+        let _ = disk.remove(&self.temporary_name);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RealDisk;
+
+    #[test]
+    fn an_abandoned_attempt_changes_nothing_and_leaves_nothing_in_the_next() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (disk, temp_file) = (RealDisk::existing(directory.path())?, TempFile::new("file"));
+        temp_file.write(&disk, b"old")?;
+        temp_file.create(&disk)?.write_at(0, b"abandoned")?;
+        assert_eq!(disk.open("file")?.read_all()?, b"old");
+
+        temp_file.write(&disk, b"new")?;
+        assert_eq!(disk.open("file")?.read_all()?, b"new");
+        assert_eq!(disk.list()?, ["file"]);
+        Ok(())
     }
 }

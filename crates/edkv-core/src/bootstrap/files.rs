@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use edkv_cluster::Placement;
-use edkv_log::Disk;
+use edkv_log::{Disk, TempFile};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -67,16 +67,8 @@ fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T
 }
 
 fn save(disk: &dyn Disk, name: &str, contents: &impl Serialize) -> io::Result<()> {
-    let (json, temporary) = (serde_json::to_string(contents)?, format!("{name}.draft"));
-    match disk.remove(&temporary) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        removed => removed?,
-    }
-    let file = disk.create(&temporary)?;
-    file.write_at(0, format!("{}\n{json}", checksum_of(&json)).as_bytes())?;
-    file.sync()?;
-    disk.rename(&temporary, name)?;
-    disk.sync()
+    let json = serde_json::to_string(contents)?;
+    TempFile::new(name).write(disk, format!("{}\n{json}", checksum_of(&json)).as_bytes())
 }
 
 fn checksum_of(json: &str) -> String {

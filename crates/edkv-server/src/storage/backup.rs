@@ -4,12 +4,13 @@
 //! `MAGIC` is followed by [`framing`] frames. The last frame counts the chunks, so a truncated file is detected.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use edkv_cluster::ClusterId;
 use edkv_core::framing::{self, BadFrame, HEADER_BYTES, Header};
 use edkv_core::replica::Export;
+use edkv_log::{RealDisk, TempFile};
 use edkv_wire::{MAX_REQUEST_BYTES, Receipt};
 use serde::{Deserialize, Serialize};
 
@@ -43,59 +44,59 @@ enum Frame {
 
 /// Writes a backup file, which appears under its name only when complete and flushed.
 pub struct Writer {
-    file: File,
-    path: PathBuf,
+    directory: RealDisk,
+    temp_file: TempFile,
+    file: Box<dyn edkv_log::File>,
+    length: u64,
     chunks: u64,
 }
 
 impl Writer {
-    /// Starts a backup for `path`.
-    pub fn create(path: &Path, label: Label) -> io::Result<Self> {
-        let mut writer = Self { file: File::create(draft_of(path))?, path: path.to_owned(), chunks: 0 };
-        writer.file.write_all(MAGIC)?;
-        writer.put(&Frame::Label(label))?;
+    /// Begins the file `name` in `directory`.
+    pub fn create(directory: &Path, name: &str, label: Label) -> io::Result<Self> {
+        let (directory, temp_file) = (RealDisk::existing(directory)?, TempFile::new(name));
+        let mut writer = Self { file: temp_file.create(&directory)?, directory, temp_file, length: 0, chunks: 0 };
+        writer.put(MAGIC.to_vec(), &Frame::Label(label))?;
         Ok(writer)
     }
 
     /// Adds one chunk of a snapshot.
     pub fn write(&mut self, chunk: Vec<u8>) -> io::Result<()> {
         self.chunks += 1;
-        self.put(&Frame::Keys(chunk))
+        self.put(Vec::new(), &Frame::Keys(chunk))
     }
 
     /// Writes the last frame, flushes the file, and gives it its name.
     pub fn finish(mut self) -> io::Result<()> {
-        self.put(&Frame::End { chunks: self.chunks })?;
-        self.file.sync_all()?;
-        publish(&draft_of(&self.path), &self.path)
+        self.put(Vec::new(), &Frame::End { chunks: self.chunks })?;
+        self.temp_file.publish(&self.directory, &*self.file)
     }
 
-    fn put(&mut self, frame: &Frame) -> io::Result<()> {
-        let mut bytes = Vec::new();
+    /// Appends `bytes`, and then `frame`.
+    fn put(&mut self, mut bytes: Vec<u8>, frame: &Frame) -> io::Result<()> {
         framing::encode(frame, &mut bytes);
-        self.file.write_all(&bytes)
+        self.file.write_at(self.length, &bytes)?;
+        self.length += bytes.len() as u64;
+        Ok(())
     }
 }
 
-/// The temporary name of a file or directory that is still being written.
-pub fn draft_of(path: &Path) -> PathBuf {
-    path.with_added_extension("partial")
-}
-
-/// Renames `draft` to `path`, and flushes the directory.
-pub fn publish(draft: &Path, path: &Path) -> io::Result<()> {
-    fs::rename(draft, path)?;
-    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+impl Drop for Writer {
+    /// Half a file must not keep a disk full.
+    fn drop(&mut self) {
+        self.temp_file.discard(&self.directory);
+    }
 }
 
 /// Writes `export` to a file in `directory`, and returns the path. The file is named after its receipt, so it never
 /// replaces a backup of another state.
 pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, directory: &Path) -> io::Result<PathBuf> {
     let Export { as_of, .. } = export;
-    let path = directory.join(format!("{as_of}.{EXTENSION}"));
+    let name = format!("{as_of}.{EXTENSION}");
     let unix_ms = crate::clock::now().unix_ms;
     let mut writer = Writer::create(
-        &path,
+        directory,
+        &name,
         Label {
             cluster: cluster.name.clone(),
             cluster_id: cluster.cluster_id,
@@ -106,10 +107,9 @@ pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, direct
     )?;
     let mut chunk = Vec::new();
     let mut chunks = std::iter::from_fn(|| export.keys.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk)));
-    let written = chunks.try_for_each(|chunk| writer.write(chunk)).and_then(|()| writer.finish());
-    // Remove a partial file, which could keep the disk full.
-    written.inspect_err(|_| drop(fs::remove_file(draft_of(&path))))?;
-    Ok(path)
+    chunks.try_for_each(|chunk| writer.write(chunk))?;
+    writer.finish()?;
+    Ok(directory.join(name))
 }
 
 /// The backup files in `directory`, in the order of their names.
@@ -201,7 +201,7 @@ mod tests {
         let as_of = Receipt { history: 7, shard: 1, epoch: 2, index: 3 };
         let label = Label { cluster: "kestrel".into(), cluster_id: ClusterId(9), shards: 4, as_of, unix_ms: 5 };
         let chunks = vec![b"first".to_vec(), b"second".to_vec()];
-        let mut writer = Writer::create(&path, label.clone())?;
+        let mut writer = Writer::create(directory.path(), "one.backup", label.clone())?;
         chunks.iter().try_for_each(|chunk| writer.write(chunk.clone()))?;
         assert!(list(directory.path())?.is_empty());
         writer.finish()?;

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use edkv_client::Client;
-use edkv_server::backup::{EXTENSION, Label, Writer, draft_of, publish};
+use edkv_log::{Disk, RealDisk, TempFile};
+use edkv_server::backup::{EXTENSION, Label, Writer};
 use edkv_wire::Receipt;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
@@ -47,8 +48,10 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 async fn back_up(args: &Args, client: Client) -> Result<Report> {
     // Strip any trailing slash, so that the temporary directory is a sibling of the target.
     let directory: PathBuf = args.directory.components().collect();
-    let temp_dir = draft_of(&directory);
     ensure!(!directory.exists(), "{} exists already", directory.display());
+    let name = directory.file_name().and_then(|name| name.to_str()).context("the directory needs a name, in UTF-8")?;
+    let temp_file = TempFile::new(name);
+    let temp_dir = directory.with_file_name(temp_file.temporary_name());
     ensure!(
         !temp_dir.exists(),
         "{} is in the way; if it is left from a backup that failed, delete it",
@@ -61,7 +64,8 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
     let mut backup = Backup { args, client, temp_dir: &temp_dir, cluster_status, bytes: 0 };
     // On failure, delete the temporary directory only if it is empty. Shards already saved may be the last copies.
     let receipts = backup.save_all().await.inspect_err(|_| drop(fs::remove_dir(&temp_dir)))?;
-    publish(&temp_dir, &directory)?;
+    let parent = RealDisk::existing(temp_dir.join(".."))?;
+    temp_file.publish(&parent, &*parent.open(temp_file.temporary_name())?)?;
     let (count, size) = (receipts.len(), HumanBytes(backup.bytes));
     let text = line(format!("Saved {count} shards ({size}) in {}.", directory.display()));
     let json = json!({ "directory": directory, "bytes": backup.bytes, "as_of": receipts });
@@ -79,14 +83,14 @@ impl Backup<'_> {
 
     /// Backs up one shard from a follower, or else from the leader. Retries until the timeout, to outlast a failover.
     async fn save(&mut self, shard: u32) -> Result<Receipt> {
-        let (path, timeout) = (self.temp_dir.join(format!("shard-{shard:05}.{EXTENSION}")), self.args.remote.timeout);
+        let (name, timeout) = (format!("shard-{shard:05}.{EXTENSION}"), self.args.remote.timeout);
         let (mut failure, mut failing_since) = (anyhow!("nobody serves it; `edkv status` says why"), None);
         loop {
             if let Some(leader) = self.cluster_status.leader(shard) {
                 for source in
                     self.cluster_status.replicas(shard).filter(|replica| !replica.state.serving).chain([leader])
                 {
-                    match self.copy(source, leader, &path).await {
+                    match self.copy(source, leader, &name).await {
                         Ok((as_of, bytes)) => {
                             self.bytes += bytes;
                             return Ok(as_of);
@@ -103,8 +107,8 @@ impl Backup<'_> {
         }
     }
 
-    /// Copies one replica to `path`. Returns the receipt that the backup is current to, and the backup's size.
-    async fn copy(&self, source: Replica<'_>, leader: Replica<'_>, path: &Path) -> Result<(Receipt, u64)> {
+    /// Copies one replica to the file `name`. Returns the receipt that the backup is current to, and the backup's size.
+    async fn copy(&self, source: Replica<'_>, leader: Replica<'_>, name: &str) -> Result<(Receipt, u64)> {
         let mut connection = NodeConnection::open(&self.client, source.node, self.args.remote.timeout).await?;
         let as_of =
             Receipt::parse(connection.ask(&["ED.BACKUP", "BEGIN", &source.state.shard.to_string()]).await?.as_bytes())?;
@@ -116,8 +120,8 @@ impl Backup<'_> {
         let (cluster, unix_ms) =
             (self.cluster_status.cluster().to_owned(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         let cluster_id = self.cluster_status.cluster_id().parse()?;
-        let mut file =
-            Writer::create(path, Label { cluster, cluster_id, shards: self.cluster_status.shards, as_of, unix_ms })?;
+        let label = Label { cluster, cluster_id, shards: self.cluster_status.shards, as_of, unix_ms };
+        let mut file = Writer::create(self.temp_dir, name, label)?;
         let (began, mut bytes) = (Instant::now(), 0);
         while let Some(chunk) = connection.call(&[b"ED.BACKUP", b"NEXT"]).await? {
             bytes += chunk.len() as u64;

@@ -112,7 +112,7 @@ fn on_a_cluster_that_exists_it_changes_nothing_then_or_later() -> Result<()> {
 #[test]
 fn an_init_that_fails_halfway_is_pending_until_it_is_finished_or_cancelled() -> Result<()> {
     let cluster = Cluster::start_uninitialized(small())?;
-    let obstacle = cluster.node("c0").data_dir().join("identity.draft");
+    let obstacle = cluster.node("c0").data_dir().join("identity.partial");
     fs::create_dir_all(&obstacle)?;
     let fail = || {
         let printed = edkv(&cluster, &["init"], 5)?;

@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::Result;
+use edkv_log::{RealDisk, TempFile};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::Node;
@@ -76,12 +77,9 @@ impl Node {
         Ok(())
     }
 
-    /// Renames the file into place, so that the node never reads a partial file.
+    /// The node never reads half of the file.
     fn write_fault(&self, name: &str, text: &str) -> Result<()> {
-        let (dir, temporary) = (self.faults_dir(), format!("{name}.new"));
-        fs::create_dir_all(&dir)?;
-        fs::write(dir.join(&temporary), text)?;
-        Ok(fs::rename(dir.join(temporary), dir.join(name))?)
+        Ok(TempFile::new(name).write(&RealDisk::create(self.faults_dir())?, text.as_bytes())?)
     }
 
     fn faults_dir(&self) -> PathBuf {
