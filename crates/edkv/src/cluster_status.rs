@@ -160,8 +160,8 @@ impl ClusterStatus {
         }
         if self.has_pending_admin_op() {
             problems.push(
-                "An order is pending: the meta group holds a change that is not known to be durable, and that may take \
-                 effect later. Give the order again to finish it, or the opposite order to cancel it."
+                "An admin operation is pending: the meta group holds a change that is not known to be durable, and that \
+                 may take effect later. Repeat the command to finish it, or run the opposite command to cancel it."
                     .into(),
             );
         }

@@ -150,7 +150,7 @@ fn it_takes_orders_from_its_prompt_and_from_other_terminals() -> Result<()> {
     }
     assert!(site.order("kill b0 z9").is_err_and(|error| error.to_string().contains("z9")));
 
-    prompt.write_all(b"dance\nslow b0\ncut b0 c --one-way\nquit\n")?;
+    prompt.write_all(b"dance\nslow b0\npartition b0 c --one-way\nquit\n")?;
     assert!(read_until(&mut output, "error")?.contains("dance"));
     read_until(&mut output, "b0 is slow")?;
     read_until(&mut output, "c cannot hear b0")?;
