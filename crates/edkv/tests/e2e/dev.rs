@@ -126,7 +126,8 @@ fn its_nodes_and_their_markers_go_with_it_even_when_it_is_killed() -> Result<()>
     let dev = site.start(Stdio::null())?;
     let nodes = site.node_commands()?;
     let command = fs::read_to_string(&nodes[0])?;
-    let marker = Path::new(command.split('\0').find(|word| word.starts_with("/dev/shm")).context("no marker")?);
+    let marker =
+        Path::new(command.split('\0').skip_while(|word| *word != "--runtime-dir").nth(1).context("no marker")?);
     assert!(marker.exists());
     site.order("pause b0")?;
 
