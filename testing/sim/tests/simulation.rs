@@ -80,6 +80,7 @@ fn seeds_drawn_from_the_commit_pass() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_seed_always_does_the_same() {
     for (target, _) in TARGETS {
         for seed in 0..50 {

@@ -341,6 +341,7 @@ fn a_backup_is_refused_while_two_nodes_of_a_move_are_cut_off_and_the_other_two_a
 
 /// The command reaches three of the four nodes, of which only two reach each other. `c0` comes back after it.
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
     let cluster = with_a_stalled_move()?;
     let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));

@@ -71,6 +71,7 @@ fn the_node_that_leads_the_meta_group_is_repaired_and_gets_work_again_on_an_empt
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn repair_waits_while_it_is_off_or_most_of_a_zone_is_silent() -> Result<()> {
     let cluster = start(Options { repair_after: None, ..repairing(3) })?;
     let (dead, absent) = (cluster.node("b0"), cluster.node("b1"));

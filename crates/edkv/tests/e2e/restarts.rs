@@ -42,6 +42,7 @@ fn leaders_go_home_without_losing_anything() -> Result<()> {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_rolling_restart_under_load_loses_no_put_and_fails_no_sync() -> Result<()> {
     for replicas in [3, 5] {
         let cluster = start(Options { replicas, ..small() })?;

@@ -56,6 +56,7 @@ fn is_replaced(replicas: usize, fault: impl FnOnce(&Cluster) -> Result<()>) -> R
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_leader_whose_disk_hangs_is_replaced_with_nothing_lost() -> Result<()> {
     assert!(!is_replaced(3, |cluster| cluster.node("a0").set_flushes(Flushes::Hung))?);
     Ok(())

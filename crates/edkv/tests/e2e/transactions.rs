@@ -15,6 +15,7 @@ fn exec(connection: &mut Connection, commands: &[&str]) -> Result<Reply> {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_watch_notices_a_write_under_another_leader_and_a_transaction_is_lost_whole() -> Result<()> {
     let cluster = ready_to_lose()?;
     let (mut router, a0) = (Router::new(&cluster), cluster.node("a0"));

@@ -35,6 +35,7 @@ fn a_failover_with_a_sync() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_failover_with_one_more_fault() {
     for budget in
         [Budget { losses: 1, ..ELECTION }, Budget { stalls: 1, ..ELECTION }, Budget { restarts: 1, ..ELECTION }]
@@ -44,6 +45,7 @@ fn a_failover_with_one_more_fault() {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_failover_with_an_old_or_empty_disk() {
     Search::established(Budget { bad_disks: 1, ..ELECTION }).finds(A_LOSS);
 }
