@@ -7,8 +7,8 @@ import sys
 
 import edkv
 
-detours = dict(word.split("=") for word in sys.argv[2:])
-client = edkv.Client(sys.argv[1], suspect_after=0.5, dial=lambda address: detours[address])
+dial_overrides = dict(word.split("=") for word in sys.argv[2:])
+client = edkv.Client(sys.argv[1], suspect_after=0.5, dial=lambda address: dial_overrides[address])
 for line in sys.stdin:
     try:
         print((client.get(line.strip()).value or b"").decode(), flush=True)

@@ -1,6 +1,7 @@
 //! The short form of every torture scenario, with 3 and with 5 replicas, on real processes.
 //!
-//! A failure here is a bug until shown otherwise: it prints its counterexample, and leaves its page and record behind.
+//! Treat a failure here as a bug until shown otherwise. The test prints the counterexample, and keeps the HTML report
+//! and the record.
 
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -98,7 +99,7 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
     let down = now();
     thread::sleep(Duration::from_millis(500));
     terminate(&load)?;
-    // Longer than the client's timeout, so the reading back begins with no cluster.
+    // Longer than the client's timeout, so the read-back begins while the cluster is down.
     thread::sleep(Duration::from_secs(7));
     std::fs::write(&faults, format!("{down} {} no-majority every node is killed", now()))?;
     start_all()?;
@@ -110,7 +111,7 @@ fn load_and_check_run_apart_against_a_cluster_that_is_down_at_the_start_and_at_t
     Ok(())
 }
 
-/// An `edkv torture load` that goes on until it is terminated.
+/// An `edkv torture load` that runs until it is terminated.
 fn light_load(cluster: &Cluster, record: &Path) -> Command {
     let mut load = Command::new(EDKV);
     load.args(["torture", "load", "--puts=1000", "--charges=100", "--duration=10m"]).arg(record);
@@ -118,7 +119,7 @@ fn light_load(cluster: &Cluster, record: &Path) -> Command {
     load
 }
 
-/// Runs that, with some more `flags`, until it has written keys.
+/// Runs [`light_load`], with extra `flags`, until the load has written some keys.
 fn record_a_load(cluster: &Cluster, flags: impl FnOnce(&mut Command) -> &mut Command) -> anyhow::Result<Record> {
     let record = cluster.dir().join("run.record");
     let load = flags(&mut light_load(cluster, &record)).spawn()?;

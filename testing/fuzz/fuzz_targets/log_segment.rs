@@ -10,7 +10,7 @@ use data_directory::{Edits, check, forge_file_header, read_u32};
 const FRAME_HEADER: usize = 33;
 
 thread_local! {
-    /// The checksum of the last frame forged, in whichever segment, if frames are to be joined to it.
+    /// The checksum of the last forged frame, in any segment, if later frames are to be chained to that frame.
     static PREVIOUS: Cell<Option<[u8; 4]>> = const { Cell::new(None) };
 }
 
@@ -28,7 +28,7 @@ fn forge(file: &mut [u8]) -> Option<()> {
         if let Some(previous) = PREVIOUS.get() {
             frame[12..16].copy_from_slice(&previous);
         }
-        // Positions from 2^62 on are refused, so a log forged to end just short of there could not grow.
+        // Positions from 2^62 on are rejected, so a log forged to end just below that could not grow.
         frame[23] &= !0x20;
         let checksum = crc32fast::hash(&frame[12..]).to_le_bytes();
         frame[8..12].copy_from_slice(&checksum);

@@ -1,5 +1,5 @@
-//! Any bytes, as what a peer sends: as they are, and behind a header that vouches for them. News of leaders and of
-//! the placement is then taken in, and used as a node would use it.
+//! Arbitrary bytes as a peer's frames, both raw and behind a valid frame header. Gossip about leaders and the placement
+//! is then applied and used as on a real node.
 
 #![no_main]
 
@@ -18,7 +18,7 @@ static FILE: LazyLock<ClusterFile> = LazyLock::new(|| {
 });
 static INITIAL: LazyLock<Arc<Placement>> = LazyLock::new(|| Placement::initial(&FILE).into());
 
-/// A node of a new cluster, which holds no replica and only takes in news.
+/// A node of a new cluster, which holds no replica and only applies gossip.
 struct Listener(Leaders, Detector);
 
 impl Host for Listener {

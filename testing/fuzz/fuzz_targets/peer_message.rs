@@ -1,7 +1,9 @@
-//! Any peer messages, taken in by real shards on real logs while they found a group, serve, fail over and move.
+//! Arbitrary peer messages, delivered to real shards on real logs while the shards bootstrap, serve, fail over and
+//! move.
 //!
-//! Random bytes would never guess a history or a term. So a forgery starts from a peer message that was really sent, and edits
-//! its bytes. A group that believes a lie may then hold anything. But no replica may panic, or fail to start again.
+//! Random bytes would never guess a history id or a term. So a forgery starts from a message that was really sent, and
+//! edits its bytes. A group that accepts a forgery may then hold anything. But no replica may panic, or fail to
+//! restart.
 
 #![no_main]
 
@@ -18,19 +20,19 @@ use edkv_log::{Batch, FreshnessMarker, Log, MemDisk, Options, Owner, open};
 use edkv_wire::resp::Writer;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
-/// Three first members, and one that waits to be added.
+/// Three initial members, and one node that waits to be added.
 const NODES: u32 = 4;
 const MAX_MOVES: usize = 40;
 const FURTHEST_TAMPERING: usize = 24;
-/// How often the nodes answer each other before time goes on.
+/// How many rounds of messages the nodes exchange before time advances.
 const EXCHANGES: usize = 3;
 
-/// Any number names a node, a peer message or a byte, by its remainder.
+/// Each number selects a node, a message or a byte, modulo the count.
 #[derive(Arbitrary, Debug)]
 enum Move {
-    /// Sends an earlier peer message again, edited. They count back from the latest.
+    /// Resends an earlier message, edited. Messages are counted back from the latest.
     Forge(u8, Vec<Edit>),
-    /// Edits a coming peer message on its way.
+    /// Edits a future message in transit.
     Tamper(u8, Vec<Edit>),
     Wait(u8),
     Put(u8),
@@ -41,15 +43,15 @@ enum Move {
     MoveOff(u8),
 }
 
-/// Each begins with the place of a byte.
+/// An edit. The first field is the offset of a byte.
 #[derive(Arbitrary, Debug)]
 enum Edit {
-    /// Numbers that are only a little wrong get furthest.
+    /// Changes a byte slightly. Numbers that are only a little wrong pass the most checks.
     Nudge(u8, bool),
     Set(u8, u8),
-    /// The greatest number there is takes the place of a small one.
+    /// Replaces a small number with the largest possible number.
     Maximize(u8),
-    /// So many bytes go, and these take their place.
+    /// Removes this many bytes, and inserts the given bytes.
     Splice(u8, u8, Vec<u8>),
 }
 
@@ -66,7 +68,7 @@ struct Group {
     now: Now,
     cut_off: Option<NodeId>,
     sent: Vec<Post>,
-    /// By a peer message's place in `sent`.
+    /// Keyed by the message's index in `sent`.
     tampering: BTreeMap<usize, Vec<Edit>>,
 }
 
@@ -92,7 +94,7 @@ impl Post {
             bytes.splice(at..bytes.len().min(at + removed), added);
         }
         let peer_message = postcard::from_bytes(&bytes).ok()?;
-        // A connection vouches for its sender, but a liar may be any node.
+        // A connection identifies its sender, but a forger may be any node.
         let (from, to) =
             if let PeerMessage::Raft(it, _) = &peer_message { (it.header.from, it.to) } else { (self.from, self.to) };
         Some(Self { from, to, peer_message })
@@ -202,7 +204,7 @@ impl Group {
     }
 
     fn restart(&mut self, node: NodeId) {
-        // The clock gives each start its seed, which must be new.
+        // Each start takes its seed from the clock, and the seed must be new.
         self.now.time = self.now.time + Duration::from_millis(1);
         let Machine { disk, tmpfs, .. } = self.machine(node);
         let (disk, tmpfs) = (disk.copy(), tmpfs.copy());
@@ -224,7 +226,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Move>)| {
         group.wait(70);
     }
     moves.into_iter().take(MAX_MOVES).for_each(|next| group.make(next));
-    // A lie may lie in wait until it commits, or until it is read back from a disk.
+    // A forgery may take effect only when it commits, or when it is read back from a disk.
     [30, 30].into_iter().for_each(|millis| group.wait(millis));
     (0..NODES).for_each(|node| group.restart(NodeId(node)));
 });

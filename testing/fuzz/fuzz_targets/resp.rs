@@ -1,12 +1,12 @@
-//! Any bytes, as a node and a client would read them. Neither may panic, and how the bytes are cut into packets must
-//! make no difference.
+//! Arbitrary bytes, parsed as a node and as a client would parse them. Neither parser may panic, and the split of the
+//! bytes into packets must make no difference.
 
 #![no_main]
 
 use edkv_wire::resp::{Limits, ProtocolError, Reply, RequestParser, Tokens, encode_request};
 use edkv_wire::{ErrorReply, NodeInfo, Receipt, ShardInfo};
 
-/// Small, so that the fuzzer runs into them.
+/// Small, so that the fuzzer reaches the limits.
 const LIMITS: Limits = Limits { request_bytes: 512, args: 16, inline_bytes: 128 };
 
 type Args = Vec<Vec<u8>>;
@@ -31,7 +31,7 @@ fn check_requests(stream: &[u8], packet_bytes: usize) {
     assert_eq!(requests(&encoded, packet_bytes, Limits::default()), (at_once.0, None));
 }
 
-/// The requests in `stream` if it arrives `packet_bytes` at a time, and the error that ends them.
+/// The requests parsed from `stream` if it arrives `packet_bytes` at a time, and the error that ends the parsing.
 fn requests(stream: &[u8], packet_bytes: usize, limits: Limits) -> (Vec<Args>, Option<ProtocolError>) {
     let (mut parser, mut requests) = (RequestParser::new(limits), Vec::new());
     let (mut used, mut arrived) = (0, 0);
@@ -43,7 +43,7 @@ fn requests(stream: &[u8], packet_bytes: usize, limits: Limits) -> (Vec<Args>, O
                 requests.push(request.args.iter().map(<[u8]>::to_vec).collect());
             }
             Ok(None) if arrived < stream.len() => {
-                // A length's line may straddle the limit, but nothing longer is ever waited for.
+                // A length's line may straddle the limit, but the parser never waits for more than that.
                 assert!(arrived - used <= limits.request_bytes as usize + 32);
                 arrived = stream.len().min(arrived + packet_bytes);
             }

@@ -1,4 +1,4 @@
-//! The relay delays, cuts and heals, and never changes a stream. How precise it is, `examples/relay_bench.rs` measures.
+//! The relay delays, partitions and heals, and never alters a stream. `examples/relay_bench.rs` measures its precision.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};

@@ -39,7 +39,7 @@ fn assert_error(connection: &mut Connection, command: &str, kind: &str) {
     }
 }
 
-/// Reads until the node hangs up, and fails if it does not.
+/// Reads until the node closes the connection, and fails if the node does not.
 fn await_hang_up(stream: &mut TcpStream) -> Result<Vec<u8>> {
     let mut heard = Vec::new();
     stream.set_read_timeout(Some(PATIENCE))?;
@@ -172,7 +172,7 @@ fn idle_unauthenticated_connections_are_evicted_and_keep_nobody_out() -> Result<
     let mut early = log_in(&cluster, "sesame")?;
     let _crowd: Vec<_> = (0..2000).map(|_| TcpStream::connect(node.addresses().client)).collect::<Result<_, _>>()?;
 
-    // Connections are accepted in order, so the whole crowd has been seen by the time that this is answered.
+    // Connections are accepted in order, so the node has accepted all the others by the time that this one is answered.
     assert_eq!(log_in(&cluster, "sesame")?.call(&["SET", "k", "v"])?, ok());
     assert_eq!(early.call(&["GET", "k"])?, bulk("v"));
     let open_files = std::fs::read_dir(format!("/proc/{}/fd", node.pid().context("it has died")?))?.count();

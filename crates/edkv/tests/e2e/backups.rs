@@ -1,4 +1,4 @@
-//! `edkv backup` and `edkv inspect`. `edkv torture` tries backups under load, with crashes in the middle.
+//! `edkv backup` and `edkv inspect`. `edkv torture` tests backups under load and with crashes.
 
 use std::fs;
 use std::io::Write;
@@ -13,11 +13,11 @@ use serde_json::Value;
 
 use crate::support::{Records, Router, is_lost, ok, ready_to_lose, receipt, single, start};
 
-/// Runs `edkv` with `answer` on its stdin, and returns all that it printed. It must end with exit code `code`.
+/// Runs `edkv` with `answer` on stdin, checks that the exit code is `code`, and returns all the output.
 pub(crate) fn edkv(cluster: &Cluster, args: &[&str], answer: &str, code: i32) -> Result<String> {
     let mut command = cluster.tool(args)?;
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
-    // This fails if it has ended without asking.
+    // This fails if the command has exited without asking.
     let _ = writeln!(child.stdin.take().context("it was asked for")?, "{answer}");
     let output = child.wait_with_output()?;
     let printed = String::from_utf8([output.stdout, output.stderr].concat())?;
@@ -25,7 +25,7 @@ pub(crate) fn edkv(cluster: &Cluster, args: &[&str], answer: &str, code: i32) ->
     Ok(printed)
 }
 
-/// Fails if a mark from another history gets anything but an error, or a sync of all that ever was succeeds.
+/// Checks that a mark from another history gets an error, and that a sync of the whole history fails too.
 pub(crate) fn check_disowned(router: &mut Router, marks: &[(String, String)]) -> Result<()> {
     for (key, mark) in marks {
         for question in ["ED.SYNC", "ED.FATE"] {

@@ -1,4 +1,5 @@
-//! Whatever a client or an unauthenticated caller sends, it gets a clear error, and the node and its data are unharmed.
+//! Any bad input from a client or an unauthenticated caller gets a clear error, and harms neither the node nor its
+//! data.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -108,7 +109,8 @@ fn clients_that_leak_connections_leave_the_node_descriptors_for_its_disk() -> Re
 
     let open = |_| TcpStream::connect(node.addresses().client);
     let leaked: Vec<_> = (0..2 * DESCRIPTORS).map(open).collect::<Result<_, _>>()?;
-    // Connections are accepted in order, so all of those have been dealt with by the time that this one is refused.
+    // Connections are accepted in order, so the node has handled all the earlier ones by the time that this one is
+    // refused.
     wait_until("a refusal", || Ok(format!("{:?}", node.connect()?.call(&["PING"])?).contains("number of clients")))?;
     // This much needs a new segment.
     router.save(&records)?;
@@ -125,7 +127,7 @@ fn a_client_that_never_reads_costs_bounded_memory_and_blocks_nobody() -> Result<
     assert_eq!(router.call(&["SET", "large", &"x".repeat(1 << 20)])?, ok());
     let before = node.usage()?.rss_bytes;
 
-    // Each write asks for a gigabyte. The node must stop reading, or hang up, long before the last.
+    // Each write requests a gigabyte of replies. The node must stop reading, or disconnect, long before the last write.
     let mut gets = Vec::new();
     (0..1000).for_each(|_| encode_request(&mut gets, &["GET", "large"]));
     let mut glutton = TcpStream::connect(node.addresses().client)?;

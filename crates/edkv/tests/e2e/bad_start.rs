@@ -1,4 +1,4 @@
-//! A node that is started wrongly says what is wrong, and harms nothing.
+//! A node that is started with wrong arguments reports the mistake, and harms nothing.
 
 use std::fs;
 use std::net::{TcpListener, TcpStream};
@@ -11,12 +11,12 @@ use edkv_lab::{Cluster, Options};
 
 use crate::support::{EDKV, Process, Records, Router, complaint, single, small, start, wait_until};
 
-/// Flags that keep a second process off the first one's ports.
+/// Flags that keep a second process off the first process's ports.
 const ANY_PORTS: [&str; 6] =
     ["--listen-client", "127.0.0.1:0", "--listen-peer", "127.0.0.1:0", "--listen-http", "127.0.0.1:0"];
 const NEWCOMERS: [&str; 3] = ["a1", "b1", "c1"];
 
-/// `edkv serve` with `text` for a cluster file, and with its freshness marker in the directory of `cluster`.
+/// `edkv serve` with `text` as its cluster file, and with its freshness marker in the directory of `cluster`.
 fn serve_with(cluster: &Cluster, text: &str, node: &str, data: &Path) -> Result<Command> {
     let file = cluster.dir().join("other.toml");
     fs::write(&file, text)?;
@@ -41,7 +41,7 @@ fn a_wrong_cluster_file_is_refused_by_the_name_of_the_field() -> Result<()> {
     Ok(())
 }
 
-/// It cannot tell a slip from the id of a node that was added later, so it waits.
+/// The node cannot tell a typo from the id of a node that will be added later, so the node waits.
 #[test]
 fn a_node_that_is_not_in_the_cluster_file_says_so_and_writes_nothing() -> Result<()> {
     let cluster = Cluster::prepare(small())?;
@@ -56,8 +56,8 @@ fn a_node_that_is_not_in_the_cluster_file_says_so_and_writes_nothing() -> Result
 fn a_port_in_use_is_named() -> Result<()> {
     let cluster = Cluster::prepare(single())?;
     let (node, addresses) = (cluster.node("a0"), cluster.node("a0").addresses());
-    // A process that another test is starting holds a copy of each socket for a moment, so a port that was let go may
-    // not be free yet. Hence they are taken in the reverse of the node's order, and let go together.
+    // A child that another test is forking briefly holds a copy of each socket, so a released port may not be free yet.
+    // So take the ports in the reverse of the node's order, and release them together.
     let (ports, mut squatters) = ([addresses.http, addresses.listen_peer, addresses.client], Vec::new());
     for address in ports {
         squatters.push(TcpListener::bind(address)?);
@@ -109,8 +109,8 @@ fn a_peer_from_another_cluster_is_refused_by_name() -> Result<()> {
     router.check(&records)
 }
 
-/// A cluster of three that has never had an order, and its file with three more nodes written in. If that file were a
-/// new cluster's, the newcomers would have some shards to themselves.
+/// A cluster of three that has never had an admin operation, and its cluster file with three more nodes added. In a new
+/// cluster made from that file, some shards would be only on the new nodes.
 fn with_longer_file() -> Result<(Cluster, String)> {
     let cluster = start(Options { shards: 8, spares_per_zone: 1, ..small() })?;
     let mut file = cluster.file().clone();
@@ -125,7 +125,7 @@ fn start_newcomers(cluster: &Cluster, text: &str) -> Result<()> {
     NEWCOMERS.into_iter().zip(commands).try_for_each(|(id, command)| cluster.node(id).start_stand_in(&mut command?))
 }
 
-/// Waits until each newcomer has logged `words`, and fails if any has served a shard.
+/// Waits until each new node has logged `words`, and fails if any has served a shard.
 fn wait_for_newcomers_to_say(cluster: &Cluster, words: &str) -> Result<()> {
     let logs = || NEWCOMERS.map(|id| cluster.node(id).log());
     let has_served = || logs().iter().any(|log| log.contains("serving shard"));

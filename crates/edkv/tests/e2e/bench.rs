@@ -1,4 +1,4 @@
-//! `edkv bench` from end to end, at a gentle rate. These check that it works, never how fast anything is.
+//! `edkv bench` from end to end, at a low rate. These tests check that the benchmark works, and never check a speed.
 
 use std::collections::HashMap;
 use std::fs;
@@ -10,7 +10,7 @@ const GENTLE: &str = "--keys 2000 --puts 1000 --duration 2s --warm-up 0s --timeo
 /// The lease is long, so that a busy machine causes no failover.
 const SMALL_CLUSTER: &str = "--start --shards 6 --threads 1 --lease 1500ms";
 
-/// Returns what it printed, if it succeeded.
+/// Runs the benchmark, which must succeed, and returns the output.
 fn bench(flags: &str) -> String {
     let output = Command::new(EDKV).arg("bench").args(flags.split(' ')).output().unwrap();
     assert!(output.status.success(), "bench {flags}:\n{}", String::from_utf8_lossy(&output.stderr));

@@ -1,16 +1,17 @@
 //! A replica that has fallen behind the log, or has lost its disk, is rebuilt from a snapshot.
 //!
-//! Where one is rebuilt, every shard is at home on the victim, so that in the end it is the victim's own copy that is read.
+//! The victim is the home of every shard, so that the final reads come from the victim's rebuilt copy.
 
 use anyhow::{Result, ensure};
 use edkv_lab::{Cluster, DiskFile, Node};
 
 use crate::support::{Records, Router, led_by_a0, start};
 
-/// Far more than it takes a log to reclaim its first segment.
+/// Far more versions than a log needs to reclaim its first segment.
 const MAX_VERSIONS: usize = 32;
 
-/// Writes until the logs have moved on, with the victim away or not, then does `harm` to its disk and starts it.
+/// Writes until the logs have been reclaimed, with the victim down or not. Then applies `harm` to the victim's disk,
+/// and starts the victim.
 fn is_rebuilt(away: Away, harm: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
     let cluster = start(led_by_a0())?;
     let (victim, mut router) = (cluster.node("a0"), Router::new(&cluster));
@@ -39,7 +40,7 @@ enum Away {
     Throughout,
 }
 
-/// Overwrites large records until no running node has the start of its log. Returns their last version.
+/// Overwrites large records until no running node has the start of its log. Returns the records' last version.
 fn outgrow_logs(cluster: &Cluster, router: &mut Router) -> Result<Records> {
     let running = cluster.nodes().iter().filter(|node| node.pid().is_some());
     let first_segments = running.map(|node| Ok(node.files(DiskFile::Log)?.remove(0))).collect::<Result<Vec<_>>>()?;

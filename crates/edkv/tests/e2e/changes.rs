@@ -24,7 +24,7 @@ fn edkv(cluster: &Cluster, line: &str) -> Result<Output> {
     Ok(Command::new(EDKV).args(line.split(' ')).args(["--timeout", "60s", "--addr", &addresses.join(",")]).output()?)
 }
 
-/// The same for a command that must succeed. Returns all that it printed.
+/// Like [`edkv`], for a command that must succeed. Returns all the output.
 fn succeed(cluster: &Cluster, line: &str) -> Result<String> {
     let Output { status, stdout, stderr } = edkv(cluster, line)?;
     let printed = String::from_utf8([stderr, stdout].concat())?;
@@ -80,7 +80,7 @@ fn a_drained_node_hangs_up_on_all_but_its_gossip_neighbours() -> Result<()> {
     let before = count()?;
     cluster.admin(&AdminOp::Drain("a0".to_owned()))?;
     cluster.wait_ready()?;
-    // It had a connection to each of two peers, and one from each.
+    // The node had a connection to each of two peers, and a connection from each.
     wait_until("the links to close", || Ok(count()? + 4 <= before))
 }
 
@@ -100,13 +100,14 @@ fn a_dead_node_is_replaced_and_cannot_come_back_with_any_disk() -> Result<()> {
         old.wait_for_exit()?;
         assert!(old.log_tail().contains("node a0 has been removed"), "{}", old.log_tail());
     }
-    // The new node is as good as the old: with it, the shards survive the loss of another.
+    // The new node must be a full replacement: with it, the shards survive the loss of another node.
     cluster.wait_ready()?;
     cluster.node("b0").kill();
     router.check(&records)
 }
 
-/// Of these five nodes, `c0` tells only `a1` and `b1`, and the meta group must hear from it that its shards have moved.
+/// Of these five nodes, `c0` gossips only to `a1` and `b1`, and the meta group must hear from `c0` that its shards have
+/// moved.
 #[test]
 fn a_node_whose_gossip_neighbours_are_all_dead_is_still_heard() -> Result<()> {
     let cluster = growing()?;
@@ -186,7 +187,8 @@ fn shards_serve_fail_over_and_restart_while_the_meta_group_is_down() -> Result<(
     wait_until("the shard to go home", || Ok(cluster.home_node(shard).serving()?.contains(&shard)))
 }
 
-/// With one replica, a founder needs nobody's vote, so nothing but what it is told keeps it from founding again.
+/// With one replica, an initial node needs no other vote, so only the placement keeps that node from creating the shard
+/// again.
 #[test]
 fn a_founder_with_an_empty_disk_and_the_old_cluster_file_does_not_found_a_moved_shard_again() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, ..single() })?;
@@ -259,7 +261,7 @@ fn blank_founders_that_hear_from_nobody_else_do_not_found_a_moved_shard_again() 
     let mut client = wait_for("a founder to listen", || founders[0].connect())?;
     let reply = client.call(&["SET", &key_for_shard(0, 6), "stray"])?;
     assert!(format!("{reply:?}").contains("is empty"), "{reply:?}");
-    // Even an init makes nothing of them while the others are down.
+    // Even an init does not use these nodes while the others are down.
     assert!(cluster.init(&["--wait=3s"]).is_err());
     assert!(founders.iter().all(|founder| founder.data_dir().read_dir().map_or(0, Iterator::count) == 0));
 

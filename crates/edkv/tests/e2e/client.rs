@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::support::{address, ready_to_lose, small, start, wait_until};
 
-/// No timeout of this client is ever what ends a call.
+/// A client with timeouts so long that none ever ends a call.
 async fn connect(cluster: &Cluster) -> Result<Client> {
     let suspect_after = Duration::from_millis(500);
     let options = Options { timeout: PATIENCE, reply_timeout: PATIENCE, suspect_after, ..Options::default() };
@@ -112,7 +112,7 @@ async fn a_durable_read_of_a_fare_that_a_crash_erases_is_made_again() -> Result<
     Ok(())
 }
 
-/// Billing is 3,000 trips behind when a crash loses two. `--nocapture` prints what each way of charging then costs.
+/// Billing is 3,000 trips behind when a crash loses two trips. `--nocapture` prints the cost of each way of charging.
 #[tokio::test]
 async fn after_a_cut_only_the_trips_that_were_lost_get_an_answer_of_lost() -> Result<()> {
     let cluster = ready_to_lose()?;

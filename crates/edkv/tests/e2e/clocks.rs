@@ -1,4 +1,4 @@
-//! A minority's wall clocks move no key's deadline, and are reported.
+//! Wrong wall clocks on a minority of nodes change no key's deadline, and are reported.
 
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};

@@ -13,7 +13,7 @@ struct Printed {
     stderr: String,
 }
 
-/// Runs the words of `line`, which must end with exit code `code`.
+/// Runs `edkv` with the words of `line`, and checks that the exit code is `code`.
 fn edkv(cluster: &Cluster, line: &str, code: i32) -> Result<Printed> {
     let seeds = format!("{},{}", address(cluster, "a0"), address(cluster, "b0"));
     let patience = if line.contains("--timeout") { None } else { Some("--timeout=60s") };
@@ -111,7 +111,7 @@ fn a_directory_without_data_does_not_pass_for_a_sound_one() -> Result<()> {
 
 #[test]
 fn a_reader_that_has_gone_is_no_failure() -> Result<()> {
-    // The script is longer than a pipe holds, so some of it is written after the pipe has closed.
+    // The script is longer than a pipe's buffer, so part of the script is written after the pipe has closed.
     let mut child = Command::new(EDKV).args(["completions", "bash"]).stdout(Stdio::piped()).spawn()?;
     drop(child.stdout.take());
     assert!(child.wait()?.success());

@@ -17,11 +17,12 @@ use crate::support::{EDKV, Process, bulk, complaint, is_refusal, ok, single, sta
 /// `edkv dev` uses ports in four blocks of a hundred.
 const PORTS_PER_CLUSTER: u16 = 400;
 
-/// A directory and a range of ports that are this test's alone.
+/// A directory and a range of ports reserved for one test.
 pub(crate) struct Site {
     pub(crate) dir: TempDir,
     pub(crate) port: u16,
-    /// The last port of the range, which no small cluster gets to. Holding it keeps other tests out.
+    /// A listener on the last port of the range, which no small cluster uses. Holding the port keeps other tests out of
+    /// the range.
     _claim: TcpListener,
 }
 
@@ -44,12 +45,13 @@ impl Site {
         command
     }
 
-    /// Starts a cluster whose shards are all at home on `a0`, and returns once it has printed `ready`.
+    /// Starts a cluster whose shards all have `a0` as their home, and returns once the cluster has printed `ready`.
     fn start(&self, stdin: Stdio) -> Result<(Process, Output)> {
         run_until_ready(self.dev("--shards 4 --leader-zones a --threads 1 --rtt 4-8ms").stdin(stdin))
     }
 
-    /// Orders `fault`, sees another node take over from `victim`, orders `remedy`, and sees the cluster recover.
+    /// Runs the action `fault`, waits for another node to take over from `victim`, runs `remedy`, and waits for
+    /// recovery.
     fn check_failover(&self, victim: &str, fault: &str, remedy: &str) -> Result<()> {
         self.order(fault)?;
         wait_for("a failover", || {
@@ -186,7 +188,8 @@ fn a_port_in_use_is_named() -> Result<()> {
     Ok(())
 }
 
-/// So many nodes as need this are too many for a test. Each thread asks for a time slice, which could reset its priority.
+/// A cluster large enough to need low priority is too large for a test. Each thread requests a time slice, which could
+/// reset the thread's priority.
 #[test]
 fn every_thread_of_a_node_keeps_the_low_priority_that_it_was_started_with() -> Result<()> {
     let cluster = start(Options { low_priority: true, ..single() })?;

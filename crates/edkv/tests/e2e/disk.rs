@@ -1,4 +1,4 @@
-//! Disks that grow, fill up, tear a write, or rot.
+//! Disks that grow, fill up, tear a write, or get corrupted.
 
 use anyhow::Result;
 use edkv_lab::{DiskFile, Flushes};
@@ -29,7 +29,7 @@ fn a_write_torn_by_a_full_disk_is_not_confirmed_and_is_repaired() -> Result<()> 
     let (node, mut router, records) = (cluster.node("a0"), Router::new(&cluster), Records::small(0..8));
     router.save(&records)?;
 
-    // The log is still shorter than the limit, so the disk takes the start of this write and refuses the rest.
+    // The log is still shorter than the size limit, so the disk accepts the start of this write and refuses the rest.
     node.fill_disk()?;
     let outcome = node.connect()?.call(&["ED.SET", "torn", &"x".repeat(1 << 20), "DURABLE"]);
     assert!(matches!(outcome, Err(_) | Ok(Reply::Error(_))), "{outcome:?}");

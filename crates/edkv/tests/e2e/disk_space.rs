@@ -1,4 +1,4 @@
-//! Small disks, and disks that another program fills. No node may exit, and none needs an operator afterwards.
+//! Small disks, and disks that another program fills. No node may exit, or need an operator afterwards.
 
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ fn is_disk_full(reply: &Reply) -> bool {
     matches!(reply, Reply::Error(ErrorReply::Other(text)) if text.starts_with("DISKFULL"))
 }
 
-/// Puts records until one is refused for the disk, and returns those before it, synced.
+/// Puts records until one is refused for lack of disk space. Syncs and returns the earlier records.
 fn fill(router: &mut Router) -> Result<Records> {
     let marks = router.mark_all()?;
     for (count, (key, value)) in large(0..2000).pairs().enumerate() {
@@ -160,7 +160,8 @@ fn a_write_that_even_the_reserve_cannot_take_waits_unconfirmed() -> Result<()> {
     let (marks, value) = (router.mark_all()?, "x".repeat(1 << 20));
     let logged = || Ok::<_, anyhow::Error>(node.files(DiskFile::Log)?.last().context("no log")?.metadata()?.len());
 
-    // The second put is acknowledged while the first is being flushed. Then whatever the node frees is gone at once.
+    // The second put is acknowledged while the first is being flushed. From then on, any space that the node frees is
+    // taken at once.
     let before = logged()?;
     node.set_flushes(Flushes::Hung)?;
     assert_eq!(router.call(&["SET", "first", &value])?, ok());

@@ -10,7 +10,8 @@ use crate::support::EDKV;
 
 const PAGE: &str = include_str!("../../../../docs/operations/first-cluster.md");
 
-/// Fails at the first command that does, leaves no node behind, and has the patience that a busy machine needs.
+/// Makes the script stop at the first failing command, leave no node running, and use timeouts that suit a busy
+/// machine.
 const PRELUDE: &str = r#"
 exec 2>&1
 set -ex

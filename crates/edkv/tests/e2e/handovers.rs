@@ -1,4 +1,4 @@
-//! Planned work loses no put and cuts no epoch, though the leader's tail takes many leases to commit.
+//! Planned work loses no put and cuts no epoch, even when the leader's speculative tail takes many leases to commit.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -14,13 +14,13 @@ const KEY: &str = "trip";
 /// Sixty of these nearly fill the window.
 const VALUE_BYTES: usize = 256 << 10;
 
-/// One shard, whose window only its bytes can fill.
+/// One shard, whose window is limited only by bytes.
 fn one_shard(replicas: usize) -> Result<Cluster> {
     let window = Window { age: Duration::from_secs(600), ..Window::default() };
     start(Options { shards: 1, replicas, window, ..led_by_a0() })
 }
 
-/// A follower is sent 2 MiB ahead of its disk, so a full window then takes over two leases to commit.
+/// A follower is sent at most 2 MiB beyond what it has flushed, so a full window then takes over two leases to commit.
 fn slow_all_disks(cluster: &Cluster) -> Result<()> {
     cluster.nodes().iter().try_for_each(|node| node.set_flushes(Flushes::Slow(Duration::from_millis(400))))
 }
@@ -49,7 +49,7 @@ fn stopping_a_leader_with_a_full_window_and_slow_disks_loses_nothing() -> Result
     })
 }
 
-/// The leader stays down, so its own disk cannot save the tail.
+/// The leader stays down, so the tail on the leader's own disk cannot help.
 #[test]
 fn stopping_every_node_with_a_full_window_and_slow_disks_loses_nothing() -> Result<()> {
     [3, 5].into_iter().try_for_each(|replicas| {
@@ -64,7 +64,7 @@ fn stopping_every_node_with_a_full_window_and_slow_disks_loses_nothing() -> Resu
     })
 }
 
-/// For longer than a stop waits without progress, nothing advances but the bytes of one entry.
+/// For longer than a stop would wait without progress, the only progress is the bytes of one entry.
 #[test]
 fn a_stop_waits_for_one_huge_entry_to_cross_a_slow_link() -> Result<()> {
     let cluster = one_shard(3)?;

@@ -1,4 +1,4 @@
-//! Heavy commands are refused or paced, and cut no shard.
+//! Heavy commands are refused or paced, and cause no failover or loss.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -67,7 +67,7 @@ fn commands_that_would_take_long_are_refused_and_cut_no_shard() -> Result<()> {
     router.sync_from(&marks)
 }
 
-/// Sends `count` commands in one write, each of which is nearly as much work as is allowed and has a short reply.
+/// Sends `count` commands in one write. Each does nearly the most work allowed, and has a short reply.
 fn send_heavy_pipeline(client: &mut Connection, count: usize) -> Result<()> {
     client.send_raw(format!("HSCAN {} 0 MATCH *{}b\r\n", key("hash"), "a".repeat(50)).repeat(count).as_bytes())
 }
@@ -92,7 +92,7 @@ fn pipelines_of_heavy_commands_let_every_shard_go_on() -> Result<()> {
     };
     thread::scope(|scope| {
         let hogs: Vec<_> = (0..8).map(|_| scope.spawn(hog)).collect();
-        // A pipeline that kept its thread would be answered all at once, and before any of these.
+        // A pipeline that never yielded its thread would be answered all at once, before any of these calls.
         let others = wait_until("the pipelines to begin", || Ok(answered.load(Relaxed) > 0)).and_then(|()| {
             marks.iter().try_for_each(|(key, _)| router.call(&["SET", key, "1"]).map(drop))?;
             router.sync_from(&marks)?;
@@ -115,7 +115,7 @@ fn a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each() -> Resul
     let mut crowd = (0..CROWD).map(|_| node.connect()).collect::<Result<Vec<_>>>()?;
     crowd.iter_mut().try_for_each(|member| member.call(&["PING"]).map(drop))?;
 
-    // The node finds them all waiting when it wakes, and the put behind them.
+    // When the node resumes, all the heavy commands are waiting, with the put behind them.
     node.pause();
     let heavy = format!("MULTI\r\nHSCAN {hash} 0 MATCH *{}b\r\nINCR {counter}\r\nEXEC\r\n", "a".repeat(50));
     crowd.iter_mut().try_for_each(|member| member.send_raw(heavy.as_bytes()))?;

@@ -1,4 +1,4 @@
-//! A cluster's id keeps an operator's slips with disks and machines from costing synced data.
+//! A cluster's id keeps an operator's mistakes with disks and machines from losing synced data.
 
 use std::fs;
 use std::path::PathBuf;
@@ -24,7 +24,7 @@ fn ask_newcomer(node: &Node, request: &Request) -> Result<Stage> {
     Ok(postcard::from_bytes(reply.as_bytes().unwrap_or_default())?)
 }
 
-/// Where the data directory of `node` is while its volume is not mounted.
+/// Where the data directory of `node` is kept while its volume is unmounted.
 fn elsewhere(node: &Node) -> PathBuf {
     node.data_dir().with_extension("unmounted")
 }
@@ -56,7 +56,7 @@ fn a_disk_of_an_earlier_cluster_of_the_same_file_is_refused_named_and_left_alone
     }
     router.check(&live)?;
     assert!(router.check(&Records::small(0..1)).is_err());
-    // It holds no command for a leader that cannot come.
+    // The node does not block commands while waiting for a leader that cannot be elected.
     wait_until(
         "both peers to be refused",
         || Ok(c0.status()?.problems.concat().matches("refuses calls").count() == 2),
@@ -84,7 +84,7 @@ fn a_shard_whose_every_disk_is_wiped_stays_down_even_through_an_init() -> Result
 
     wait_for_status(&cluster, 6, "can be rebuilt only from 2 other replicas, and 0 answer")?;
 
-    // A recovery of other shards lets them in.
+    // A recovery of other shards admits these nodes.
     for node in &victims {
         let placement = Arc::new(cluster.placement().clone());
         let seen = wait_for("the node to listen", || ask_newcomer(node, &Request::Describe))?;
@@ -94,7 +94,7 @@ fn a_shard_whose_every_disk_is_wiped_stays_down_even_through_an_init() -> Result
     for node in victims {
         wait_for("the node to join", || node.placement())?;
         let mut client = node.connect()?;
-        // An election takes little more than a lease, and this waits through several.
+        // An election takes little more than a lease, and this timeout covers several.
         client.call(&["ED.HOLD", "3000"])?;
         assert!(is_refusal(&client.call(&["GET", &key])?));
         assert_eq!(node.http_get("/ready")?.0, 503);
@@ -159,7 +159,8 @@ fn a_start_with_the_volumes_not_mounted_leaves_the_disks_usable() -> Result<()> 
         assert!(wait_for("it to listen", || node.status())?.problems[0].contains("is its volume mounted?"));
     }
 
-    // One is mounted under its running node. With the third still missing, only their freshness markers let the two serve.
+    // One volume is mounted under its running node. With the third still missing, only the freshness markers let the
+    // two nodes serve.
     let [a0, b0] = ["a0", "b0"].map(|id| cluster.node(id));
     cluster.node("c0").stop()?;
     a0.stop()?;

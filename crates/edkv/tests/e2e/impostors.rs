@@ -21,7 +21,7 @@ async fn line(stream: &mut (impl AsyncRead + Unpin)) -> Result<String> {
     Ok(line)
 }
 
-/// Certificates that must not pass for that of `node`.
+/// Certificates that must not be accepted for `node`.
 fn bad_certificates(cluster: &Cluster, node: &str) -> Result<Vec<Issued>> {
     let (ours, name) = (&cluster.secrets().context("it is secure")?.authority, format!("{node}.lab.edkv"));
     let foreign = Authority::create(&cluster.dir().join("foreign"))?;
@@ -31,7 +31,7 @@ fn bad_certificates(cluster: &Cluster, node: &str) -> Result<Vec<Issued>> {
         .collect()
 }
 
-/// Takes the place of `b0` until `a0` calls, and returns the call and its first line.
+/// Listens in place of `b0` until `a0` connects. Returns the connection and its first line.
 async fn intercept(listener: &TcpListener) -> Result<(TcpStream, String)> {
     loop {
         let (mut tcp, _) = listener.accept().await?;
@@ -42,7 +42,7 @@ async fn intercept(listener: &TcpListener) -> Result<(TcpStream, String)> {
     }
 }
 
-/// Answers a call from `a0` with a certificate. Returns the details that `a0` then gave, if it got that far.
+/// Answers a connection from `a0` with the certificate `shown`. Returns the details that `a0` then sent, if any.
 async fn answer_as_b0(listener: &TcpListener, shown: &Issued) -> Result<Option<String>> {
     let (mut call, acceptor) = (intercept(listener).await?.0, Acceptor::new(&identity(shown)?, None));
     call.write_all(b"proceed b0\n").await?;
@@ -50,7 +50,7 @@ async fn answer_as_b0(listener: &TcpListener, shown: &Issued) -> Result<Option<S
     Ok(details.await.ok().filter(|details| !details.is_empty()))
 }
 
-/// Whether `a0` welcomes a call with this first line, certificate and details.
+/// Whether `a0` accepts a connection with this first line, certificate and details.
 async fn is_welcome(cluster: &Cluster, greeting: &str, shown: Option<&Issued>, details: &str) -> Result<bool> {
     let authorities = Authorities::load(&cluster.secrets().context("it is secure")?.authority.certificate())?;
     let connector = Connector::new(&authorities, shown.map(identity).transpose()?.as_ref());
@@ -119,7 +119,7 @@ async fn a_good_certificate_for_a_node_that_was_never_added_gets_nothing() -> Re
     assert!(is_welcome(&cluster, &from("b0", "a0"), Some(&member), &format!("{id} 0 1\n")).await?);
     assert!(!is_welcome(&cluster, &from("b0", "a0"), Some(&member), &format!("{:016x} 0 1\n", !id.0)).await?);
 
-    // It offers a placement that adds it, whether or not it is asked for one.
+    // The impostor offers a placement that includes itself, whether or not it is asked for one.
     let forged = a0.placement()?.apply(&AdminOp::Add(NodeEntry {
         id: "z9".into(),
         client: "z9:1".into(),

@@ -13,7 +13,7 @@ use edkv_wire::resp::Reply;
 
 use crate::support::{Process, Records, Router, address, bulk, complaint, single, small, start};
 
-/// Runs `edkv`, and returns all that it printed. It must end with exit code `code`.
+/// Runs `edkv`, checks that the exit code is `code`, and returns all the output.
 pub(crate) fn edkv(cluster: &Cluster, args: &[&str], code: i32) -> Result<String> {
     let mut command = if args[0] == "init" { cluster.init_command() } else { cluster.tool(&args[..1])? };
     let output = command.args(&args[1..]).current_dir(cluster.dir()).output()?;
@@ -22,7 +22,7 @@ pub(crate) fn edkv(cluster: &Cluster, args: &[&str], code: i32) -> Result<String
     Ok(printed)
 }
 
-/// Waits until `edkv status` ends with `code` and says `words`.
+/// Waits until `edkv status` exits with `code` and prints `words`.
 pub(crate) fn wait_for_status(cluster: &Cluster, code: i32, words: &str) -> Result<String> {
     wait_for(words, || {
         let printed = edkv(cluster, &["status", "--timeout=2s"], code)?;
@@ -31,7 +31,7 @@ pub(crate) fn wait_for_status(cluster: &Cluster, code: i32, words: &str) -> Resu
     })
 }
 
-/// Starts the nodes of its file on empty disks, with every other node down.
+/// Starts the nodes of the cluster file on empty disks, with every other node down.
 pub(crate) fn start_empty(cluster: &Cluster) -> Result<()> {
     cluster.kill_all();
     cluster.nodes().iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))

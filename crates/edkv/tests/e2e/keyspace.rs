@@ -19,7 +19,7 @@ fn page(reply: &Reply) -> Result<(String, Vec<String>)> {
     Ok((cursor.as_str().context("there is no cursor")?.to_owned(), names(keys)?))
 }
 
-/// Gives `step` each cursor in turn.
+/// Runs a whole scan, calling `step` with each cursor in turn.
 fn scan(mut step: impl FnMut(&str) -> Result<Reply>) -> Result<Vec<String>> {
     let (mut cursor, mut all) = page(&step("0")?)?;
     while cursor != "0" {
@@ -30,7 +30,7 @@ fn scan(mut step: impl FnMut(&str) -> Result<Reply>) -> Result<Vec<String>> {
     Ok(all)
 }
 
-/// What all the nodes list between them, in order, with any repeats.
+/// The keys that all the nodes list, sorted, including any duplicates.
 fn gather(cluster: &Cluster, list: impl Fn(&mut Connection) -> Result<Vec<String>>) -> Result<Vec<String>> {
     let lists: Result<Vec<_>> = cluster.nodes().iter().map(|node| list(&mut node.connect()?)).collect();
     let mut all = lists?.concat();
@@ -120,7 +120,7 @@ fn when_leaders_change_a_node_s_scan_fails_and_a_shard_s_scan_goes_on() -> Resul
     cluster.node("b0").stop()?;
     cluster.wait_for_leader(1)?;
     for heir in ["a0", "c0"].map(|id| cluster.node(id)) {
-        // Only a node that leads exactly what b0 did could go on from its cursor.
+        // Only a node that leads exactly the shards that b0 led could continue from b0's cursor.
         if heir.serving()? != [1] {
             let reply = heir.connect()?.call(&["SCAN", &cursor])?;
             assert!(format!("{reply:?}").contains("start it again"), "{reply:?}");
@@ -138,7 +138,7 @@ fn a_lost_flush_is_undone_and_a_lost_key_is_never_listed() -> Result<()> {
     assert_eq!([a0.call(&["FLUSHALL"])?, a0.call(&["SET", "doomed", "1"])?], [ok(), ok()]);
     assert_eq!(names(&a0.call(&["KEYS", "*"])?)?, ["doomed"]);
 
-    // a0 lives on, so it has to undo both by itself.
+    // a0 stays up, so a0 has to undo both writes by itself.
     wait_until("a0 to be deposed", || Ok(cluster.node("a0").serving()?.is_empty()))?;
     (0..cluster.file().shards).try_for_each(|shard| cluster.wait_for_leader(shard).map(drop))?;
     cluster.heal();

@@ -60,7 +60,8 @@ fn redis_rs_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::redis_rs)
 }
 
-/// A frozen node closes no connection. node-redis is not here, because it has no setting that would make it leave one.
+/// A frozen node closes no connection. node-redis is not tested, because it has no setting that makes it abandon such a
+/// node.
 #[test]
 #[ignore = "cargo xtask compat"]
 fn libraries_leave_a_leader_that_has_frozen() -> Result<()> {
@@ -76,7 +77,8 @@ fn libraries_leave_a_leader_that_has_frozen() -> Result<()> {
     Ok(())
 }
 
-/// Every node here leads some shards and follows the others. A library that took one for a replica would skip its keys.
+/// Every node here leads some shards and follows the others. A library that treated a node as a replica would skip that
+/// node's keys.
 #[test]
 #[ignore = "cargo xtask compat"]
 fn every_library_finds_the_keys_of_every_node() -> Result<()> {
@@ -106,7 +108,7 @@ fn no_recipe_repeats_a_read_that_cannot_succeed() -> Result<()> {
     })
 }
 
-/// redis-py refuses keys of two slots by itself, with the exception that it also raises when no node can be reached.
+/// redis-py itself rejects keys of two slots, with the same exception that it raises when no node can be reached.
 #[test]
 #[ignore = "cargo xtask compat"]
 fn the_redis_py_recipe_gives_up_a_read_that_the_library_refuses() -> Result<()> {
@@ -168,7 +170,7 @@ fn cluster_shards_gives_each_node_one_role() -> Result<()> {
     Ok(())
 }
 
-/// Once in the open, and once with a password and TLS.
+/// Runs the checks twice: without security, and with a password and TLS.
 fn try_out(connect: impl Fn(&Cluster) -> Result<Puppet>) -> Result<()> {
     [false, true].into_iter().try_for_each(|secure| {
         let cluster = start(Options { secure, ..losing() })?;
@@ -199,7 +201,7 @@ fn hand_over(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     puppet.expect("count trips", "3")
 }
 
-/// The leader dies after billing has read a fare that only it held. That fare is never charged.
+/// The leader dies after billing has read a fare that only the leader held. That fare must never be charged.
 fn crash(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     puppet.expect("set trip:1 12.50", "OK")?;
     puppet.expect("bill trip:1", "read 12.50")?;

@@ -1,7 +1,8 @@
-//! Seven Redis libraries, each given one seed and no other setting, beside torture's load and under its checker.
+//! Seven Redis libraries, each given one seed and no other setting, run beside torture's load and checked by torture's
+//! checker.
 //!
-//! Each library has a *writer*, which sets one key of each shard in turn, for ever. After each call it prints the key,
-//! or else `error` and the reason. The writers that are not in Rust are in `testing/compat/defaults`.
+//! Each library has a *writer*, which sets one key of each shard in turn, indefinitely. After each call the writer
+//! prints the key, or `error` and the reason. The writers that are not in Rust are in `testing/compat/defaults`.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
@@ -50,7 +51,8 @@ fn leave_and_return(options: Options) -> Result<()> {
     })
 }
 
-/// Prints the figures for `docs/guide/redis-clients.md`: the longest time for which some shard took no write from a library.
+/// Prints the figures for `docs/guide/redis-clients.md`: the longest time for which some shard accepted no write from a
+/// library.
 #[test]
 #[ignore = "cargo xtask measure"]
 fn measure_gaps() -> Result<()> {
@@ -92,7 +94,7 @@ fn with_writers(options: Options, workload: Workload, act: impl Fn(&Cluster, &[W
     Ok(())
 }
 
-/// Waits until every writer has written to every shard twice more. The first write may have been under way.
+/// Waits until every writer has written to every shard twice more. The first write may already have been in flight.
 fn all_write(writers: &[Writer]) -> Result<()> {
     let since = Instant::now();
     wait_for("every library to write to every shard", || {
@@ -110,7 +112,7 @@ fn all_write(writers: &[Writer]) -> Result<()> {
 struct Writer {
     library: &'static str,
     progress: Arc<Mutex<Progress>>,
-    /// Dropping these ends a writer in a process, and one in a thread.
+    /// Dropping these stops the writer, whether it is a process or a thread.
     _running: (Option<Process>, oneshot::Sender<()>),
 }
 

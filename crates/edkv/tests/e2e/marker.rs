@@ -1,4 +1,4 @@
-//! What a node makes of its runtime directory, and who may read its files.
+//! A node's use of its runtime directory, and the permissions of the node's files.
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};

@@ -1,6 +1,7 @@
 //! `max_memory` bounds the process. Each test reads the peak from `/proc`.
 //!
-//! The bound is kept by waiting and by dropping, which take a moment, so the tests allow half as much again.
+//! The node enforces the bound by delaying work and dropping connections, which takes a moment, so the tests allow 50%
+//! more.
 
 use std::io::Write;
 use std::net::TcpStream;
@@ -38,7 +39,7 @@ fn requests(count: usize, command: &[&str]) -> Vec<u8> {
     bytes.repeat(count)
 }
 
-/// Opens `count` connections, sends `bytes` on each unless it is closed first, and reads nothing.
+/// Opens `count` connections, sends `bytes` on each unless the node closes it first, and reads nothing.
 fn send_on_many(cluster: &Cluster, count: usize, bytes: &[u8]) -> Result<Vec<TcpStream>> {
     let send = |_| {
         let mut stream = TcpStream::connect(cluster.node("a0").addresses().client)?;
@@ -139,7 +140,7 @@ fn a_leader_refuses_growth_for_its_followers_and_the_limit_can_be_raised() -> Re
     wait_until("the new limit", || Ok(router.call(&["SET", "more", &"x".repeat(MIB)])? == ok()))
 }
 
-/// Sends the commands that `command` makes for the numbers from 0 up, on a connection of its own, until `is_over`.
+/// Sends the commands that `command` builds for the numbers from 0 up, until `is_over`.
 fn repeat(mut connection: Connection, is_over: &AtomicBool, command: impl Fn(usize) -> Vec<String>) -> Result<()> {
     (0..)
         .take_while(|_| !is_over.load(Ordering::Relaxed))
@@ -158,7 +159,7 @@ fn windows_and_old_versions_stay_bounded_while_every_disk_is_slow() -> Result<()
     let (is_over, value, flushes) = (AtomicBool::new(false), "y".repeat(MIB), node.status()?.flushes.count);
     let commands: [&(dyn Fn(usize) -> Vec<String> + Sync); 3] = [
         &|turn| vec!["SET".into(), keys[turn % keys.len()].clone(), value.clone()],
-        // These two are short, but each makes a new version of something large.
+        // These two commands are short, but each creates a new version of a large value.
         &|turn| vec!["EXPIRE".into(), keys[turn % keys.len()].clone(), (10_000 + turn).to_string()],
         &|turn| vec!["HSET".into(), "hash".into(), fields[turn % fields.len()].clone(), "1".into()],
     ];
@@ -194,7 +195,7 @@ fn a_start_holds_neither_the_log_nor_its_entries_in_memory() -> Result<()> {
     let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
     let records = |numbers| Records { numbers, version: 0, value_bytes: MIB };
     router.save(&records(0..96))?;
-    // Overwrite every key, and go on until the log is as long as the data. It is reclaimed at twice that.
+    // Overwrite every key, and continue until the log is as large as the data. The log is reclaimed at twice that size.
     let mut written = 0;
     while written < 96 || node.status()?.log_bytes < 96 << 20 {
         router.save(&records(written % 96..written % 96 + 8))?;

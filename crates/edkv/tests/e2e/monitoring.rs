@@ -1,4 +1,4 @@
-//! The metrics move when they should, and the alert rules are sound and speak of metrics that exist.
+//! The metrics change when they should, and the alert rules are valid and refer to metrics that exist.
 
 use std::process::Command;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Both of our clients, when the nodes that they know are gone or out of their reach.
+//! The Rust and Python clients, when the nodes that they know are gone or unreachable.
 
 use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Write, copy};
@@ -15,7 +15,7 @@ use edkv_lab::{Cluster, Options, wait_for};
 
 use crate::support::{Process, ROOT, address, led_by_a0, ok, start};
 
-/// Reads the key `fare`, and returns the value or the words of the error.
+/// Reads the key `fare`, and returns the value or the error message.
 type Reader = Box<dyn FnMut() -> Result<String>>;
 
 #[test]
@@ -45,7 +45,7 @@ fn clients_say_that_a_leader_is_up_but_out_of_their_reach() -> Result<()> {
     cluster.change_network(|network| network.partition("clients-b", "a0"));
     all_say(&mut readers, &["is up, but this client cannot reach it", &address(&cluster, "a0")])?;
 
-    // Now the shard has no leader, and the clients' network is not to blame.
+    // Now the shard has no leader, so the error must not blame the clients' network.
     [cluster.node("a0"), cluster.node("c0")].iter().for_each(|node| node.kill());
     cluster.heal();
     wait_for("b0 to miss its leader", || {
@@ -76,22 +76,22 @@ fn all_say(readers: &mut [Reader], words: &[&str]) -> Result<()> {
 }
 
 fn readers_in_zone_b(cluster: &Cluster, seed: &str) -> Result<[Reader; 2]> {
-    let detours =
+    let dial_overrides =
         cluster.client_dial_overrides("b")?.into_iter().map(|(node, way)| (node.to_string(), way.to_string()));
-    let detours: HashMap<_, _> = detours.collect();
+    let dial_overrides: HashMap<_, _> = dial_overrides.collect();
     let mut python = Command::new("python3");
     python.arg(format!("{ROOT}/clients/python/tests/reader.py")).arg(seed);
-    python.args(detours.iter().map(|(node, way)| format!("{node}={way}")));
+    python.args(dial_overrides.iter().map(|(node, way)| format!("{node}={way}")));
     let mut python = Process(python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
     let mut lines = BufReader::new(python.0.stdout.take().context("it was asked for")?).lines();
     let in_python = move || {
-        // The whole process moves in here, and so lives as long as the reader.
+        // The closure captures the whole process, so the process lives as long as the reader.
         let python = &mut python;
         writeln!(python.0.stdin.as_mut().context("it was asked for")?, "fare")?;
         Ok(lines.next().context("the script has ended")??)
     };
 
-    let (dial, suspect_after) = (Arc::new(move |node: &str| detours[node].clone()), Duration::from_millis(500));
+    let (dial, suspect_after) = (Arc::new(move |node: &str| dial_overrides[node].clone()), Duration::from_millis(500));
     let options = edkv_client::Options { dial, suspect_after, ..Default::default() };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let client = runtime.block_on(Client::connect_with([seed], options))?;
@@ -102,7 +102,7 @@ fn readers_in_zone_b(cluster: &Cluster, seed: &str) -> Result<[Reader; 2]> {
     Ok([Box::new(in_rust), Box::new(in_python)])
 }
 
-/// A host name and port that lead to whatever `target` is when they are dialled. A test cannot change the DNS.
+/// A host name and port that forward to the current `target` when dialled, since a test cannot change the DNS.
 fn name_for(target: Arc<Mutex<SocketAddr>>) -> Result<String> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let name = format!("localhost:{}", listener.local_addr()?.port());

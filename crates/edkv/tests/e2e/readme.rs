@@ -10,13 +10,13 @@ use crate::support::EDKV;
 const README: &str = include_str!("../../../../README.md");
 const CI: &str = include_str!("../../../../.ci/run");
 
-/// Points `edkv` at this test's cluster, and gives it the patience that a busy machine needs.
+/// Points `edkv` at this test's cluster, with timeouts that suit a busy machine.
 const PRELUDE: &str = r#"
 exec 2>&1
 edkv() { if [ "$1" = dev ]; then "$EDKV" "$@" --data "$DATA"; else "$EDKV" "$@" --timeout 60s; fi; }
 "#;
 
-/// Each command of the `console` blocks, with the lines that are shown of its output.
+/// Each command of the `console` blocks, with the output lines shown for the command.
 fn examples() -> Vec<(&'static str, Vec<&'static str>)> {
     let blocks = README.split("```console").skip(1).filter_map(|rest| rest.split("```").next());
     let examples = blocks.flat_map(|block| block.split("\n$ ").skip(1)).map(str::lines);
@@ -33,7 +33,7 @@ fn without_numbers(text: &str) -> String {
 #[ignore = "cargo xtask compat"]
 fn the_examples_print_what_is_shown() -> Result<()> {
     let site = Site::new()?;
-    // The put that is to be lost must start within a lease of the cut, however busy the machine is.
+    // The put that is to be lost must start within a lease of the partition, however busy the machine is.
     let _dev = run_until_ready(site.dev("--lease 4s --threads 1").stdin(Stdio::null()))?;
 
     let examples = examples();

@@ -1,4 +1,5 @@
-//! `edkv recover`. `edkv torture` tries it under load, with crashes in the middle, and `edkv-sim cluster` at every step.
+//! `edkv recover`. `edkv torture` also tests recovery under load and with crashes, and `edkv-sim cluster` interrupts
+//! every step.
 
 use std::path::PathBuf;
 
@@ -38,7 +39,7 @@ fn meta_group(node: &Node) -> Result<ReplicaStatus> {
     node.status()?.meta_group.context("it has no replica of the meta group")
 }
 
-/// The file that `node` has set aside with `value` in it.
+/// The set-aside file of `node` that contains `value`.
 fn set_aside(node: &Node, value: &str) -> Result<PathBuf> {
     for path in backup::list(&node.data_dir())? {
         let mut file = backup::Reader::open(&path)?;
@@ -87,7 +88,8 @@ fn a_shard_that_lost_two_disks_goes_on_from_the_third_once_the_operator_agrees()
     router.check(&Records::small(0..300))?;
     check_disowned(&mut router, &marks)?;
     router.save(&Records::small(300..400))?;
-    // Epochs are counted, and owe nothing to a clock. The placement outranks any of the old meta group's.
+    // Epochs are counters, and do not depend on a clock. The placement's version is higher than any of the old meta
+    // group's.
     let old_epoch = Receipt::parse(marks[0].1.as_bytes())?.epoch;
     assert!((old_epoch + 1..1_000).contains(&Receipt::parse(router.mark_all()?[0].1.as_bytes())?.epoch));
     wait_until("a new generation of the placement", || Ok(cluster.node("c0").placement()?.generation() > 0))
@@ -117,7 +119,7 @@ fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set
     router.save(&Records::small(0..50))?;
     c0.kill();
     let only_on_two = receipt(&router.call(&["ED.SET", "fare", "1250 cents", "DURABLE"])?)?;
-    // The next flush records that it has committed.
+    // The next flush records that the put has committed.
     router.call(&["ED.SET", "{fare}:tip", "100", "DURABLE"])?;
     cluster.kill_all();
     b0.wipe_disk()?;
@@ -208,7 +210,7 @@ fn a_backup_replaces_the_keys_of_a_named_shard_only_once_they_are_set_aside() ->
     [a0, b0].iter().try_for_each(|node| set_aside(node, "the only copy").map(drop))
 }
 
-/// `a0` has the longest log of the meta group, but has rebooted, so with `b0` it makes no quorum. `c0` is down.
+/// `a0` has the longest log of the meta group, but has rebooted, so `a0` and `b0` are not a quorum. `c0` is down.
 fn stuck_on_a0_and_b0() -> Result<Cluster> {
     let cluster = start(led_by_a0())?;
     Router::new(&cluster).save(&Records::small(0..50))?;
@@ -230,7 +232,8 @@ fn a_recovery_that_is_interrupted_shows_as_pending_and_once_cancelled_never_take
     assert!(printed.contains("recovery of the meta group is pending") && printed.contains("--cancel"), "{printed}");
     assert!(edkv(&cluster, &["recover", "--cancel"], "", 5)?.contains("can only be finished"));
 
-    // The fence outlives b0's process. Without it, b0 and c0 would elect a leader of the meta group as they do of the shards.
+    // The fence survives b0's restart. Without the fence, b0 and c0 would elect a leader of the meta group, as they do
+    // for the shards.
     wait_until("the new history to be on disk", || Ok(meta_group(a0)?.leader.is_some()))?;
     cluster.kill_all();
     start_listening(&[b0, c0])?;
@@ -273,7 +276,7 @@ fn a_silent_node_does_not_use_up_a_recoverys_patience() -> Result<()> {
     Ok(())
 }
 
-/// A leader that nobody could replace stays for ten leases after its last follower has gone.
+/// A leader that no other replica could replace stays leader for ten leases after its last follower has gone.
 #[test]
 fn a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down() -> Result<()> {
     let cluster = start(led_by_a0())?;
@@ -290,7 +293,7 @@ fn a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down() -> Resu
     router.check(&records)
 }
 
-/// Shard 0 is on its way from `a0`, which leads it, to `a1`, which `a0` cannot reach.
+/// Shard 0 is moving from its leader `a0` to `a1`, which `a0` cannot reach.
 fn with_a_stalled_move() -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     wait_until("a0 to lead", || Ok(cluster.node("a0").serving()?.contains(&0)))?;
@@ -307,7 +310,7 @@ fn confirms_a_put(node: &Node, shard: u32) -> bool {
     reply.is_ok_and(|reply| receipt(&reply).is_ok())
 }
 
-/// `b0` and `c0` would go on confirming puts, all of which the new history would later erase.
+/// Otherwise `b0` and `c0` would keep confirming puts, all of which the new history would later erase.
 #[test]
 fn the_two_ends_of_a_move_do_not_begin_a_new_history_while_the_old_one_has_a_majority() -> Result<()> {
     let cluster = with_a_stalled_move()?;
@@ -323,7 +326,7 @@ fn the_two_ends_of_a_move_do_not_begin_a_new_history_while_the_old_one_has_a_maj
     Ok(())
 }
 
-/// The command reaches all four nodes, but they do not reach each other.
+/// The command reaches all four nodes, but the nodes do not all reach each other.
 #[test]
 fn a_backup_is_refused_while_two_nodes_of_a_move_are_cut_off_and_the_other_two_are_a_majority() -> Result<()> {
     let cluster = with_a_stalled_move()?;
@@ -339,14 +342,14 @@ fn a_backup_is_refused_while_two_nodes_of_a_move_are_cut_off_and_the_other_two_a
     Ok(())
 }
 
-/// The command reaches three of the four nodes, of which only two reach each other. `c0` comes back after it.
+/// The command reaches three of the four nodes, of which only two reach each other. `c0` returns after the command.
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
     let cluster = with_a_stalled_move()?;
     let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
     let (mut router, key) = (Router::new(&cluster), key_for_shard(0, 6));
-    // With b0 gone, a0 gets a longer log than it. A reboot then leaves a0 unverified, so the two are no quorum.
+    // With b0 down, a0's log grows longer than b0's. A reboot then leaves a0 unverified, so the two are not a quorum.
     b0.kill();
     wait_for("a durable put", || receipt(&router.call(&["ED.SET", &key, "1250", "DURABLE"])?))?;
     cluster.kill_all();
@@ -358,7 +361,7 @@ fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
     assert!(printed.contains("shard 0 is not on enough of its nodes yet"), "{printed}");
 
     wait_until("the new history to spread", || Ok(b0.status()?.replicas[0].recovery_generation.is_some()))?;
-    // A replica that has just begun cannot vote for a lease.
+    // A replica that has just started cannot vote until a lease has passed.
     std::thread::sleep(small().timing.lease * 3);
     assert!(![a0, a1, b0].iter().any(|node| confirms_a_put(node, 0)));
     cluster.heal();
@@ -368,7 +371,8 @@ fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
     Ok(())
 }
 
-/// A lone replica waits for nobody. If the backup went to the new end of the move, both ends would serve.
+/// A sole replica needs no other vote. If the backup were restored at the move's target, both the source and the target
+/// would serve.
 #[test]
 fn a_backup_is_refused_for_a_lone_replica_that_serves_while_it_moves() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 2, ..single() })?;
@@ -422,7 +426,7 @@ fn a_node_that_the_old_meta_group_had_removed_goes_on_once_the_cluster_is_recove
     wait_for("the cluster to be healthy", || edkv(&cluster, &["status"], "", 0)).map(drop)
 }
 
-/// Only one node still knows that the shards have moved, and it has lost its log too.
+/// Only one node still knows that the shards have moved, and that node has lost its log too.
 #[test]
 fn a_shard_that_has_moved_and_then_lost_every_disk_can_be_recovered() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;

@@ -1,4 +1,4 @@
-//! What Redis itself ships: `redis-cli`, `redis-benchmark`, and its own tests.
+//! The tools that ship with Redis: `redis-cli`, `redis-benchmark`, and Redis's own tests.
 
 use std::collections::BTreeSet;
 use std::process::Command;
@@ -11,10 +11,10 @@ use crate::support::{Router, bulk, single, small, start};
 
 const COMMANDS_MD: &str = include_str!("../../../../docs/guide/commands.md");
 const UNITS: [&str; 5] = ["type/string", "type/incr", "type/hash", "expire", "multi"];
-/// These look inside a Redis, or at its own replication.
+/// Excludes the tests that inspect Redis's internals or its replication.
 const TAGS: &str =
     "-needs:debug -needs:repl -needs:save -needs:config-maxmemory -needs:config-resetstat -needs:reset -slow";
-/// How many Redis itself passes, with the same options.
+/// How many tests Redis itself passes, with the same options.
 const REDIS_PASSES: usize = 254;
 
 fn run(command: &mut Command) -> Result<String> {
@@ -66,7 +66,7 @@ fn redis_benchmark_spreads_its_load_over_the_leaders() -> Result<()> {
     Ok(())
 }
 
-/// The manual must name exactly the tests that fail, and its count must be right.
+/// The manual must list exactly the tests that fail, and give the right count.
 #[test]
 #[ignore = "cargo xtask compat"]
 fn redis_s_own_tests_pass_except_for_those_that_the_manual_explains() -> Result<()> {

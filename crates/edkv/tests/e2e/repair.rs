@@ -1,4 +1,4 @@
-//! A node that stays silent is replaced with no operator, unless that would do harm.
+//! A node that stays silent is replaced without an operator, unless replacing the node would do harm.
 
 use std::thread;
 use std::time::Duration;
@@ -35,7 +35,8 @@ fn set(cluster: &Cluster, name: &str, value: &str) -> Result<()> {
     Ok(())
 }
 
-/// Gives repair time to do what it must not. A busy machine can only make that time too short to fail.
+/// Waits long enough for repair to act wrongly, and checks that it did not. A busy machine can hide a failure, but
+/// cannot cause one.
 fn check_that_nothing_moves_off(cluster: &Cluster, node: &Node) -> Result<()> {
     thread::sleep(REPAIR_AFTER * 3 / 2);
     let (initial, latest) = (cluster.placement(), cluster.current_placement()?);
@@ -56,7 +57,7 @@ fn the_node_that_leads_the_meta_group_is_repaired_and_gets_work_again_on_an_empt
     wait_for_status(&cluster, &format!("Repair has rebuilt every replica of {}", dead.id()))?;
     wait_for_metric(&cluster, "edkv_repair_dead_nodes", 1.0)?;
 
-    // The new replicas are as good as the old: with them, every shard survives the loss of a zone.
+    // The new replicas must be full replacements: with them, every shard survives the loss of a zone.
     let zone_b = || cluster.nodes().iter().filter(|node| node.zone() == "b");
     zone_b().for_each(|node| node.kill());
     router.check(&records)?;

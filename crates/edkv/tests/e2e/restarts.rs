@@ -72,7 +72,7 @@ fn a_put_that_died_with_its_leader_is_reported_and_never_returns() -> Result<()>
 
     cluster.change_network(|network| network.isolate(&[leader.id()]));
     let doomed = receipt(&leader.connect()?.call(&["ED.SET", key, "doomed"])?)?;
-    // By the time that it gives up, the leader has had ample time to put the doomed entry on its disk.
+    // By the time that the sync times out, the leader has had ample time to flush the entry that will be lost.
     assert!(matches!(leader.connect()?.call(&["ED.SYNC", key, &doomed, "TIMEOUT", "300"])?, Reply::Error(_)));
     leader.kill();
     cluster.heal();
@@ -133,14 +133,14 @@ fn a_leader_that_wakes_after_its_lease_gives_no_stale_answer() -> Result<()> {
 fn a_slow_follower_holds_up_no_sync_and_later_catches_up() -> Result<()> {
     let cluster = start(led_by_a0())?;
     let (mut router, records) = (Router::new(&cluster), Records::large(0));
-    // At this rate the records would take hours to reach it.
+    // At this rate the records would take hours to reach c0.
     let congestion = Congestion { bytes_per_second: Some(2000), ..Congestion::default() };
     cluster.node("c0").slow(Slowness { congestion, ..Slowness::default() })?;
     router.save(&records)?;
 
     cluster.node("c0").resume();
     cluster.wait_ready()?;
-    // Now nothing commits without it.
+    // Now nothing commits without c0.
     cluster.node("b0").kill();
     router.save(&Records::small(1000..1100))?;
     router.check(&records)
@@ -151,21 +151,22 @@ fn stopping_every_node_at_once_cuts_no_epoch() -> Result<()> {
     stop_and_sync(led_by_a0(), &[&[0, 1, 2]], &[1, 2])
 }
 
-/// The followers have nothing to hand over. And the leader stays down, so only what it told them can show that its epochs
-/// ended whole.
+/// The followers have no leadership to transfer. The leader stays down, so only what the leader told the followers can
+/// show that its epochs ended whole.
 #[test]
 fn stopping_the_followers_before_their_leader_cuts_no_epoch() -> Result<()> {
     stop_and_sync(led_by_a0(), &[&[1, 2], &[0]], &[1, 2])
 }
 
-/// Of those that come back, only the last was there when the majority ended.
+/// Of the nodes that return, only the last was still running when the majority was lost.
 #[test]
 fn stopping_the_nodes_one_after_another_cuts_no_epoch() -> Result<()> {
     stop_and_sync(small(), &[&[0], &[1], &[2]], &[0, 1])?;
     stop_and_sync(Options { replicas: 5, ..small() }, &[&[0], &[1], &[2], &[3], &[4]], &[0, 1, 2])
 }
 
-/// Sends SIGTERM to one wave of nodes after another, starts some again, and syncs from before it all.
+/// Sends SIGTERM to one wave of nodes after another, restarts some nodes, and syncs from marks made before the first
+/// wave.
 fn stop_and_sync(options: Options, waves: &[&[usize]], returning: &[usize]) -> Result<()> {
     let cluster = start(Options { shards: 32, ..options })?;
     let (mut router, records, nodes) = (Router::new(&cluster), Records::small(0..200), cluster.nodes());

@@ -46,7 +46,7 @@ fn any_node_names_any_leader_even_of_shards_that_it_has_no_part_in() -> Result<(
     all_agree()
 }
 
-/// A client may follow `MOVED` for ever, and with a new connection each time.
+/// A client may follow `MOVED` indefinitely, with a new connection each time.
 #[test]
 fn redirections_end_even_if_every_node_is_alone_and_two_have_led() -> Result<()> {
     let cluster = start(led_by_a0())?;
@@ -68,7 +68,8 @@ fn redirections_end_even_if_every_node_is_alone_and_two_have_led() -> Result<()>
     assert!(next_after(third)?.is_none());
     assert!(next_after(first)?.is_some());
 
-    // Only a stock client is given a guess, and a list of keys never leaves out a shard that has no leader.
+    // Only a stock client is redirected to a guessed leader, and a list of keys never silently omits a shard that has
+    // no leader.
     let mut connection = first.connect()?;
     assert!(is_refusal(&connection.call(&["KEYS", "*"])?));
     connection.call(&["ED.HOLD", "0"])?;
@@ -95,7 +96,7 @@ fn cluster_info_counts_the_slots_that_serve_even_on_a_node_that_holds_none_of_th
         })
     };
     all_say("ok", 0)?;
-    // Nobody is left to tell of shard 0, and no connection closes.
+    // No node is left to report on shard 0, and no connection closes.
     cluster.replicas(0).for_each(Node::pause);
     all_say("degraded", SLOTS / 2)?;
     cluster.replicas(1).filter(|node| node.zone() != "a").for_each(Node::kill);

@@ -1,4 +1,5 @@
-//! Settings and addresses have one home, the placement: `edkv config` changes them, and an edited file does not.
+//! Settings and addresses are stored only in the placement: `edkv config` changes them, and editing the cluster file
+//! does not.
 
 use std::fs;
 use std::net::TcpStream;
@@ -17,7 +18,7 @@ fn edkv(address: &str, line: &str) -> Result<Output> {
     Ok(Command::new(EDKV).args(line.split(' ')).args(["--timeout", "60s", "--addr", address]).output()?)
 }
 
-/// The same, for a command that must succeed. Returns what it printed.
+/// Like [`edkv`], for a command that must succeed. Returns the output.
 fn succeed(address: &str, line: &str) -> Result<String> {
     let output = edkv(address, line)?;
     ensure!(output.status.success(), "edkv {line}: {output:?}");
@@ -102,7 +103,7 @@ fn a_lease_too_short_for_the_network_can_be_set_back() -> Result<()> {
 fn nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under_the_longer() -> Result<()> {
     let long = Timing { lease: Duration::from_secs(5), ..small().timing };
     let cluster = start(Options { timing: long, ..small() })?;
-    // The meta group is at home with shard 0, so it goes on without the leader of shard 1.
+    // The meta group has the same home as shard 0, so the meta group keeps working without the leader of shard 1.
     let (leader, key) = (cluster.home_node(1), &key_for_shard(1, cluster.file().shards));
     let mut client = leader.connect()?;
     receipt(&client.call(&["ED.SET", key, "old", "DURABLE"])?)?;
@@ -112,7 +113,7 @@ fn nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under
     let short = Duration::from_millis(1500);
     cluster.admin(&edkv_cluster::AdminOp::Set { name: "timing.lease".into(), value: "1500ms".into() })?;
     wait_for_lease(followers.iter().copied(), short)?;
-    // A node saves the placement in its first lull.
+    // A node saves the placement as soon as it is idle.
     std::thread::sleep(short / 3);
     followers.iter().for_each(|node| node.kill());
     followers.iter().try_for_each(|node| node.start())?;
@@ -151,7 +152,7 @@ fn an_edited_file_is_named_in_the_log_and_not_used() -> Result<()> {
     router.check(&records)
 }
 
-/// Restarts `node` from a file of its own, in which the nodes are `entries`.
+/// Restarts `node` with its own cluster file, whose nodes are `entries`.
 fn restart_with(cluster: &Cluster, node: &Node, entries: &[NodeEntry]) -> Result<()> {
     let file = cluster.dir().join(node.id()).with_extension("toml");
     fs::write(&file, ClusterFile { nodes: entries.to_vec(), ..cluster.file().clone() }.to_toml())?;
@@ -200,7 +201,7 @@ fn a_copy_of_a_running_node_does_not_start_at_other_addresses() -> Result<()> {
     let mut copy = Command::new(EDKV);
     copy.args(["serve", "--node", "c0", "--cluster"]).arg(file);
     copy.arg("--data").arg(spare.data_dir()).arg("--runtime-dir").arg(spare.runtime_dir());
-    // The first start seals its directory, so the second is that of a copied disk.
+    // The first start seals the directory, so the second start is that of a copied disk.
     for _ in 0..2 {
         assert!(complaint(&mut copy)?.contains("node c0 of this cluster is running at"));
     }

@@ -1,4 +1,5 @@
-//! A leader that cannot make progress loses the lead while its fault lasts, and one that nobody could better keeps it.
+//! A leader that cannot make progress loses leadership while its fault lasts. A leader stays if no other replica could
+//! do better.
 
 use std::thread;
 use std::time::Duration;
@@ -34,8 +35,8 @@ fn epoch(cluster: &Cluster) -> Result<u64> {
     Ok(receipt(&Router::new(cluster).call(&["ED.MARK", KEY])?)?.parse::<Receipt>()?.epoch)
 }
 
-/// Makes a put on `a0` under `fault`. Another node must take over, keep the lead, and give it back once `a0` is well.
-/// Returns whether the put was lost.
+/// Makes a put on `a0` under `fault`. Another node must take over, keep leadership, and give it back once `a0` is
+/// healthy. Returns whether the put was lost.
 fn is_replaced(replicas: usize, fault: impl FnOnce(&Cluster) -> Result<()>) -> Result<bool> {
     let cluster = cluster_of(replicas)?;
     let home = cluster.node("a0");
@@ -84,7 +85,7 @@ fn a_leader_whose_links_are_very_narrow_is_replaced() -> Result<()> {
     Ok(())
 }
 
-/// Makes a put of so many `bytes` under `fault`, which must cost no election.
+/// Makes a put of `bytes` under `fault`, which must cause no election.
 fn keeps_the_lead(bytes: usize, fault: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     let cluster = cluster_of(3)?;
     let before = epoch(&cluster)?;
@@ -116,7 +117,7 @@ fn a_leader_is_replaced_while_one_huge_entry_crawls_over_its_own_links() -> Resu
     let cluster = cluster_of(3)?;
     let before = epoch(&cluster)?;
     limit_links(&cluster, &["a0"], LinkLimit { bytes_per_second: Some(64 << 10), ..LinkLimit::default() });
-    // This would take 48 leases to cross.
+    // This put would take 48 leases to cross the link.
     put(&cluster, 3 << 20)?;
     wait_until("another replica leads", || Ok(epoch(&cluster).is_ok_and(|epoch| epoch > before)))
 }

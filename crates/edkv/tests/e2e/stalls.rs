@@ -1,8 +1,8 @@
-//! A node whose workers get no processor keeps its leaders for a while, by its control thread, but not for ever. And one
-//! whose disk has stopped is not ready.
+//! A node whose replication workers are stalled keeps its leaders for a limited time, through its control thread. A
+//! node whose disk has stopped is not ready.
 //!
-//! A signal would stop the whole process, so those threads alone are held as a debugger holds threads. Only on x86-64 does the
-//! kernel then tell which system call a thread was in.
+//! A signal would stop the whole process, so the tests stop only those threads, with `ptrace`. Only on x86-64 does the
+//! kernel then report which system call a thread was in.
 #![cfg(target_arch = "x86_64")]
 
 use std::time::{Duration, Instant};
@@ -20,7 +20,7 @@ use crate::support::{Router, bulk, is_lost, led_by_a0, receipt, small, start, wa
 
 const KEY: &str = "trip";
 
-/// A thread that is held until this is dropped.
+/// A thread that is stopped until this value is dropped.
 struct Held(Pid);
 
 impl Held {
@@ -32,7 +32,8 @@ impl Held {
         Ok(held)
     }
 
-    /// Fails unless it was waiting for events. Anywhere else it might hold a lock that the control thread needs.
+    /// Fails unless the thread was waiting for events. Anywhere else, the thread might hold a lock that the control
+    /// thread needs.
     fn while_idle(thread: Pid) -> Result<Self> {
         let held = Self::anywhere(thread)?;
         ensure!(held.is_in(SYS_epoll_wait)? || held.is_in(SYS_epoll_pwait)?, "it is at work");
@@ -145,7 +146,7 @@ fn a_leader_whose_workers_stay_stalled_is_replaced_after_ten_leases() -> Result<
     Ok(())
 }
 
-/// It holds every entry in memory, but the shard would stop if another node were restarted.
+/// The follower holds every entry in memory, but the shard would stop if another node were restarted.
 #[test]
 fn a_follower_whose_flush_hangs_is_not_ready_and_says_why() -> Result<()> {
     let cluster = with_two_workers()?;

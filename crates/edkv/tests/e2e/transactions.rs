@@ -1,4 +1,4 @@
-//! `MULTI` and `WATCH`, where they go beyond what Redis's own tests can see.
+//! `MULTI` and `WATCH`, in the cases that Redis's own tests do not cover.
 
 use anyhow::{Context, Result};
 use edkv_lab::Connection;
@@ -31,7 +31,7 @@ fn a_watch_notices_a_write_under_another_leader_and_a_transaction_is_lost_whole(
     cluster.wait_ready()?;
     router.call(&["SET", "{trip}fare", "13"])?;
     a0.stop()?;
-    // It is aborted if the shard has come back to this node, and redirected if not.
+    // The transaction is aborted if leadership has returned to this node, and is redirected otherwise.
     cluster.wait_for_leader(shard)?;
     assert!(exec(&mut watcher, &["SET {trip}fare 14"])?.as_array().is_none());
     a0.start()?;

@@ -1,4 +1,4 @@
-//! The process that sends a dead node's death notice: it does so only after a death, and never stays behind.
+//! The watchdog sends a node's death notice only after the node has died, and is never left running.
 
 use std::io::{ErrorKind, Write};
 use std::net::TcpListener;
@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::support::{EDKV, Process, Records, Router, small, start, wait_until};
 
-/// Long enough to tell a failover that waited for it from one that did not, however busy the machine is.
+/// Long enough to tell a failover that waited for the lease from one that did not, however busy the machine is.
 const LEASE: Duration = Duration::from_secs(8);
 
 fn watchdog_of(node: &Node) -> Result<u32> {
@@ -46,7 +46,7 @@ fn nobody_waits_for_the_lease_of_a_leader_that_was_killed() -> Result<()> {
     wait_until("the watchdog to end", || Ok(!is_running(watchdog)))
 }
 
-/// This is the death that the lab's `kill` stands for, and so the one that most tests meet.
+/// This is the crash that the lab's `kill` simulates, and so the one that most tests use.
 #[test]
 fn a_leader_that_dies_with_its_watchdog_is_waited_for() -> Result<()> {
     let timing = Timing { lease: LEASE / 2, ..small().timing };
@@ -81,7 +81,8 @@ fn a_holder_shares_the_nodes_memory_and_ends_with_the_node() -> Result<()> {
         let children = proc(format!("{pid}/task/{pid}/children"))?;
         let is_holder = |child: &&str| proc(format!("{child}/comm")).is_ok_and(|name| name == "edkv-holder\n");
         let holder = children.split_whitespace().find(is_holder).context("it has no holder")?.parse()?;
-        // The node has started its threads since, so a mere copy would be far smaller.
+        // The node has started its threads since the holder began, so a separate copy of the memory would be far
+        // smaller.
         wait_until("both to have the same memory", || Ok(peak(holder)? == peak(pid)?))?;
         if is_killed {
             node.kill_sparing_watchdog()
@@ -103,7 +104,7 @@ fn the_end_of_its_pipe_is_not_taken_for_a_death() -> Result<()> {
     let mut command = Command::new(EDKV);
     let mut watchdog = Process(command.args(["watchdog", "a0"]).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?);
     writeln!(watchdog.0.stdin.take().context("it was asked for")?, "{notice}")?;
-    // With no death notice that it could read, it would have ended well.
+    // Had the watchdog not been able to read a death notice, it would have exited successfully.
     assert!(!watchdog.wait_for_exit()?.success());
 
     peer.set_nonblocking(true)?;

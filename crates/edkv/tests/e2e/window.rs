@@ -1,4 +1,4 @@
-//! A leader without a majority acknowledges only a window's worth of puts, and only that shard suffers.
+//! A leader without a majority acknowledges only a window's worth of puts, and no other shard is affected.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -11,10 +11,10 @@ use edkv_wire::{ErrorReply, Receipt, key_for_shard};
 
 use crate::support::{Router, ok, receipt, small, start};
 
-/// No test gets near any of these bounds, so each can narrow just one.
+/// No test gets near any of these bounds, so each test can lower just one.
 const WIDE: Window = Window { age: Duration::from_secs(600), entries: 100_000_000, bytes: 1 << 40 };
 
-/// The lease must outlast the filling of the window, or the refusal that we see would be the lease's.
+/// The lease must outlast the filling of the window, or the put would be refused because of the lease instead.
 fn with_window(window: Window) -> Options {
     Options { window, timing: Timing { lease: Duration::from_secs(4), ..small().timing }, ..small() }
 }
@@ -22,7 +22,7 @@ fn with_window(window: Window) -> Options {
 /// When a put was sent, and when it was acknowledged.
 type Span = (Instant, Instant);
 
-/// Parts the leader of shard 0 from that shard's followers, and puts `value` there until it is refused.
+/// Partitions the leader of shard 0 from that shard's followers, and puts `value` there until a put is refused.
 fn fill_window(cluster: &Cluster, value: &str) -> Result<(Connection, Vec<Span>)> {
     let (leader, key) = (cluster.home_node(0), key_for_shard(0, cluster.file().shards));
     let mut client = leader.connect()?;
@@ -113,7 +113,7 @@ fn a_backlog_that_outlasts_the_lease_costs_no_election() -> Result<()> {
     let (leader, key) = (cluster.home_node(0), key_for_shard(0, cluster.file().shards));
     let mut client = leader.connect()?;
     let before = receipt(&client.call(&["ED.SET", &key, "", "DURABLE"])?)?;
-    // Two leases of bytes, in one entry.
+    // One entry that takes two leases to cross the link.
     let trickle = Congestion { bytes_per_second: Some(256 << 10), ..Congestion::default() };
     cluster.change_network(|network| network.congest(leader.id(), trickle));
     assert_eq!(client.call(&["SET", &key, &"x".repeat(2 << 20)])?, ok());

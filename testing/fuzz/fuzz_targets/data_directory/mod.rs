@@ -1,6 +1,8 @@
-//! What the fuzzers of edkv-log share: a small, real data directory to damage, and what must hold afterwards.
+//! What the fuzzers of edkv-log share: a small, real data directory to damage, and the checks that must hold
+//! afterwards.
 //!
-//! Half of the inputs are *forged*: the checksums are put right after the damage, so that it reaches the parsers.
+//! Half of the inputs are *forged*: the checksums are recomputed after the damage, so that the damage reaches the
+//! parsers.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -9,7 +11,7 @@ use edkv_log::{Batch, Error, FreshnessMarker, Group, Log, MemDisk, Options, Owne
 
 type State = BTreeMap<Group, Vec<Vec<u8>>>;
 
-/// Changes to files: which one, where, how many bytes go, and what takes their place.
+/// Edits to files. Each gives the file, the offset, how many bytes to remove, and the bytes to insert.
 pub type Edits = Vec<(u8, u16, u8, Vec<u8>)>;
 
 static HEALTHY: LazyLock<(MemDisk, MemDisk, State)> = LazyLock::new(|| {
@@ -36,7 +38,7 @@ static HEALTHY: LazyLock<(MemDisk, MemDisk, State)> = LazyLock::new(|| {
     (disk, tmpfs, state)
 });
 
-/// Edits the files whose names start with `prefix`, forges them if asked to, and starts twice.
+/// Edits the files whose names start with `prefix`, forges them if asked, and opens the directory twice.
 pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
     let (disk, tmpfs, healthy) = (HEALTHY.0.copy(), HEALTHY.1.copy(), &HEALTHY.2);
     let mut files: Vec<_> = disk.files().into_iter().filter(|(name, _)| name.starts_with(prefix)).collect();
@@ -61,7 +63,7 @@ pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
         assert!(state == *healthy || first.loss.is_some(), "a loss was not reported");
     }
 
-    // Whatever was made of it, the directory is now healthy.
+    // Whatever the recovery kept, the directory must now be healthy.
     let mut batch = Batch::new();
     batch.record(0, |bytes| bytes.push(0xff));
     state.entry(0).or_default().push(vec![0xff]);
@@ -73,7 +75,7 @@ pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
     assert_eq!((replay(&second), second.incarnation), (state, first.incarnation), "{}", second.finding);
 }
 
-/// Puts right the checksum of the file header that starts `file`, and returns where it ends.
+/// Recomputes the checksum of the header at the start of `file`, and returns where the header ends.
 pub fn forge_file_header(file: &mut [u8]) -> Option<usize> {
     let end = 16 + read_u32(file, 12)?;
     let checksum = crc32fast::hash(file.get(..end)?);

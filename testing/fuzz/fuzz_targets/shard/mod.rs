@@ -3,10 +3,10 @@
 use edkv_store::{Context, Growth, Scan, Store, lookup};
 use edkv_wire::resp::{Reply, Writer};
 
-/// Every key with its expiry, its string and its fields, in an order that no seed affects.
+/// Every key with its expiry, its string and its fields, in an order that does not depend on the hash seed.
 pub type Contents = Vec<(Vec<u8>, Reply, Reply, Vec<[Vec<u8>; 2]>)>;
 
-/// Reads the whole store, and checks that a snapshot of it holds the same. It must have no speculation.
+/// Reads the whole store, and checks that a snapshot holds the same. The store must have no speculative writes.
 pub fn checked_contents(store: &mut Store) -> Contents {
     let (mut snapshot, mut chunk, mut copy) = (store.snapshot(), Vec::new(), Store::new(99));
     while snapshot.next_chunk(&mut chunk) {

@@ -1,4 +1,4 @@
-//! What the end-to-end tests share: small clusters, a patient client, and runs of the `edkv` program.
+//! What the end-to-end tests share: small clusters, a client that retries, and helpers that run the `edkv` program.
 
 mod process;
 mod replies;
@@ -20,19 +20,19 @@ pub(crate) const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
 /// The top of the repository.
 pub(crate) const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-/// A small cluster. Its lease is long, so that a busy machine causes no failover that the test did not ask for. Repair
-/// is off, or it could end a wait that the code under test should have ended.
+/// A small cluster. The lease is long, so that a busy machine causes no unplanned failover. Repair is off, or it could
+/// do the work that the code under test should have done.
 pub(crate) fn small() -> Options {
     let timing = Timing { lease: Duration::from_millis(1500), heartbeat: Duration::from_millis(50) };
     Options { shards: 6, threads: Threads::Each(2), timing, repair_after: None, ..Options::new(EDKV) }
 }
 
-/// The same, with every shard at home on `a0`.
+/// Like [`small`], with `a0` as the home of every shard.
 pub(crate) fn led_by_a0() -> Options {
     Options { leader_zones: vec!["a".to_owned()], ..small() }
 }
 
-/// One node, which has no peer to mend it or to answer for it.
+/// A single node, with no peer to rebuild it or to take over.
 pub(crate) fn single() -> Options {
     Options { replicas: 1, ..small() }
 }
@@ -44,13 +44,13 @@ pub(crate) fn start(options: Options) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// A cluster in which `a0` leads every shard. Once it is cut off, it goes on acknowledging puts for seconds, and a
-/// crash then loses exactly those.
+/// A cluster in which `a0` leads every shard. Once partitioned, `a0` keeps acknowledging puts for seconds, and a crash
+/// then loses exactly those puts.
 pub(crate) fn ready_to_lose() -> Result<Cluster> {
     start(losing())
 }
 
-/// The options of such a cluster.
+/// The options of [`ready_to_lose`].
 pub(crate) fn losing() -> Options {
     let timing = Timing { lease: Duration::from_secs(4), ..small().timing };
     let window = Window { age: Duration::from_secs(600), ..Window::default() };

@@ -1,4 +1,4 @@
-//! Processes that a test starts by hand, and not through the lab.
+//! Processes that a test starts directly, and not through the lab.
 
 use std::process::{Child, Command, ExitStatus, Stdio};
 
@@ -7,7 +7,7 @@ use edkv_lab::{Cluster, wait_for};
 
 use super::EDKV;
 
-/// A process that a test started by hand, and that is killed however the test ends.
+/// A process that a test started directly. The process is killed however the test ends.
 pub(crate) struct Process(pub(crate) Child);
 
 impl Process {
@@ -18,13 +18,13 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        // These fail only if it has ended already.
+        // These fail only if the process has already ended.
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
 }
 
-/// Runs a command that must refuse to start, and returns its complaint.
+/// Runs a command that must refuse to start, and returns the error message.
 pub(crate) fn complaint(command: &mut Command) -> Result<String> {
     let mut process = Process(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?);
     let status = process.wait_for_exit()?;
@@ -34,12 +34,12 @@ pub(crate) fn complaint(command: &mut Command) -> Result<String> {
     Ok(complaint)
 }
 
-/// `edkv serve` in the place of `a0`, with no secrets.
+/// `edkv serve` in place of `a0`, with no secrets.
 pub(crate) fn serve(cluster: &Cluster) -> Command {
     serve_listening(cluster, &[])
 }
 
-/// The same, with each of these `--listen-*` flags set to every interface.
+/// Like [`serve`], with each of these `--listen-*` flags set to all interfaces.
 pub(crate) fn serve_listening(cluster: &Cluster, exposed: &[&str]) -> Command {
     let (mut command, node) = (Command::new(EDKV), cluster.node("a0"));
     command.args(["serve", "--threads", "1", "--node", "a0", "--cluster"]).arg(cluster.file_path());

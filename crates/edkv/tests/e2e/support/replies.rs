@@ -1,4 +1,4 @@
-//! Replies to compare with, and what to read from them.
+//! Helpers for building expected replies, and for reading values from replies.
 
 use anyhow::{Context, Result};
 use edkv_wire::ErrorReply;

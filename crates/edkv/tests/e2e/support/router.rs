@@ -1,4 +1,4 @@
-//! A client that never gives up, and the records that it saves and checks.
+//! A client that retries until it gets an answer, and the records that the client saves and checks.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -11,7 +11,7 @@ use edkv_wire::{ErrorReply, key_for_shard, shard_of, slot};
 
 use super::{bulk, ok, receipt};
 
-/// A set of keys, each with a value of its own that can be worked out again.
+/// A set of keys, each with its own value, which can be recomputed.
 #[derive(Clone)]
 pub(crate) struct Records {
     pub(crate) numbers: Range<usize>,
@@ -38,9 +38,9 @@ impl Records {
     }
 }
 
-/// A blocking client that finds each key's leader, and asks until it gets an answer.
+/// A blocking client that finds each key's leader, and retries until it gets an answer.
 ///
-/// It asks again even after a broken connection, so give it only commands that can safely be repeated.
+/// The client retries even after a broken connection, so give it only idempotent commands.
 pub(crate) struct Router<'a> {
     cluster: &'a Cluster,
     leaders: HashMap<u32, &'a Node>,
@@ -65,7 +65,7 @@ impl<'a> Router<'a> {
         keys.map(|key| Ok((key.clone(), receipt(&self.call(&["ED.MARK", &key])?)?))).collect()
     }
 
-    /// Fails unless every shard confirms all that it has acknowledged since `marks`.
+    /// Syncs every shard from `marks`, and fails unless every sync succeeds.
     pub(crate) fn sync_from(&mut self, marks: &[(String, String)]) -> Result<()> {
         marks.iter().try_for_each(|(key, mark)| receipt(&self.call(&["ED.SYNC", key, mark])?).map(drop))
     }
